@@ -1,0 +1,30 @@
+//! The interface through which a stop accesses the records of its partition.
+
+use std::ops::ControlFlow;
+
+/// The maximum length of a partition name, in UTF-8 bytes.
+pub const PARTITION_BYTES_MAX: usize = 512;
+/// The maximum length of a record key, in UTF-8 bytes.
+pub const KEY_BYTES_MAX: usize = 1024;
+/// The maximum length of an encoded record value.
+pub const RECORD_BYTES_MAX: usize = 4 << 20;
+
+/// Receives the UTF-8 key and the encoded value of each record of a scan.
+pub type RecordVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// The records of the current partition. Values are documents (see `meshvm-document`).
+///
+/// Reads observe the earlier writes of the same stop. No method fails: a host whose storage fails records the
+/// error and discards the stop.
+pub trait Host {
+    /// Calls `visit` with the value of `key` if the record exists.
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8]));
+
+    /// Calls `visit`, in key order and until it breaks, for each record whose key starts with `prefix` and is
+    /// greater than `start_after`.
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>);
+
+    fn put(&mut self, key: &str, value: &[u8]);
+
+    fn delete(&mut self, key: &str);
+}

@@ -1,0 +1,87 @@
+//! What a program consumes and produces: budgets, suspended state and the final outcome.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The limits of one program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Budget {
+    pub gas: u64,
+    pub hops: u32,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { gas: 2_000_000_000, hops: 10_000 }
+    }
+}
+
+/// What a program has consumed since its launch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub gas_used: u64,
+    pub hop_count: u32,
+    pub write_count: u64,
+}
+
+/// A program that is suspended in `hop()`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// Counters, call stack and heap, position-independent.
+    pub image: Bytes,
+    /// The launch input, unchanged, while `image` refers to it; empty from then on.
+    pub input: Bytes,
+}
+
+/// Why `Machine::run` returned.
+#[derive(Debug)]
+pub enum Step {
+    /// The slice is used up. The next call of `run` continues the same stop.
+    Yielded,
+    /// The stop ended in `hop()`.
+    Hopped(State),
+    Finished(Outcome),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Completed,
+    GasExhausted,
+    HopsExhausted,
+    Failed,
+    Cancelled,
+}
+
+/// The end of a program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub status: Status,
+    /// The return value as a document, if `status` is `Completed`.
+    pub value: Option<Bytes>,
+    pub error: Option<ProgramError>,
+    pub usage: Usage,
+    /// What the program passed to `print`.
+    pub output: String,
+}
+
+/// An uncaught exception or an exhausted budget.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramError {
+    /// The exception class, `GasExhausted` or `HopsExhausted`.
+    #[serde(rename = "type")]
+    pub type_name: String,
+    pub message: String,
+    /// The outermost call first.
+    pub traceback: Vec<TracebackFrame>,
+    /// The budget that ran out.
+    pub limit: Option<u64>,
+    /// The partition of the last stop; `None` before the first hop.
+    pub partition: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TracebackFrame {
+    pub function: String,
+    pub line: u32,
+}
