@@ -1,0 +1,165 @@
+//! Membership, the placement of shards on nodes, and the mapping of partitions and programs to shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::{ClusterId, JobNumber, NodeId, ShardId};
+
+pub const REPLICA_COUNT: usize = 3;
+const DEFAULT_SHARDS_PER_NODE: u32 = 4;
+const SHARD_COUNT_MAX: u32 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The `HOST:PORT` at which peers and clients reach the node.
+    pub address: String,
+    /// The host or zone. Replicas of one shard are placed in different failure domains where possible.
+    pub failure_domain: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterMapError {
+    #[error("a cluster needs at least {REPLICA_COUNT} nodes, but {0} were given")]
+    TooFewNodes(usize),
+    #[error("the address {0} is listed more than once")]
+    DuplicateAddress(String),
+    #[error("the shard count is {0}, but must be between 1 and {SHARD_COUNT_MAX}")]
+    InvalidShardCount(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub cluster_id: ClusterId,
+    pub members: BTreeMap<NodeId, Member>,
+    /// Indexed by shard id. The first replica is the preferred leader.
+    replicas: Vec<[NodeId; REPLICA_COUNT]>,
+}
+
+impl ClusterMap {
+    /// Numbers `members` from 1 and places `data_shard_count` shards on them (by default 4 per node).
+    ///
+    /// Replicas are neighbours on a ring that interleaves the failure domains, so a node shares shards with few
+    /// peers however large the cluster is.
+    pub fn new(
+        cluster_id: ClusterId,
+        members: Vec<Member>,
+        data_shard_count: Option<u32>,
+    ) -> Result<Self, ClusterMapError> {
+        if members.len() < REPLICA_COUNT {
+            return Err(ClusterMapError::TooFewNodes(members.len()));
+        }
+        let mut addresses = BTreeSet::new();
+        if let Some(member) = members.iter().find(|member| !addresses.insert(&member.address)) {
+            return Err(ClusterMapError::DuplicateAddress(member.address.clone()));
+        }
+        let data_shard_count = data_shard_count.unwrap_or(DEFAULT_SHARDS_PER_NODE * members.len() as u32);
+        if !(1..=SHARD_COUNT_MAX).contains(&data_shard_count) {
+            return Err(ClusterMapError::InvalidShardCount(data_shard_count));
+        }
+        let members: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
+        let ring = build_ring(&members);
+        let replicas = (0..=data_shard_count as usize).map(|index| choose_replicas(&ring, index)).collect();
+        Ok(Self { cluster_id, members, replicas })
+    }
+
+    pub fn data_shard_count(&self) -> u32 {
+        self.replicas.len().saturating_sub(1) as u32
+    }
+
+    pub fn data_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (1..=self.data_shard_count()).map(ShardId)
+    }
+
+    /// The metadata shard and the data shards.
+    pub fn all_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..=self.data_shard_count()).map(ShardId)
+    }
+
+    /// Returns the replicas of `shard`, the preferred leader first, or none if there is no such shard.
+    pub fn get_replicas(&self, shard: ShardId) -> &[NodeId] {
+        self.replicas.get(shard.0 as usize).map_or(&[], |replicas| replicas)
+    }
+
+    pub fn locate_partition(&self, partition: &str) -> ShardId {
+        self.locate_hash(XxHash3_64::oneshot(partition.as_bytes()))
+    }
+
+    /// Returns the home shard of a program, which stores its launch record and its result.
+    pub fn locate_program(&self, job: JobNumber, program_id: &str) -> ShardId {
+        self.locate_hash(XxHash3_64::oneshot_with_seed(job.0, program_id.as_bytes()))
+    }
+
+    fn locate_hash(&self, hash: u64) -> ShardId {
+        ShardId(1 + ((u128::from(hash) * u128::from(self.data_shard_count())) >> 64) as u32)
+    }
+}
+
+/// Orders the nodes by their rank within their failure domain, then by domain.
+fn build_ring(members: &BTreeMap<NodeId, Member>) -> Vec<(NodeId, &str)> {
+    let mut domain_sizes = BTreeMap::new();
+    let mut ranked_nodes: Vec<_> = members
+        .iter()
+        .map(|(&node, member)| {
+            let domain = member.failure_domain.as_str();
+            (*domain_sizes.entry(domain).and_modify(|size| *size += 1).or_insert(0), domain, node)
+        })
+        .collect();
+    ranked_nodes.sort();
+    ranked_nodes.into_iter().map(|(_, domain, node)| (node, domain)).collect()
+}
+
+/// Takes the next nodes of the ring that add a failure domain, or any next nodes if there are too few domains.
+fn choose_replicas(ring: &[(NodeId, &str)], shard_index: usize) -> [NodeId; REPLICA_COUNT] {
+    let candidates = || ring.iter().cycle().skip(shard_index % ring.len()).take(ring.len());
+    let mut chosen: Vec<(NodeId, &str)> = Vec::new();
+    while chosen.len() < REPLICA_COUNT {
+        let next = candidates()
+            .find(|(_, domain)| chosen.iter().all(|(_, used_domain)| used_domain != domain))
+            .or_else(|| candidates().find(|candidate| !chosen.contains(candidate)));
+        chosen.push(*next.expect("the ring has at least REPLICA_COUNT nodes"));
+    }
+    // Alternating the order of the followers spreads a failed node's leaders over both of them.
+    if shard_index / ring.len() % 2 == 1 {
+        chosen.swap(1, 2);
+    }
+    std::array::from_fn(|index| chosen[index].0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_map(nodes_per_host: &[usize]) -> Result<ClusterMap, ClusterMapError> {
+        let members = nodes_per_host.iter().enumerate().flat_map(|(host, &node_count)| {
+            (0..node_count).map(move |port| Member { address: format!("{host}:{port}"), failure_domain: host.to_string() })
+        });
+        ClusterMap::new(ClusterId(1), members.collect(), None)
+    }
+
+    #[test]
+    fn replicas_use_distinct_nodes_and_as_many_hosts_as_possible() {
+        for nodes_per_host in [&[3][..], &[2, 2], &[4, 4, 4], &[5, 1, 1], &[1, 2, 3, 4, 5]] {
+            let map = build_map(nodes_per_host).unwrap();
+            for shard in map.all_shards() {
+                let nodes: BTreeSet<_> = map.get_replicas(shard).iter().collect();
+                let hosts: BTreeSet<_> = nodes.iter().map(|node| &map.members[node].failure_domain).collect();
+                assert_eq!((nodes.len(), hosts.len()), (3, nodes_per_host.len().min(3)), "{nodes_per_host:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_node_shares_shards_with_four_peers() {
+        let map = build_map(&[4; 100]).unwrap();
+        let groups = map.all_shards().map(|shard| map.get_replicas(shard));
+        let nodes: BTreeSet<_> = groups.filter(|replicas| replicas.contains(&NodeId(7))).flatten().collect();
+        assert_eq!(nodes.len(), 5);
+    }
+
+    #[test]
+    fn two_nodes_are_refused() {
+        assert!(matches!(build_map(&[1, 1]), Err(ClusterMapError::TooFewNodes(2))));
+    }
+}

@@ -1,0 +1,115 @@
+//! Jobs, launches and results.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meshvm_vm::{Budget, Outcome, Status};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+use crate::{JobNumber, RequestError, pack, unpack};
+
+/// The maximum length of a job id or a program id, in UTF-8 bytes.
+pub const NAME_BYTES_MAX: usize = 512;
+/// The maximum length of a program's input document.
+pub const INPUT_BYTES_MAX: usize = 8 << 20;
+/// Above the VM's limits on a return value, its error and its printed output together.
+const OUTCOME_BYTES_MAX: usize = 128 << 20;
+
+/// What every program of a job shares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobDefinition {
+    /// The output of `meshvm_compiler::compile`.
+    pub module: Bytes,
+    pub budget: Budget,
+}
+
+/// A job's entry in the catalog of the metadata shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRecord {
+    /// The job id that users see.
+    pub name: String,
+    pub number: JobNumber,
+    pub phase: JobPhase,
+    /// A hash of the module and the budget.
+    pub definition_hash: u128,
+    /// The client's hash of the definition and all inputs, with which it recognizes an interrupted job.
+    pub fingerprint: Option<u128>,
+    /// Milliseconds since the Unix epoch, by the clock of the creating client.
+    pub created_at_ms: u64,
+    /// The number of programs, known once a client has had all its launches acknowledged.
+    pub program_count: Option<u64>,
+    /// Whether a client has finished its work on the job: written all results, or detached.
+    pub is_released: bool,
+    /// Advances while a client is working on the job.
+    pub heartbeat_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobPhase {
+    Open,
+    Cancelled,
+    Deleting,
+    /// The record remains so that a late retry is refused.
+    Deleted,
+}
+
+/// A change to a [`JobRecord`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobEvent {
+    Heartbeat,
+    /// Raises `program_count` to this value.
+    Launched { program_count: u64 },
+    Released,
+    /// Moves to this phase unless the job is already past it.
+    Advance(JobPhase),
+}
+
+/// The programs of one job on one home shard, or the sum over shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobProgress {
+    pub launched_count: u64,
+    /// Acknowledged launches that wait on disk for room to start.
+    pub queued_count: u64,
+    pub finished_counts: BTreeMap<Status, u64>,
+}
+
+impl JobProgress {
+    pub fn finished_count(&self) -> u64 {
+        self.finished_counts.values().sum()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    pub program_id: String,
+    /// A hash of the input document, with which the home shard tells a retry from a conflicting launch.
+    pub input_hash: [u8; 16],
+    pub packed_input: Bytes,
+}
+
+impl Launch {
+    /// Hashes and compresses the document `input`.
+    pub fn new(program_id: String, input: &[u8]) -> Self {
+        Self { program_id, input_hash: XxHash3_128::oneshot(input).to_le_bytes(), packed_input: pack(input) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramResult {
+    pub program_id: String,
+    pub packed_outcome: Bytes,
+}
+
+impl ProgramResult {
+    pub fn pack_outcome(outcome: &Outcome) -> Bytes {
+        pack(&postcard::to_stdvec(outcome).expect("an outcome is serializable"))
+    }
+
+    pub fn unpack_outcome(&self) -> Result<Outcome, RequestError> {
+        let describe = |cause: String| RequestError::Invalid(format!("result of {:?}: {cause}", self.program_id));
+        let encoded = unpack(&self.packed_outcome, OUTCOME_BYTES_MAX).map_err(|error| describe(error.to_string()))?;
+        postcard::from_bytes(&encoded).map_err(|error| describe(error.to_string()))
+    }
+}

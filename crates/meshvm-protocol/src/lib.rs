@@ -1,0 +1,22 @@
+//! The types that meshvm clients and nodes exchange. Messages between nodes are in `meshvm-core`.
+
+mod cluster_map;
+mod ids;
+mod job;
+mod packing;
+mod request;
+mod status;
+
+pub use cluster_map::{ClusterMap, ClusterMapError, Member, REPLICA_COUNT};
+pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
+pub use job::{
+    INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, Launch, NAME_BYTES_MAX, ProgramResult,
+};
+pub use meshvm_vm::{
+    Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
+};
+pub use packing::{UnpackError, pack, unpack};
+pub use request::{
+    BATCH_BYTES, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
+};
+pub use status::{NodeStatus, ReplicaRole, ReplicaStatus};

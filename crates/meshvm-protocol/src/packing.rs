@@ -1,0 +1,63 @@
+//! Compression of launch inputs and results, which are written to three disks each.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use zstd::bulk::{Compressor, Decompressor};
+
+const RAW: u8 = 0;
+const ZSTD: u8 = 1;
+/// Below this length, compression costs more time than it saves.
+const COMPRESSIBLE_BYTES_MIN: usize = 256;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("packed data of {packed_length} bytes is corrupt or unpacks to more than {length_max} bytes")]
+pub struct UnpackError {
+    packed_length: usize,
+    length_max: usize,
+}
+
+/// Returns a format byte followed by `data`, compressed if that is shorter.
+pub fn pack(data: &[u8]) -> Bytes {
+    if data.len() >= COMPRESSIBLE_BYTES_MIN
+        && let Ok(compressed) = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(data))
+        && compressed.len() < data.len()
+    {
+        return [&[ZSTD], &compressed[..]].concat().into();
+    }
+    [&[RAW], data].concat().into()
+}
+
+/// Inverts [`pack`].
+pub fn unpack(packed: &[u8], length_max: usize) -> Result<Bytes, UnpackError> {
+    let data = match packed.split_first() {
+        Some((&RAW, data)) if data.len() <= length_max => Some(data.to_vec()),
+        Some((&ZSTD, frame)) => decompress_frame(frame, length_max),
+        _ => None,
+    };
+    data.map(Bytes::from).ok_or(UnpackError { packed_length: packed.len(), length_max })
+}
+
+fn decompress_frame(frame: &[u8], length_max: usize) -> Option<Vec<u8>> {
+    let length = usize::try_from(zstd::zstd_safe::get_frame_content_size(frame).ok()??).ok()?;
+    (length <= length_max).then(|| DECOMPRESSOR.with_borrow_mut(|context| context.decompress(frame, length).ok()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trips_and_enforces_the_length_limit() {
+        for data in [b"short".to_vec(), b"parcel ".repeat(1000)] {
+            let packed = pack(&data);
+            assert_eq!(unpack(&packed, data.len()).unwrap(), data);
+            assert!(unpack(&packed, data.len() - 1).is_err());
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Client requests and their responses. Every request is safe to repeat.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterMap, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, NodeId, NodeStatus, ProgramResult,
+    ShardId,
+};
+
+/// The version of the requests in this crate and of the messages between nodes.
+pub const WIRE_VERSION: u32 = 1;
+/// The size at which a batch of launches, records or results is closed. One item may exceed it.
+pub const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Any node answers with `ClusterMap`.
+    GetClusterMap,
+    /// Any node answers with its own `NodeStatus`.
+    GetNodeStatus,
+    /// Only the shard's leader answers; other nodes return `NotLeader`.
+    Shard(ShardId, ShardRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardRequest {
+    /// Metadata shard. Returns `Job`: the new record, or the existing one of that name if its definition matches.
+    CreateJob { name: String, definition: JobDefinition, fingerprint: Option<u128>, created_at_ms: u64 },
+    /// Metadata shard. Returns `Job`.
+    GetJob { name: String },
+    /// Metadata shard. Returns `Job` after the change.
+    UpdateJob { name: String, event: JobEvent },
+    /// Metadata shard. Returns `Jobs`: a page of the jobs that are not deleted, in name order; empty at the end.
+    /// With `fingerprint`, only the open, unreleased jobs that have it.
+    ListJobs { start_after: Option<String>, fingerprint: Option<u128> },
+
+    /// Stores the programs that the shard does not have yet, and returns `Launched` once they are durable.
+    /// If any program conflicts, none is launched.
+    Launch { job: JobNumber, definition: JobDefinition, launches: Vec<Launch> },
+    /// Returns `Results` from `first_index` of this shard's append-only result list. If there is none yet, the
+    /// answer waits up to 250 ms and may be empty.
+    ReadResults { job: JobNumber, first_index: u64 },
+    /// Returns `JobProgress`, confirmed by a quorum.
+    GetJobProgress { job: JobNumber },
+    /// Makes every later stop of the job on this shard end its program as cancelled. Returns `JobProgress`.
+    CancelJob { job: JobNumber },
+    /// Cancels the job and refuses its launches for ever. Returns `JobProgress`.
+    CloseJob { job: JobNumber },
+    /// Removes what the shard stores of a job that is closed and has no unfinished program on any shard.
+    /// Returns `Done`.
+    PurgeJob { job: JobNumber },
+
+    /// Applies a batch once. `import_id` is random per import, and `batch_index` counts its batches on this shard
+    /// from 0; a batch that arrives before its predecessor gets `Busy`. Returns `Done`.
+    Import { import_id: u128, batch_index: u64, records: Vec<Record> },
+    /// Returns `Records`, confirmed by a quorum.
+    ReadRecords(RecordQuery),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub partition: String,
+    pub key: String,
+    /// A document (see `meshvm-document`).
+    pub value: Bytes,
+}
+
+/// Selects records of one shard. They are returned grouped by partition, and in key order within a partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordQuery {
+    /// `None` selects every partition.
+    pub partition: Option<String>,
+    /// Applies only together with `partition`.
+    pub key_prefix: String,
+    pub start_after: Option<RecordCursor>,
+    pub limit: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordCursor {
+    pub partition: String,
+    pub key: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    ClusterMap(ClusterMap),
+    NodeStatus(NodeStatus),
+    Job(JobRecord),
+    Jobs(Vec<JobRecord>),
+    /// `new_count` excludes the programs that an earlier request had launched.
+    Launched { new_count: u64 },
+    Results(Vec<ProgramResult>),
+    JobProgress(JobProgress),
+    /// With `has_more`, continue after the last record.
+    Records { records: Vec<Record>, has_more: bool },
+    Done,
+    Error(RequestError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// Retry at `leader`, or at another replica. The request may or may not have taken effect.
+    #[error("the node is not the leader of shard {shard}")]
+    NotLeader { shard: ShardId, leader: Option<NodeId> },
+    /// Retry later. The request had no effect.
+    #[error("{reason}; retry after {retry_after_ms} ms")]
+    Busy { reason: String, retry_after_ms: u32 },
+    #[error("there is no job {0:?}")]
+    JobNotFound(String),
+    #[error("the job was deleted, and its id cannot be used again")]
+    JobDeleted,
+    #[error("job {0:?} already exists with another program or budget")]
+    JobConflict(String),
+    #[error("program {0:?} was already launched in this job with another input")]
+    LaunchConflict(String),
+    #[error("{0}")]
+    Invalid(String),
+}
