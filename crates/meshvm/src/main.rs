@@ -1,0 +1,43 @@
+//! The `meshvm` command line. Data goes to stdout; progress and diagnostics go to stderr.
+
+mod commands;
+mod exit_code;
+mod logging;
+mod options;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+const EXAMPLES: &str = "\
+Examples:
+  meshvm demo
+  meshvm cluster up --data-dir ./cluster
+  export MESHVM_ADDRESS=127.0.0.1:7400    # as printed by `cluster up`
+  meshvm import records.jsonl
+  meshvm run reconcile.py --inputs inputs.jsonl --output results.jsonl
+
+Exit status: 0 on success, 1 if a program did not complete or a check failed, 2 for any other error.";
+
+/// Runs gas-metered Python programs on the machines that hold their data, exactly once.
+#[derive(Parser)]
+#[command(name = "meshvm", version, after_help = EXAMPLES)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    options: options::GlobalOptions,
+    #[command(flatten)]
+    logging: logging::LoggingOptions,
+}
+
+fn main() -> ExitCode {
+    let CommandLine { command, options, logging } = CommandLine::parse();
+    logging.install_subscriber();
+    command.execute(&options).unwrap_or_else(exit_code::report_error)
+}
+
+#[test]
+fn command_line_definition_is_consistent() {
+    <CommandLine as clap::CommandFactory>::command().debug_assert();
+}

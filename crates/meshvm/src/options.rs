@@ -1,0 +1,38 @@
+//! Options that every command accepts.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde::Serialize;
+
+#[derive(Args, Clone, Debug, Default)]
+#[command(next_help_heading = "Global options")]
+pub(crate) struct GlobalOptions {
+    /// Any nodes of the cluster
+    #[arg(long, global = true, env = "MESHVM_ADDRESS", value_delimiter = ',', value_name = "HOST:PORT[,...]")]
+    pub(crate) address: Vec<String>,
+    /// Directory written by `meshvm credentials create`; required unless the cluster listens on loopback only
+    #[arg(long, global = true, env = "MESHVM_CREDENTIALS", value_name = "DIR")]
+    pub(crate) credentials: Option<PathBuf>,
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    pub(crate) json: bool,
+}
+
+impl GlobalOptions {
+    pub(crate) fn require_addresses(&self) -> Result<&[String]> {
+        ensure!(
+            !self.address.is_empty(),
+            "no cluster is named: pass --address HOST:PORT or set MESHVM_ADDRESS (`meshvm cluster up` prints it)"
+        );
+        Ok(&self.address)
+    }
+
+    /// Prints `report` to stdout: as one line of JSON with `--json`, else as text.
+    pub(crate) fn print_report(&self, report: &(impl Serialize + std::fmt::Display)) -> Result<()> {
+        let text = if self.json { serde_json::to_string(report)? } else { report.to_string() };
+        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+    }
+}
