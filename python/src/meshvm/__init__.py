@@ -1,0 +1,26 @@
+"""Write, test and launch meshvm programs.
+
+A program imports `hop` and the data functions from this package. `meshvm.testing` runs it in memory, and `Client`
+runs it on a cluster.
+"""
+
+from meshvm._client import Client, Job, Record
+from meshvm._command import MeshvmError
+from meshvm._program import add, delete, get, get_many, hop, put, put_many, scan
+from meshvm._result import Result
+
+__all__ = [
+    "Client",
+    "Job",
+    "MeshvmError",
+    "Record",
+    "Result",
+    "add",
+    "delete",
+    "get",
+    "get_many",
+    "hop",
+    "put",
+    "put_many",
+    "scan",
+]

@@ -1,0 +1,159 @@
+"""The client of a cluster."""
+
+import json
+import os
+import tempfile
+import uuid
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, TypedDict
+
+from meshvm._command import format_options, stream_lines
+from meshvm._result import Result
+
+FilePath = str | os.PathLike[str]
+Rows = FilePath | Iterable[Mapping[str, Any]]
+# Exit code 1 means that some programs did not complete, which their results report.
+RESULT_EXIT_CODES = (0, 1)
+
+
+class Record(TypedDict):
+    """One line of `meshvm import` and `meshvm export`."""
+
+    partition: str
+    key: str
+    value: Any
+
+
+@contextmanager
+def _open_as_file(rows: Rows) -> Iterator[str]:
+    """Yield the path of `rows`, after writing an iterable to a temporary JSON Lines file."""
+    if isinstance(rows, str | os.PathLike):
+        yield os.path.abspath(rows)
+        return
+    with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
+        file.writelines(json.dumps(dict(row), allow_nan=False) + "\n" for row in rows)
+        file.flush()
+        yield file.name
+
+
+class Client:
+    """A cluster, reached at `address` (`HOST:PORT[,...]`, by default `MESHVM_ADDRESS`).
+
+    `environment` adds variables for the `meshvm` executable, such as its credentials. Every method raises
+    `MeshvmError` for a compile error, a refused request or an unreachable cluster.
+    """
+
+    def __init__(self, address: str | None = None, *, environment: Mapping[str, str] | None = None) -> None:
+        self._environment = dict(environment or {})
+        if address is not None:
+            self._environment["MESHVM_ADDRESS"] = address
+
+    def check(self, program: FilePath) -> None:
+        """Compile the file `program` without contacting the cluster."""
+        self._execute("check", os.path.abspath(program))
+
+    def import_records(
+        self, records: Rows, *, partition_column: str | None = None, key_column: str | None = None
+    ) -> None:
+        """Store `records`: `Record` dicts, a JSON Lines file, or a CSV file with the two named columns."""
+        with _open_as_file(records) as path:
+            self._execute("import", *format_options(partition_column=partition_column, key_column=key_column), path)
+
+    def export_records(self) -> Iterator[Record]:
+        """Stream every record of the cluster."""
+        return self._stream_json("export")
+
+    def get(self, partition: str, key: str) -> Any:
+        """Return the value of a record, or `None` if there is none."""
+        # A key sorts before every longer key that it is a prefix of.
+        return dict(self.scan(partition, key, limit=1)).get(key)
+
+    def scan(
+        self, partition: str, prefix: str = "", *, start_after: str | None = None, limit: int | None = None
+    ) -> Iterator[tuple[str, Any]]:
+        """Stream `(key, value)` for the keys of `partition` that start with `prefix`, in key order."""
+        options = format_options(prefix=prefix, start_after=start_after, limit=limit)
+        return ((record["key"], record["value"]) for record in self._stream_json("scan", *options, "--", partition))
+
+    def run(
+        self,
+        program: FilePath,
+        inputs: Rows,
+        *,
+        job_id: str | None = None,
+        gas: int | None = None,
+        max_hops: int | None = None,
+    ) -> Iterator[Result]:
+        """Launch one program per `{"id", "input"}` row of `inputs`, and stream the results as they arrive.
+
+        Nothing is launched until the iteration starts. After a crash, the same call launches only what is missing
+        and yields every result. Without `job_id` it resumes an identical job that was interrupted, if there is one.
+        """
+        options = format_options(job_id=job_id, gas=gas, max_hops=max_hops)
+        with _open_as_file(inputs) as path:
+            yield from self._stream_results("run", os.path.abspath(program), f"--inputs={path}", *options)
+
+    def launch(
+        self,
+        program: FilePath,
+        inputs: Rows,
+        *,
+        job_id: str | None = None,
+        gas: int | None = None,
+        max_hops: int | None = None,
+    ) -> "Job":
+        """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
+
+        A call with the same `job_id` launches only what is missing. Without `job_id` each call starts a new job.
+        """
+        job = Job(self, f"job-{uuid.uuid4().hex}" if job_id is None else job_id)
+        options = format_options(job_id=job.id, gas=gas, max_hops=max_hops)
+        with _open_as_file(inputs) as path:
+            self._execute("run", os.path.abspath(program), f"--inputs={path}", "--detach", *options)
+        return job
+
+    def get_job(self, job_id: str) -> "Job":
+        """Return a handle for the job `job_id`, without checking that it exists."""
+        return Job(self, job_id)
+
+    def list_jobs(self) -> list[dict[str, Any]]:
+        """Return the output of `meshvm job list --json`."""
+        jobs: list[dict[str, Any]] = json.loads(self._execute("job", "list", "--json"))
+        return jobs
+
+    def _execute(self, *arguments: str) -> bytes:
+        return b"".join(stream_lines(arguments, self._environment))
+
+    def _stream_json(self, *arguments: str) -> Iterator[Any]:
+        return (json.loads(line) for line in stream_lines(arguments, self._environment))
+
+    def _stream_results(self, *arguments: str) -> Iterator[Result]:
+        lines = stream_lines(arguments, self._environment, RESULT_EXIT_CODES)
+        return (Result.from_json(json.loads(line)) for line in lines)
+
+
+@dataclass(frozen=True)
+class Job:
+    """A named set of programs on a cluster."""
+
+    client: Client
+    id: str
+
+    def stream_results(self) -> Iterator[Result]:
+        """Wait for the job's results and yield each once, in no particular order. Every call starts from the first."""
+        return self.client._stream_results("job", "results", "--", self.id)
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the output of `meshvm job status --json`."""
+        status: dict[str, Any] = json.loads(self.client._execute("job", "status", "--json", "--", self.id))
+        return status
+
+    def cancel(self) -> None:
+        """End each unfinished program at its next stop, with the status `cancelled`. Its earlier writes remain."""
+        self.client._execute("job", "cancel", "--", self.id)
+
+    def delete(self) -> None:
+        """Cancel the job and remove its results. Its id cannot be used again."""
+        self.client._execute("job", "delete", "--", self.id)

@@ -1,0 +1,143 @@
+"""The functions that a program imports.
+
+On a cluster the VM implements them. Here they act on the in-memory store of the enclosing `meshvm.testing` run.
+"""
+
+import json
+from collections.abc import Iterable, Mapping
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
+
+PARTITION_BYTES_MAX = 512
+KEY_BYTES_MAX = 1024
+INT_RANGE = range(-(2**63), 2**63)
+
+
+class HopsExhausted(BaseException):
+    """Unwinds a program that called `hop` more often than its budget allows."""
+
+
+@dataclass
+class Execution:
+    """The state of one program that runs in memory."""
+
+    partitions: dict[str, dict[str, str]]
+    """Maps a partition and a key to JSON text."""
+    max_hops: int
+    partition: str | None = None
+    hop_count: int = 0
+    write_count: int = 0
+    exhaustion: HopsExhausted | None = None
+
+    def get_records(self) -> dict[str, str]:
+        if self.partition is None:
+            raise RuntimeError("data access before the first hop: call hop(partition) first")
+        return self.partitions.setdefault(self.partition, {})
+
+
+current_execution: ContextVar[Execution] = ContextVar("meshvm_execution")
+
+
+def _get_execution() -> Execution:
+    execution = current_execution.get(None)
+    if execution is None:
+        raise RuntimeError("no meshvm program is running: use meshvm.testing.Store.run or meshvm.Client.launch")
+    if execution.exhaustion:
+        # `except` and `finally` blocks must not act after the budget has run out.
+        raise execution.exhaustion
+    return execution
+
+
+def _check_name(parameter: str, name: object, bytes_max: int) -> str:
+    if not isinstance(name, str):
+        raise TypeError(f"{parameter} must be str, not {type(name).__name__}")
+    if (byte_count := len(name.encode())) > bytes_max:
+        raise ValueError(f"{parameter} has {byte_count} bytes, but the limit is {bytes_max}")
+    return name
+
+
+def _parse_int(text: str) -> int:
+    if int(text) not in INT_RANGE:
+        raise OverflowError(f"{text} does not fit in 64 bits")
+    return int(text)
+
+
+def encode_value(value: Any) -> str:
+    """Return `value` as JSON text, or raise if a cluster cannot store it."""
+    return json.dumps(json.loads(json.dumps(value, allow_nan=False), parse_int=_parse_int))
+
+
+def hop(partition: str) -> None:
+    """End the current stop, commit its writes together, and continue at `partition`.
+
+    Every call costs one hop, also the first and one to the current partition. Other programs may run in between.
+    """
+    execution = _get_execution()
+    _check_name("partition", partition, PARTITION_BYTES_MAX)
+    if execution.hop_count >= execution.max_hops:
+        execution.exhaustion = HopsExhausted(f"the budget of {execution.max_hops} hops is exhausted")
+        raise execution.exhaustion
+    execution.hop_count += 1
+    execution.partition = partition
+
+
+def get(key: str) -> Any:
+    """Return a copy of the record `key` of the current partition, or `None` if there is none."""
+    return json.loads(_get_execution().get_records().get(_check_name("key", key, KEY_BYTES_MAX), "null"))
+
+
+def get_many(keys: Iterable[str]) -> list[Any]:
+    """Return `get(key)` for each of `keys`, in the same order."""
+    return [get(key) for key in keys]
+
+
+def scan(
+    prefix: str = "", start_after: str | None = None, limit: int | None = None, end_before: str | None = None
+) -> list[tuple[str, Any]]:
+    """Return `(key, value)` for the records of the current partition, in code point order of the keys.
+
+    Selects the first `limit` keys that start with `prefix` and lie strictly between `start_after` and `end_before`.
+    """
+    records = _get_execution().get_records()
+    if limit is not None and limit < 0:
+        raise ValueError(f"limit must not be negative, but is {limit}")
+    keys = sorted(
+        key
+        for key in records
+        if key.startswith(prefix)
+        and (start_after is None or key > start_after)
+        and (end_before is None or key < end_before)
+    )
+    return [(key, json.loads(records[key])) for key in keys[:limit]]
+
+
+def put(key: str, value: Any) -> None:
+    """Store a copy of the JSON-like `value` as the record `key` of the current partition."""
+    put_many({key: value})
+
+
+def put_many(records: Mapping[str, Any]) -> None:
+    """Store several records of the current partition. Either all of the writes execute or none."""
+    execution = _get_execution()
+    encoded = {_check_name("key", key, KEY_BYTES_MAX): encode_value(value) for key, value in records.items()}
+    execution.get_records().update(encoded)
+    execution.write_count += len(encoded)
+
+
+def delete(key: str) -> None:
+    """Remove the record `key` from the current partition if it exists."""
+    execution = _get_execution()
+    execution.get_records().pop(_check_name("key", key, KEY_BYTES_MAX), None)
+    execution.write_count += 1
+
+
+def add(key: str, field: str, amount: int) -> None:
+    """Add `amount` to the int `field` of the dict record `key`, creating the record and the field as needed."""
+    record = get(key) or {}
+    if not isinstance(record, dict):
+        raise TypeError(f"record {key!r} must be a dict, not {type(record).__name__}")
+    total = record.get(field, 0) + amount
+    if not isinstance(total, int):
+        raise TypeError(f"amount and field {field!r} of record {key!r} must be int, but their sum is {total!r}")
+    put(key, {**record, field: total})

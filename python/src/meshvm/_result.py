@@ -1,0 +1,30 @@
+"""The final result of a program."""
+
+from dataclasses import dataclass, fields
+from typing import Any, Literal, Self
+
+Status = Literal["completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled"]
+
+
+@dataclass(frozen=True)
+class Result:
+    """One line of the output of `meshvm run`."""
+
+    id: str
+    status: Status
+    aborted: bool
+    """False if every write that the program executed is applied, whatever its status."""
+    value: Any
+    """The return value of `main` if the program completed."""
+    error: dict[str, Any] | None
+    """The type, message and traceback of an uncaught exception or an exhausted budget."""
+    gas_used: int
+    hop_count: int
+    write_count: int
+    output: str = ""
+    """What the program passed to `print`."""
+
+    @classmethod
+    def from_json(cls, row: dict[str, Any]) -> Self:
+        """Convert a parsed result line, ignoring members that this version does not know."""
+        return cls(**{field.name: row[field.name] for field in fields(cls) if field.name in row})

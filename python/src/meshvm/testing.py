@@ -1,0 +1,96 @@
+"""Run programs under CPython against an in-memory store, for unit tests.
+
+Gas is not metered, and CPython accepts more than a cluster does: `Client.check` finds unsupported constructs.
+"""
+
+import io
+import json
+import os
+import runpy
+import traceback
+from collections.abc import Callable, Mapping
+from contextlib import redirect_stdout
+from typing import Any
+
+from meshvm._program import Execution, HopsExhausted, current_execution, encode_value
+from meshvm._result import Result, Status
+
+__all__ = ["Store"]
+
+Program = Callable[[Any], Any] | str | os.PathLike[str]
+DEFAULT_MAX_HOPS = 10_000
+
+
+class Store:
+    """Records in memory. `records` maps each partition to its keys and values."""
+
+    def __init__(self, records: Mapping[str, Mapping[str, Any]] | None = None) -> None:
+        self._partitions = {
+            partition: {key: encode_value(value) for key, value in values.items()}
+            for partition, values in (records or {}).items()
+        }
+
+    def get(self, partition: str, key: str) -> Any:
+        """Return a copy of a record, or `None` if there is none."""
+        return json.loads(self._partitions.get(partition, {}).get(key, "null"))
+
+    def to_dict(self) -> dict[str, dict[str, Any]]:
+        """Return a copy of all records, in the form that the constructor takes."""
+        return {
+            partition: {key: json.loads(records[key]) for key in sorted(records)}
+            for partition, records in self._partitions.items()
+            if records
+        }
+
+    def run(self, program: Program, request: Any = None, *, max_hops: int = DEFAULT_MAX_HOPS) -> Result:
+        """Run one program to its end. As on a cluster, the writes of a program that ends early remain.
+
+        `program` is the path of a program file or its `main` function. Only a path gives each run fresh globals.
+        """
+        execution = Execution(self._partitions, max_hops)
+        request = json.loads(encode_value(request))
+        output = io.StringIO()
+        value = None
+        failure: BaseException | None = None
+        token = current_execution.set(execution)
+        try:
+            with redirect_stdout(output):
+                main = program if callable(program) else runpy.run_path(os.fspath(program))["main"]
+                value = json.loads(encode_value(main(request)))
+        except (FileNotFoundError, SyntaxError):
+            # A cluster refuses these before launch, so they are not results.
+            raise
+        except (Exception, HopsExhausted) as exception:
+            failure = exception
+        finally:
+            current_execution.reset(token)
+
+        status: Status = "hops_exhausted" if execution.exhaustion else "failed" if failure else "completed"
+        failure = execution.exhaustion or failure
+        return Result(
+            id="test",
+            status=status,
+            aborted=False,
+            value=None if failure else value,
+            error=_describe_failure(failure, execution) if failure else None,
+            gas_used=0,
+            hop_count=execution.hop_count,
+            write_count=execution.write_count,
+            output=output.getvalue(),
+        )
+
+
+def _describe_failure(failure: BaseException, execution: Execution) -> dict[str, Any]:
+    frames = traceback.extract_tb(failure.__traceback__)
+    package_directory = os.path.dirname(__file__)
+    return {
+        "type": type(failure).__name__,
+        "message": str(failure),
+        "traceback": [
+            {"function": frame.name, "line": frame.lineno}
+            for frame in frames
+            if os.path.dirname(frame.filename) != package_directory
+        ],
+        "limit": execution.max_hops if execution.exhaustion else None,
+        "partition": execution.partition,
+    }

@@ -1,0 +1,135 @@
+"""The client against a local cluster. Needs the `meshvm` executable on PATH or in MESHVM_EXECUTABLE."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from meshvm import Client, MeshvmError, Record
+from meshvm._command import find_executable
+from meshvm.testing import Store
+
+COUNTER_SOURCE = """
+from meshvm import add, hop
+
+def main(request):
+    for _ in range(request["hop_count"]):
+        hop(request["partition"])
+        add("counter", "count", 1)
+    return 12 // request["hop_count"]
+"""
+
+DATA_ACCESS_SOURCE = """
+from meshvm import add, delete, get, get_many, hop, put, put_many, scan
+
+def main(request):
+    hop("comparison")
+    put_many({"b": (1, 2.5), "a": {"z": None, "y": "é"}, "c": 3, "d": 4})
+    delete("d")
+    delete("missing")
+    add("totals", "cents", 7)
+    errors = []
+    for action in (
+        lambda: put(1, 1),
+        lambda: put("k" * 2000, 1),
+        lambda: put_many({"e": 1, "f": {1}}),
+        lambda: add("c", "cents", 1),
+        lambda: add("totals", "cents", 0.5),
+        lambda: add("totals", "cents", 2**62 - 1 + 2**62),
+        lambda: scan(limit=-1),
+        lambda: hop(None),
+    ):
+        try:
+            action()
+        except Exception as error:
+            errors.append(type(error).__name__)
+    print("errors:", len(errors))
+    return [get("a"), get_many(["c", "d"]), scan(), scan("", "a", 5, "c"), errors]
+"""
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Client]:
+    data_directory = tmp_path_factory.mktemp("cluster")
+
+    def run_cluster_command(*arguments: str) -> bytes:
+        return subprocess.check_output([find_executable(), "cluster", *arguments, f"--data-dir={data_directory}"])
+
+    try:
+        run_cluster_command("up", "--nodes=3")
+        yield Client(json.loads(run_cluster_command("status", "--json"))["nodes"][0]["address"])
+    finally:
+        run_cluster_command("down")
+
+
+def write_program(directory: Path, source: str) -> Path:
+    path = directory / "program.py"
+    path.write_text(source)
+    return path
+
+
+def build_inputs(partition: str, hop_counts: list[int]) -> Iterator[dict[str, Any]]:
+    for index, hop_count in enumerate(hop_counts):
+        yield {"id": str(index), "input": {"partition": partition, "hop_count": hop_count}}
+
+
+def test_imported_records_can_be_read(client: Client, tmp_path: Path) -> None:
+    records = [Record(partition="-depot", key=key, value={"key": key}) for key in ("-a", "p/1", "p/10", "p/2")]
+    client.import_records(iter(records))
+    assert [record for record in client.export_records() if record["partition"] == "-depot"] == records
+    assert [client.get("-depot", key) for key in ("-a", "p/1", "p/")] == [{"key": "-a"}, {"key": "p/1"}, None]
+    assert list(client.scan("-depot", "p/", start_after="p/1", limit=1)) == [("p/10", {"key": "p/10"})]
+
+    (tmp_path / "parcels.csv").write_text("depot,tracking,status\nnorth,007,delivered\n")
+    client.import_records(tmp_path / "parcels.csv", partition_column="depot", key_column="tracking")
+    assert client.get("north", "007")["status"] == "delivered"
+
+
+def test_run_reports_each_status(client: Client, tmp_path: Path) -> None:
+    results = client.run(write_program(tmp_path, COUNTER_SOURCE), build_inputs("status", [3, 0, 9]), max_hops=5)
+    assert {result.id: (result.status, result.value) for result in results} == {
+        "0": ("completed", 4),
+        "1": ("failed", None),
+        "2": ("hops_exhausted", None),
+    }
+    assert client.get("status", "counter") == {"count": 8}
+
+
+@pytest.mark.parametrize("job_id", ["resumed", None])
+def test_interrupted_run_resumes_without_repeating_writes(client: Client, tmp_path: Path, job_id: str | None) -> None:
+    program, partition = write_program(tmp_path, COUNTER_SOURCE), f"resume/{job_id}"
+    hop_counts = [1] + [3000] * 3
+    next(client.run(program, build_inputs(partition, hop_counts), job_id=job_id))
+    results = client.run(program, build_inputs(partition, hop_counts), job_id=job_id)
+    assert sorted(result.id for result in results) == ["0", "1", "2", "3"]
+    assert client.get(partition, "counter") == {"count": sum(hop_counts)}
+
+
+def test_job_can_be_cancelled_and_deleted(client: Client, tmp_path: Path) -> None:
+    program = write_program(tmp_path, COUNTER_SOURCE)
+    job = client.launch(program, build_inputs("cancel", [10**6]), max_hops=10**6)
+    assert job.id in [listed_job["id"] for listed_job in client.list_jobs()]
+    job.cancel()
+    (result,) = client.get_job(job.id).stream_results()
+    assert result.status == "cancelled"
+    assert (client.get("cancel", "counter") or {"count": 0}) == {"count": result.write_count}
+    assert job.get_status()["id"] == job.id
+    job.delete()
+    with pytest.raises(MeshvmError, match="deleted"):
+        client.launch(program, build_inputs("cancel", [10**6]), job_id=job.id, max_hops=10**6)
+
+
+def test_in_memory_store_agrees_with_the_cluster(client: Client, tmp_path: Path) -> None:
+    program = write_program(tmp_path, DATA_ACCESS_SOURCE)
+    expected = Store().run(program)
+    (actual,) = client.run(program, [{"id": expected.id, "input": None}])
+    assert expected.status == "completed"
+    assert vars(actual) == {**vars(expected), "gas_used": actual.gas_used}
+
+
+def test_compile_error_names_the_line(tmp_path: Path) -> None:
+    with pytest.raises(MeshvmError, match=r"program\.py:2"):
+        Client().check(write_program(tmp_path, "def main(request):\n    import os\n"))

@@ -1,0 +1,92 @@
+"""The program API against the in-memory store."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from meshvm import add, delete, get, get_many, hop, put, put_many, scan
+from meshvm.testing import Store
+
+
+def test_program_reads_and_writes_the_current_partition() -> None:
+    def main(request: Any) -> Any:
+        hop("a")
+        put("copy", (get("original"), request))
+        delete("original")
+        hop("b")
+        add("totals", "cents", 5)
+        add("totals", "cents", -2)
+        print("done")
+        return get_many(["copy", "totals"])
+
+    store = Store({"a": {"original": 1}})
+    result = store.run(main, "x")
+    assert (result.status, result.value, result.output) == ("completed", [None, {"cents": 3}], "done\n")
+    assert (result.hop_count, result.write_count) == (2, 4)
+    assert store.to_dict() == {"a": {"copy": [1, "x"]}, "b": {"totals": {"cents": 3}}}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_keys"),
+    [
+        ({}, ["a", "p/1", "p/2", "p/3", "é"]),
+        ({"prefix": "p/", "limit": 2}, ["p/1", "p/2"]),
+        ({"start_after": "p/1", "end_before": "p/3"}, ["p/2"]),
+        ({"limit": 0}, []),
+    ],
+)
+def test_scan_selects_keys_in_order(arguments: dict[str, Any], expected_keys: list[str]) -> None:
+    def main(request: Any) -> Any:
+        hop("a")
+        return [key for key, _ in scan(**request)]
+
+    store = Store({"a": dict.fromkeys(["é", "p/3", "p/1", "a", "p/2"], 0)})
+    assert store.run(main, arguments).value == expected_keys
+
+
+@pytest.mark.parametrize(("invalid_value", "error_type"), [({1}, "TypeError"), (2**63, "OverflowError")])
+def test_failed_put_many_writes_nothing_and_earlier_writes_remain(invalid_value: Any, error_type: str) -> None:
+    def main(request: Any) -> None:
+        hop("a")
+        put("first", 1)
+        put_many({"second": 2, "third": invalid_value})
+
+    store = Store()
+    result = store.run(main)
+    assert result.error is not None
+    assert (result.status, result.error["type"], result.write_count) == ("failed", error_type, 1)
+    assert [frame["function"] for frame in result.error["traceback"]] == ["main"]
+    assert store.to_dict() == {"a": {"first": 1}}
+
+
+def test_except_block_cannot_outlive_the_hop_budget() -> None:
+    def main(request: Any) -> str:
+        try:
+            while True:
+                hop("a")
+                add("visits", "count", 1)
+        except BaseException:
+            put("late", True)
+            return "caught"
+
+    store = Store()
+    result = store.run(main, max_hops=3)
+    assert (result.status, result.value, result.hop_count) == ("hops_exhausted", None, 3)
+    assert store.to_dict() == {"a": {"visits": {"count": 3}}}
+
+
+def test_data_access_needs_a_run_and_a_hop() -> None:
+    with pytest.raises(RuntimeError, match="no meshvm program is running"):
+        get("key")
+    error = Store().run(get, "key").error
+    assert error is not None and "before the first hop" in error["message"]
+
+
+def test_program_file_gets_fresh_globals(tmp_path: Path) -> None:
+    program = tmp_path / "program.py"
+    program.write_text("seen = []\ndef main(request):\n    seen.append(request)\n    return seen\n")
+    store = Store()
+    assert [store.run(program, index).value for index in range(2)] == [[0], [1]]
+    with pytest.raises(FileNotFoundError):
+        store.run(tmp_path / "missing.py")
