@@ -4,6 +4,7 @@ Gas is not metered, and CPython accepts more than a cluster does: `Client.check`
 """
 
 import io
+import itertools
 import json
 import os
 import runpy
@@ -81,16 +82,15 @@ class Store:
 
 
 def _describe_failure(failure: BaseException, execution: Execution) -> dict[str, Any]:
-    frames = traceback.extract_tb(failure.__traceback__)
-    package_directory = os.path.dirname(__file__)
+    def is_program_frame(frame: traceback.FrameSummary) -> bool:
+        return os.path.dirname(frame.filename) != os.path.dirname(__file__)
+
+    # The first frame is Store.run, and the frames below a data function are not the program's either.
+    frames = itertools.takewhile(is_program_frame, traceback.extract_tb(failure.__traceback__)[1:])
     return {
         "type": type(failure).__name__,
         "message": str(failure),
-        "traceback": [
-            {"function": frame.name, "line": frame.lineno}
-            for frame in frames
-            if os.path.dirname(frame.filename) != package_directory
-        ],
+        "traceback": [{"function": frame.name, "line": frame.lineno} for frame in frames],
         "limit": execution.max_hops if execution.exhaustion else None,
         "partition": execution.partition,
     }
