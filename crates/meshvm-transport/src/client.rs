@@ -1,0 +1,126 @@
+//! A client's connection to one node, with many calls in flight.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use meshvm_protocol::{Request, RequestError, Response};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError, connect};
+
+/// Matches a response to its request on one connection.
+pub type CallId = u64;
+
+/// Clones share the socket. It is closed when the last clone and the last unfinished call are dropped.
+#[derive(Clone)]
+pub struct Connection {
+    requests: mpsc::UnboundedSender<(CallId, Request)>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    next_id: CallId,
+    waiting: FxHashMap<CallId, oneshot::Sender<Response>>,
+    failure: Option<TransportError>,
+}
+
+fn lock_calls(calls: &Mutex<Calls>) -> MutexGuard<'_, Calls> {
+    calls.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Forgets its call when it is dropped.
+struct CallGuard {
+    connection: Connection,
+    id: CallId,
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        lock_calls(&self.connection.calls).waiting.remove(&self.id);
+    }
+}
+
+impl Connection {
+    /// Connects to the node at `address` (`HOST:PORT`), or times out. The connection's tasks run on the current runtime.
+    pub async fn connect(address: &str, credentials: Option<&Credentials>) -> Result<Self, TransportError> {
+        let (reader, writer) = connect(address, Role::Client, credentials).await?;
+        let (requests, request_receiver) = mpsc::unbounded_channel();
+        let calls = Arc::<Mutex<Calls>>::default();
+        tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone()));
+        Ok(Self { requests, calls })
+    }
+
+    /// Queues `request` immediately, so requests are sent in call order, whenever their futures are polled.
+    ///
+    /// The caller bounds the calls in flight and applies its own timeout. Dropping the future drops the request if it
+    /// is not sent yet. A request above the frame limit gets [`RequestError::Invalid`].
+    pub fn call(&self, request: Request) -> impl Future<Output = Result<Response, TransportError>> + Send + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let mut calls = lock_calls(&self.calls);
+        let id = calls.next_id;
+        calls.next_id += 1;
+        if calls.failure.is_none() && self.requests.send((id, request)).is_ok() {
+            calls.waiting.insert(id, sender);
+        }
+        drop(calls);
+        let guard = CallGuard { connection: self.clone(), id };
+        async move {
+            let guard = guard;
+            let response = receiver.await;
+            response.map_err(|_| lock_calls(&guard.connection.calls).failure.clone().unwrap_or(TransportError::Closed))
+        }
+    }
+
+    /// Whether the connection has failed, so that every call fails.
+    pub fn is_closed(&self) -> bool {
+        lock_calls(&self.calls).failure.is_some()
+    }
+}
+
+async fn run_connection(
+    reader: FrameReader,
+    writer: FrameWriter,
+    requests: mpsc::UnboundedReceiver<(CallId, Request)>,
+    calls: Arc<Mutex<Calls>>,
+) {
+    let result = tokio::select! {
+        result = send_requests(writer, requests, &calls) => result,
+        result = receive_responses(reader, &calls) => result,
+    };
+    let mut calls = lock_calls(&calls);
+    calls.failure = Some(result.err().unwrap_or(TransportError::Closed));
+    calls.waiting.clear();
+}
+
+async fn send_requests(
+    mut writer: FrameWriter,
+    mut requests: mpsc::UnboundedReceiver<(CallId, Request)>,
+    calls: &Mutex<Calls>,
+) -> Result<(), TransportError> {
+    while let Some(call) = requests.recv().await {
+        let is_awaited = lock_calls(calls).waiting.contains_key(&call.0);
+        if is_awaited && let Err(error) = writer.push(&call) {
+            complete_call(calls, call.0, Response::Error(RequestError::Invalid(error.to_string())));
+        }
+        drop(call);
+        if writer.is_full() || requests.is_empty() {
+            writer.flush().await?;
+        }
+    }
+    Ok(())
+}
+
+async fn receive_responses(mut reader: FrameReader, calls: &Mutex<Calls>) -> Result<(), TransportError> {
+    loop {
+        let (id, response) = reader.read().await?;
+        complete_call(calls, id, response);
+    }
+}
+
+fn complete_call(calls: &Mutex<Calls>, id: CallId, response: Response) {
+    let sender = lock_calls(calls).waiting.remove(&id);
+    if let Some(sender) = sender {
+        let _ = sender.send(response);
+    }
+}

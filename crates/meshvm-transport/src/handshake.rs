@@ -1,0 +1,228 @@
+//! Opens and accepts connections.
+//!
+//! The initiator sends [`MAGIC`], its wire version and a [`Hello`] frame, inside TLS if it has credentials. The node
+//! answers with a `Result<(), String>` frame. The preamble and the answer are the same in every wire version.
+
+use std::io::{self, Cursor};
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterId, NodeId, WIRE_VERSION};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, TransportError, WriteHalf};
+
+/// The first byte starts neither an HTTP request nor a TLS record.
+const MAGIC: [u8; 4] = *b"\x89MVM";
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
+const HELLO_BYTES_MAX: usize = 4096;
+/// Allows one retransmitted SYN. A fresh attempt then notices a healed partition sooner than TCP's backoff does.
+const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long data for a peer may stay unacknowledged before the connection is replaced.
+#[cfg(target_os = "linux")]
+const PEER_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const REFUSAL_LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+const PLAINTEXT_HTTP_REFUSAL: &[u8] =
+    b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\nThis node requires HTTPS and a bearer token.\n";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerHello {
+    pub cluster_id: ClusterId,
+    pub source: NodeId,
+    pub destination: NodeId,
+    pub lane: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Client,
+    Peer(PeerHello),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Hello {
+    Client { token: Option<String> },
+    Peer(PeerHello),
+}
+
+/// What [`accept`] checks a connection against.
+#[derive(Clone, Debug)]
+pub struct ServerIdentity {
+    pub cluster_id: ClusterId,
+    pub node: NodeId,
+    pub credentials: Option<Credentials>,
+}
+
+pub type HttpStream = Join<ReadHalf, WriteHalf>;
+
+pub enum Accepted {
+    Frames(Role, FrameReader, FrameWriter),
+    /// No byte of the request is consumed. The caller checks the bearer token.
+    Http(HttpStream),
+}
+
+/// Connects to the node at `address` (`HOST:PORT`) and completes the handshake, or times out.
+pub async fn connect(
+    address: &str,
+    role: Role,
+    credentials: Option<&Credentials>,
+) -> Result<(FrameReader, FrameWriter), TransportError> {
+    let socket = run_with_timeout(TCP_CONNECT_TIMEOUT, "connecting", TcpStream::connect(address)).await??;
+    configure_socket(&socket)?;
+    #[cfg(target_os = "linux")]
+    if role != Role::Client {
+        SockRef::from(&socket).set_tcp_user_timeout(Some(PEER_ACKNOWLEDGEMENT_TIMEOUT))?;
+    }
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", send_hello(socket, role, credentials)).await?
+}
+
+async fn send_hello(
+    socket: TcpStream,
+    role: Role,
+    credentials: Option<&Credentials>,
+) -> Result<(FrameReader, FrameWriter), TransportError> {
+    let (read_half, write_half) = match credentials {
+        // Boxing keeps the TLS state out of every caller's future.
+        Some(credentials) => split_stream(Box::pin(credentials.connect(socket)).await?),
+        None => split_socket(socket),
+    };
+    let (mut reader, mut writer) = (FrameReader::new(read_half), FrameWriter::new(write_half));
+    let hello = match role {
+        Role::Client => Hello::Client { token: credentials.map(|credentials| credentials.token().to_owned()) },
+        Role::Peer(hello) => Hello::Peer(hello),
+    };
+    writer.push_unframed(&[MAGIC, WIRE_VERSION.to_le_bytes()].concat());
+    writer.send(&hello).await?;
+    match reader.read::<Result<(), String>>().await {
+        Ok(answer) => answer.map(|()| (reader, writer)).map_err(TransportError::Refused),
+        Err(TransportError::FrameTooLarge { .. } | TransportError::ChecksumMismatch { .. }) => {
+            Err(TransportError::Refused("the server is not a meshvm node".to_owned()))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Identifies the protocol on `socket` and completes the handshake, or times out.
+pub async fn accept(socket: TcpStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
+    configure_socket(&socket)?;
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", receive_hello(socket, identity)).await?
+}
+
+async fn receive_hello(socket: TcpStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
+    let mut has_node_certificate = false;
+    let (mut read_half, write_half) = if let Some(credentials) = &identity.credentials {
+        let mut first_byte = [0];
+        if socket.peek(&mut first_byte).await? == 0 {
+            return Err(TransportError::Closed);
+        }
+        if first_byte != [TLS_HANDSHAKE_BYTE] {
+            return Err(refuse_plaintext(socket, first_byte[0]).await);
+        }
+        let stream = Box::pin(credentials.accept(socket)).await?;
+        has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
+        split_stream(stream)
+    } else {
+        split_socket(socket)
+    };
+
+    let first_byte = read_half.read_u8().await?;
+    if first_byte.is_ascii_uppercase() {
+        let read_half: ReadHalf = Box::new(Cursor::new([first_byte]).chain(read_half));
+        return Ok(Accepted::Http(tokio::io::join(read_half, write_half)));
+    }
+    let mut preamble = [first_byte; 8];
+    read_half.read_exact(&mut preamble[1..]).await?;
+    if !preamble.starts_with(&MAGIC) {
+        let reason = match first_byte {
+            TLS_HANDSHAKE_BYTE => "the other side uses TLS, but this node has no credentials".to_owned(),
+            _ => format!("the first bytes, {preamble:02x?}, are neither the meshvm protocol nor HTTP"),
+        };
+        return Err(refuse(read_half, write_half, reason).await);
+    }
+    let version = (u64::from_le_bytes(preamble) >> 32) as u32;
+    if version != WIRE_VERSION {
+        let reason = format!("node {} has wire version {WIRE_VERSION}, but the other side {version}", identity.node);
+        return Err(refuse(read_half, write_half, reason).await);
+    }
+
+    let mut reader = FrameReader::new(read_half);
+    reader.length_max = HELLO_BYTES_MAX;
+    let hello = reader.read().await?;
+    reader.length_max = FRAME_BYTES_MAX;
+    let verdict = check_hello(hello, identity, has_node_certificate);
+    let mut writer = FrameWriter::new(write_half);
+    writer.send(&verdict.as_ref().map(|_| ())).await?;
+    Ok(Accepted::Frames(verdict.map_err(TransportError::Refused)?, reader, writer))
+}
+
+fn check_hello(hello: Hello, identity: &ServerIdentity, has_node_certificate: bool) -> Result<Role, String> {
+    let ServerIdentity { cluster_id, node, credentials } = identity;
+    match hello {
+        Hello::Client { token } => match credentials {
+            Some(credentials) if !token.is_some_and(|token| credentials.is_token_valid(&token)) => {
+                Err("the token is not this cluster's token".to_owned())
+            }
+            _ => Ok(Role::Client),
+        },
+        Hello::Peer(_) if credentials.is_some() && !has_node_certificate => {
+            Err("a peer must present the cluster's node certificate".to_owned())
+        }
+        Hello::Peer(peer) if peer.cluster_id != *cluster_id => {
+            Err(format!("node {node} belongs to cluster {cluster_id}, not to cluster {}", peer.cluster_id))
+        }
+        Hello::Peer(peer) if peer.destination != *node => {
+            Err(format!("this address belongs to node {node}, not to node {}", peer.destination))
+        }
+        Hello::Peer(peer) => Ok(Role::Peer(peer)),
+    }
+}
+
+async fn refuse_plaintext(socket: TcpStream, first_byte: u8) -> TransportError {
+    let reason = "this node requires TLS; use the cluster's credentials".to_owned();
+    let (read_half, mut write_half) = split_socket(socket);
+    if !first_byte.is_ascii_uppercase() {
+        return refuse(read_half, write_half, reason).await;
+    }
+    let _ = write_half.write_all(PLAINTEXT_HTTP_REFUSAL).await;
+    drop(write_half);
+    discard_input(read_half).await;
+    TransportError::Refused(reason)
+}
+
+/// Sends `reason`, if the other side still listens.
+async fn refuse(read_half: ReadHalf, write_half: WriteHalf, reason: String) -> TransportError {
+    let _ = FrameWriter::new(write_half).send(&Err::<(), _>(&reason)).await;
+    discard_input(read_half).await;
+    TransportError::Refused(reason)
+}
+
+/// Closing a socket with unread input sends a reset, which can destroy the refusal before it is read.
+async fn discard_input(mut read_half: ReadHalf) {
+    let _ = timeout(REFUSAL_LINGER_TIMEOUT, tokio::io::copy(&mut read_half, &mut tokio::io::sink())).await;
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL / 4);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}
+
+async fn run_with_timeout<T>(duration: Duration, activity: &str, future: impl Future<Output = T>) -> io::Result<T> {
+    let describe = |_| io::Error::new(io::ErrorKind::TimedOut, format!("{activity} timed out after {duration:?}"));
+    timeout(duration, future).await.map_err(describe)
+}
+
+fn split_socket(socket: TcpStream) -> (ReadHalf, WriteHalf) {
+    let (read_half, write_half) = socket.into_split();
+    (Box::new(read_half), Box::new(write_half))
+}
+
+fn split_stream(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (ReadHalf, WriteHalf) {
+    let (read_half, write_half) = tokio::io::split(stream);
+    (Box::new(read_half), Box::new(write_half))
+}

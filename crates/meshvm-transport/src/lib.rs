@@ -1,0 +1,16 @@
+//! The connections of meshvm: framing, handshake, TLS and multiplexed client calls.
+//!
+//! A connection starts with [`connect`] on one side and [`accept`] on the other, and then carries checksummed
+//! postcard frames. A client sends `(call id, Request)` and receives `(call id, Response)`; see [`Connection`].
+
+mod client;
+mod credentials;
+mod error;
+mod frame;
+mod handshake;
+
+pub use client::{CallId, Connection};
+pub use credentials::{Credentials, CredentialsError, create_credentials};
+pub use error::TransportError;
+pub use frame::{FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, WriteHalf};
+pub use handshake::{Accepted, HttpStream, PeerHello, Role, ServerIdentity, accept, connect};
