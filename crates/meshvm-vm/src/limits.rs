@@ -1,0 +1,18 @@
+//! The limits that apply to every program, besides its budget and those of the host interface.
+
+/// The maximum length of the image of a program at a hop.
+pub const STATE_BYTES_MAX: usize = 8 << 20;
+/// The maximum size of the reachable objects during a stop, and so of any one object.
+pub const MEMORY_BYTES_MAX: usize = 64 << 20;
+/// The maximum length of a launch input.
+pub const INPUT_BYTES_MAX: usize = 64 << 20;
+/// The maximum number of frames on the call stack.
+pub const CALL_DEPTH_MAX: usize = 1000;
+/// The maximum sum of the lengths of the keys and values that one stop writes.
+pub const STOP_WRITE_BYTES_MAX: usize = 16 << 20;
+/// The maximum length of an encoded return value.
+pub const RESULT_BYTES_MAX: usize = 8 << 20;
+/// The length after which the output of `print` is truncated.
+pub const OUTPUT_BYTES_MAX: usize = 64 << 10;
+/// The maximum nesting of the containers that are compared, hashed or converted to text.
+pub(crate) const NESTING_MAX: usize = 400;

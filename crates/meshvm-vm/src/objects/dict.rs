@@ -1,0 +1,274 @@
+//! Dicts and sets: entries in insertion order, searched linearly when few and through a hash index otherwise.
+//!
+//! A set is a dict whose values are zero. A removed entry has an unbound key until the next resize.
+
+use crate::fault::{Result, new_corruption_error};
+use crate::heap::Heap;
+use crate::value::{Block, Kind, Value};
+
+const COUNTS_FIELD: usize = 0;
+const ENTRIES_FIELD: usize = 1;
+const INDEX_FIELD: usize = 2;
+const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
+/// The width of each of the two counts, and of the entry number in a bucket. A bucket's other 8 bits are hash bits.
+const COUNT_BITS: u32 = 24;
+const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
+const BUCKET_BYTES: usize = 4;
+
+/// The fields of a decoded dict.
+#[derive(Clone, Copy)]
+struct Table {
+    length: usize,
+    /// The number of entries, including removed ones.
+    used_count: usize,
+    entries: Block,
+    /// The number of occupied buckets, followed by a power of two of buckets; zero if there is no index.
+    index: Value,
+}
+
+impl Table {
+    fn get_bucket_count(self) -> usize {
+        (self.index.to_span().length / BUCKET_BYTES).saturating_sub(1)
+    }
+}
+
+fn get_bucket_tag(hash: u64) -> usize {
+    ((hash >> 56) as usize) << COUNT_BITS
+}
+
+impl Heap {
+    /// An empty dict, set or frozenset with room for `capacity` entries.
+    pub(crate) fn new_table(&mut self, kind: Kind, capacity: usize) -> Result<Value> {
+        let dict = self.new_object(kind, &[Value::ZERO, Value::from_block(Kind::Storage, Block::default()), Value::ZERO])?;
+        if capacity > 0 {
+            let entries = self.allocate(capacity.saturating_mul(2))?;
+            self.set_entries(dict, entries, 0)?;
+        }
+        Ok(dict)
+    }
+
+    #[inline]
+    fn get_table(&mut self, dict: Value) -> Result<Table> {
+        if self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Document) {
+            self.decode_dict(dict)?;
+        }
+        let [counts, entries, index] = self.read_fields(dict)?;
+        let (counts, entries) = (counts.to_usize(), entries.to_block());
+        Ok(Table { length: counts & COUNT_MASK, used_count: counts >> COUNT_BITS, entries, index })
+    }
+
+    fn set_counts(&mut self, dict: Value, length: usize, used_count: usize) -> Result<()> {
+        self.store_field(dict, COUNTS_FIELD, Value::from_usize(used_count << COUNT_BITS | length))
+    }
+
+    pub(crate) fn get_dict_length(&self, dict: Value) -> Result<usize> {
+        Ok(self.read_fields::<1>(dict)?[COUNTS_FIELD].to_usize() & COUNT_MASK)
+    }
+
+    /// A value that changes when a key is added or removed.
+    pub(crate) fn get_dict_version(&mut self, dict: Value) -> Result<Value> {
+        self.get_table(dict)?;
+        Ok(self.read_fields::<1>(dict)?[COUNTS_FIELD])
+    }
+
+    /// Alternating keys and values, including those of removed entries. The block is within the heap.
+    pub(crate) fn get_entry_block(&mut self, dict: Value) -> Result<Block> {
+        let table = self.get_table(dict)?;
+        let block = Block { offset: table.entries.offset, length: 2 * table.used_count };
+        self.read(block)?;
+        Ok(block)
+    }
+
+    /// The keys and values of a dict, a view or a set.
+    pub(crate) fn collect_entries(&mut self, dict: Value) -> Result<Vec<(Value, Value)>> {
+        let block = self.get_entry_block(dict)?;
+        self.charge(4 + block.length)?;
+        let entries = self.read(block)?.chunks_exact(2).map(|entry| (entry[0], entry[1]));
+        Ok(entries.filter(|(key, _)| *key != Value::UNBOUND).collect())
+    }
+
+    /// Makes `entries`, which starts with `length` distinct entries, the storage of `dict`.
+    pub(crate) fn set_entries(&mut self, dict: Value, entries: Block, length: usize) -> Result<()> {
+        let capacity = entries.length / 2;
+        let mut index = Value::ZERO;
+        if capacity > LINEAR_SEARCH_CAPACITY_MAX {
+            let bucket_count = (capacity + capacity / 2).next_power_of_two();
+            index = Value::from_span(Kind::HashIndex, self.allocate_span((1 + bucket_count) * BUCKET_BYTES)?);
+            let table = Table { length, used_count: length, entries, index };
+            for entry_index in 0..length {
+                let hash = self.hash_value(self.load(entries.offset + 2 * entry_index)?)?;
+                self.insert_bucket(table, hash, entry_index)?;
+            }
+        }
+        self.store_field(dict, ENTRIES_FIELD, Value::from_block(Kind::Storage, entries))?;
+        self.store_field(dict, INDEX_FIELD, index)?;
+        self.set_counts(dict, length, length)
+    }
+
+    #[inline]
+    fn read_index(&self, table: Table, position: usize) -> Result<usize> {
+        let index: &[u32] = bytemuck::cast_slice(&self.words);
+        let word = index.get(table.index.to_span().offset / BUCKET_BYTES + position);
+        word.map(|word| *word as usize).ok_or_else(new_corruption_error)
+    }
+
+    fn write_index(&mut self, table: Table, position: usize, content: usize) -> Result<()> {
+        let index: &mut [u32] = bytemuck::cast_slice_mut(&mut self.words);
+        let word = index.get_mut(table.index.to_span().offset / BUCKET_BYTES + position);
+        word.map(|word| *word = content as u32).ok_or_else(new_corruption_error)
+    }
+
+    fn insert_bucket(&mut self, table: Table, hash: u64, entry_index: usize) -> Result<()> {
+        let mask = table.get_bucket_count().saturating_sub(1);
+        for probe in 0..=mask {
+            self.charge(2)?;
+            let position = 1 + ((hash as usize).wrapping_add(probe) & mask);
+            if self.read_index(table, position)? == 0 {
+                self.write_index(table, position, get_bucket_tag(hash) | (entry_index + 1))?;
+                return self.write_index(table, 0, self.read_index(table, 0)? + 1);
+            }
+        }
+        Err(new_corruption_error())
+    }
+
+    /// The heap offset of the entry of `key`. `depth` is the nesting of the comparison that this search is part of.
+    #[inline]
+    fn find_entry(&mut self, table: Table, key: Value, depth: usize) -> Result<Option<usize>> {
+        if table.index == Value::ZERO {
+            if key.is_block() {
+                // Raises TypeError for an unhashable key.
+                self.hash_value(key)?;
+            }
+            self.charge(2 + table.used_count / 2)?;
+            for offset in (0..table.used_count).map(|entry_index| table.entries.offset + 2 * entry_index) {
+                if self.is_same_item(self.load(offset)?, key, depth)? {
+                    return Ok(Some(offset));
+                }
+            }
+            return Ok(None);
+        }
+        let hash = self.hash_value(key)?;
+        let mask = table.get_bucket_count().saturating_sub(1);
+        for probe in 0..=mask {
+            self.charge(2)?;
+            let bucket = self.read_index(table, 1 + ((hash as usize).wrapping_add(probe) & mask))?;
+            if bucket == 0 {
+                break;
+            }
+            let entry_index = (bucket & COUNT_MASK).wrapping_sub(1);
+            if bucket & !COUNT_MASK == get_bucket_tag(hash) && entry_index < table.used_count {
+                let offset = table.entries.offset + 2 * entry_index;
+                if self.is_same_item(self.load(offset)?, key, depth)? {
+                    return Ok(Some(offset));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// `dict.get(key)`, also for a set.
+    #[inline]
+    pub(crate) fn get_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
+        match self.find_encoded_field(dict, key)? {
+            Some(field) => Ok(field.to_option()),
+            None => self.get_nested_dict_item(dict, key, 0),
+        }
+    }
+
+    pub(super) fn get_nested_dict_item(&mut self, dict: Value, key: Value, depth: usize) -> Result<Option<Value>> {
+        let table = self.get_table(dict)?;
+        self.find_entry(table, key, depth)?.map(|offset| self.load(offset + 1)).transpose()
+    }
+
+    pub(crate) fn set_dict_item(&mut self, dict: Value, key: Value, value: Value) -> Result<()> {
+        let mut table = self.get_table(dict)?;
+        if let Some(offset) = self.find_entry(table, key, 0)? {
+            return self.store(offset + 1, value);
+        }
+        let capacity = table.entries.length / 2;
+        if table.used_count >= capacity || (table.index != Value::ZERO && self.read_index(table, 0)? >= capacity) {
+            let entries = self.allocate(2 * (2 * table.length).max(4))?;
+            let length = self.copy_entries(dict, entries)?;
+            self.discard_entries(dict)?;
+            self.set_entries(dict, entries, length)?;
+            table = self.get_table(dict)?;
+        }
+        if table.index != Value::ZERO {
+            let hash = self.hash_value(key)?;
+            self.insert_bucket(table, hash, table.used_count)?;
+        }
+        self.store(table.entries.offset + 2 * table.used_count, key)?;
+        self.store(table.entries.offset + 2 * table.used_count + 1, value)?;
+        self.set_counts(dict, table.length + 1, table.used_count + 1)
+    }
+
+    pub(crate) fn add_set_item(&mut self, set: Value, item: Value) -> Result<()> {
+        self.set_dict_item(set, item, Value::ZERO)
+    }
+
+    /// Copies the entries that have not been removed into the new block `destination`, and returns their number.
+    fn copy_entries(&mut self, dict: Value, destination: Block) -> Result<usize> {
+        let source = self.get_entry_block(dict)?;
+        self.charge(source.length / 2)?;
+        let mut length = 0;
+        for offset in source.to_range().step_by(2) {
+            if self.load(offset)? != Value::UNBOUND {
+                self.store(destination.offset + 2 * length, self.load(offset)?)?;
+                self.store(destination.offset + 2 * length + 1, self.load(offset + 1)?)?;
+                length += 1;
+            }
+        }
+        Ok(length)
+    }
+
+    /// Zeroes entries that are about to be replaced: they may be in the remembered set, and keep their objects alive.
+    fn discard_entries(&mut self, dict: Value) -> Result<()> {
+        let entries = self.get_entry_block(dict)?;
+        self.charge(entries.length / 2)?;
+        self.modify(entries)?.fill(Value::ZERO);
+        Ok(())
+    }
+
+    /// A new dict, set or frozenset with the entries of `source`.
+    pub(crate) fn copy_table(&mut self, kind: Kind, source: Value) -> Result<Value> {
+        let length = self.get_table(source)?.length;
+        let copy = self.new_table(kind, 0)?;
+        let entries = self.allocate(2 * length)?;
+        let length = self.copy_entries(source, entries)?;
+        self.set_entries(copy, entries, length)?;
+        Ok(copy)
+    }
+
+    /// Gives `destination` the entries of `source`, which must not be used afterwards.
+    pub(crate) fn move_table(&mut self, source: Value, destination: Value) -> Result<()> {
+        self.discard_entries(destination)?;
+        self.copy_block(Block { length: 3, ..source.to_block() }, destination.to_block().offset)
+    }
+
+    /// Removes `key`, and returns its value.
+    pub(crate) fn remove_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
+        let table = self.get_table(dict)?;
+        let Some(offset) = self.find_entry(table, key, 0)? else { return Ok(None) };
+        let value = self.load(offset + 1)?;
+        self.store(offset, Value::UNBOUND)?;
+        self.store(offset + 1, Value::ZERO)?;
+        self.set_counts(dict, table.length.saturating_sub(1), table.used_count)?;
+        Ok(Some(value))
+    }
+
+    /// Removes and returns the entry that was added last.
+    pub(crate) fn pop_last_entry(&mut self, dict: Value) -> Result<Option<(Value, Value)>> {
+        let table = self.get_table(dict)?;
+        for entry_index in (0..table.used_count).rev() {
+            self.charge(1)?;
+            let entry = self.modify(Block { offset: table.entries.offset + 2 * entry_index, length: 2 })?;
+            let (key, value) = (entry[0], entry[1]);
+            if key != Value::UNBOUND {
+                entry.fill(Value::ZERO);
+                self.set_counts(dict, table.length.saturating_sub(1), entry_index)?;
+                return Ok(Some((key, value)));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,119 @@
+//! Exception classes and objects.
+
+use crate::fault::{Fault, Result};
+use crate::heap::Heap;
+use crate::value::{Kind, Value};
+
+macro_rules! define_exception_classes {
+    ($($name:ident: $base:ident,)*) => {
+        /// The built-in exception classes. Their order is part of the state format.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub(crate) enum ExceptionClass { $($name,)* }
+
+        const CLASSES: &[(ExceptionClass, &str, ExceptionClass)] =
+            &[$((ExceptionClass::$name, stringify!($name), ExceptionClass::$base),)*];
+    };
+}
+
+define_exception_classes! {
+    BaseException: BaseException,
+    Exception: BaseException,
+    ArithmeticError: Exception,
+    OverflowError: ArithmeticError,
+    ZeroDivisionError: ArithmeticError,
+    FloatingPointError: ArithmeticError,
+    AssertionError: Exception,
+    AttributeError: Exception,
+    LookupError: Exception,
+    IndexError: LookupError,
+    KeyError: LookupError,
+    MemoryError: Exception,
+    NameError: Exception,
+    UnboundLocalError: NameError,
+    RuntimeError: Exception,
+    NotImplementedError: RuntimeError,
+    RecursionError: RuntimeError,
+    StopIteration: Exception,
+    TypeError: Exception,
+    ValueError: Exception,
+    UnicodeError: ValueError,
+    UnicodeDecodeError: UnicodeError,
+    UnicodeEncodeError: UnicodeError,
+    OSError: Exception,
+    PermissionError: OSError,
+    TimeoutError: OSError,
+}
+
+/// The payload of the first class that a module defines.
+const MODULE_CLASS_START: u32 = 256;
+const TRACEBACK_FIELD: usize = 2;
+
+impl ExceptionClass {
+    pub(crate) fn from_name(name: &str) -> Option<Self> {
+        CLASSES.iter().find(|class| class.1 == name).map(|class| class.0)
+    }
+
+    pub(crate) const fn to_value(self) -> Value {
+        Value::from_payload(Kind::ExceptionClass, self as u32)
+    }
+
+    /// The value of `Symbols::exception_classes[index]`.
+    pub(crate) fn get_module_class(index: usize) -> Value {
+        Value::from_payload(Kind::ExceptionClass, MODULE_CLASS_START + index as u32)
+    }
+}
+
+impl Heap {
+    /// The name and the base of `class`. `BaseException` is its own base.
+    fn get_class_definition(&self, class: Value) -> (&str, Value) {
+        let payload = class.to_payload();
+        let definition = match payload.checked_sub(MODULE_CLASS_START) {
+            Some(index) => self.symbols.exception_classes.get(index as usize).map(|(name, base)| (&**name, *base)),
+            None => CLASSES.get(payload as usize).map(|(_, name, base)| (*name, base.to_value())),
+        };
+        definition.unwrap_or(("BaseException", ExceptionClass::BaseException.to_value()))
+    }
+
+    pub(crate) fn get_class_name(&self, class: Value) -> &str {
+        self.get_class_definition(class).0
+    }
+
+    pub(crate) fn is_subclass(&self, mut class: Value, ancestor: Value) -> Result<bool> {
+        while class != ancestor && class != ExceptionClass::BaseException.to_value() {
+            self.charge(1)?;
+            class = self.get_class_definition(class).1;
+        }
+        Ok(class == ancestor)
+    }
+
+    pub(crate) fn new_exception(&mut self, class: Value, arguments: &[Value]) -> Result<Value> {
+        let arguments = self.new_tuple(arguments)?;
+        self.new_object(Kind::Exception, &[class, arguments, Value::NONE])
+    }
+
+    /// The class of `exception`, and its `args` tuple.
+    pub(crate) fn get_exception_parts(&self, exception: Value) -> Result<(Value, Value)> {
+        let [class, arguments] = self.read_fields(exception)?;
+        Ok((class, arguments.with_kind(Kind::Tuple)))
+    }
+
+    /// The fault that raises `class(*arguments)`.
+    pub(crate) fn raise(&mut self, class: ExceptionClass, arguments: &[Value]) -> Box<Fault> {
+        self.new_exception(class.to_value(), arguments).map_or_else(|fault| fault, |value| Fault::Raised(value).into())
+    }
+
+    /// Records that `exception` passed through an instruction. A traceback is a linked list, outermost frame first.
+    pub(crate) fn extend_traceback(&mut self, exception: Value, function: usize, address: usize) -> Result<()> {
+        let [_, _, next] = self.read_fields(exception)?;
+        let entry = self.new_tuple(&[Value::from_usize(function), Value::from_usize(address), next])?;
+        self.store_field(exception, TRACEBACK_FIELD, entry)
+    }
+
+    /// The function index and the address of each entry of the traceback. A corrupt traceback may not end.
+    pub(crate) fn iterate_traceback(&self, exception: Value) -> impl Iterator<Item = (usize, usize)> {
+        let read_next = |[_, _, next]: &[Value; 3]| self.try_read_fields(*next).filter(|_| next.has_tag(Kind::Tuple));
+        std::iter::successors(self.try_read_fields(exception), read_next)
+            .skip(1)
+            .map(|[function, address, _]| (function.to_usize(), address.to_usize()))
+    }
+}

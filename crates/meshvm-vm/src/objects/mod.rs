@@ -1,0 +1,17 @@
+//! The layouts and the basic operations of the built-in types, as methods of [`Heap`](crate::heap::Heap).
+
+mod comparison;
+mod dict;
+mod exception;
+mod iterator;
+mod list;
+mod number;
+mod range;
+mod text;
+mod types;
+
+pub(crate) use exception::ExceptionClass;
+pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};
+pub(crate) use number::Number;
+pub(crate) use range::IntRange;
+pub(crate) use types::{get_kind_name, is_set_like};

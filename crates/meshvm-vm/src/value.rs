@@ -1,0 +1,276 @@
+//! The 64-bit representation of a value. It holds offsets, never addresses, so it is valid on every machine.
+//!
+//! | Low bits | Meaning of the other bits |
+//! |---|---|
+//! | `0` | A 63-bit int. |
+//! | `01` | A float with a magnitude between about 1e-77 and 1e77, rotated. |
+//! | `11` | A 6-bit [`Kind`], then an immediate payload, a [`Span`] of bytes or a [`Block`] of values. |
+//!
+//! Objects have no headers: a reference states the kind, offset and length of what it refers to.
+
+use bytemuck::{Pod, Zeroable};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct Value(u64);
+
+/// The type of a value. The discriminants are part of the state format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Kind {
+    /// An unassigned variable or an omitted argument.
+    Unbound = 0,
+    None = 1,
+    Bool = 2,
+    /// A native function or a type. The payload is the hash of its name.
+    Builtin = 3,
+    ExceptionClass = 4,
+    /// A function without computed defaults or captures. The payload is its index.
+    Function = 5,
+
+    Str = 16,
+    Bytes = 17,
+    /// The MessagePack encoding of a list or dict that has not been decoded yet.
+    Document = 18,
+    /// The hash index of a dict.
+    HashIndex = 19,
+
+    /// Boxed as `[high 32 bits, low 32 bits]` if it is not immediate.
+    Int = 24,
+    /// Boxed like `Int`.
+    Float = 25,
+    Tuple = 26,
+    /// `[length, Storage or Document]`.
+    List = 27,
+    /// `[counts, Storage or Document, HashIndex]`. Sets and views have the same layout.
+    Dict = 28,
+    Set = 29,
+    FrozenSet = 30,
+    DictKeys = 31,
+    DictValues = 32,
+    DictItems = 33,
+    /// The items of a list or the entries of a dict, followed by zeros.
+    Storage = 34,
+    /// `[start, stop, step]`.
+    Range = 35,
+    /// `[value]`.
+    Cell = 36,
+    /// `[function index, computed defaults.., captures..]`.
+    Closure = 37,
+    /// `[Builtin, receiver]`.
+    BoundMethod = 38,
+    /// `[class, args, traceback]`.
+    Exception = 39,
+    /// `[function index, address or status, buffered items, registers..]`.
+    Generator = 40,
+    /// `[mode, ..]`, see `objects::iterator`.
+    Iterator = 41,
+    /// `[Builtin that is its type, ..]`: an object of a library type.
+    Extension = 42,
+}
+
+const KINDS: [Kind; 29] = {
+    use Kind::*;
+    [
+        Unbound, None, Bool, Builtin, ExceptionClass, Function, Str, Bytes, Document, HashIndex, Int, Float, Tuple,
+        List, Dict, Set, FrozenSet, DictKeys, DictValues, DictItems, Storage, Range, Cell, Closure, BoundMethod,
+        Exception, Generator, Iterator, Extension,
+    ]
+};
+
+static KIND_BY_LOW_BYTE: [Kind; 256] = {
+    let mut table = [Kind::Unbound; 256];
+    let mut index = 0;
+    while index < 256 {
+        if index & 1 == 0 {
+            table[index] = Kind::Int;
+        } else if index & 3 == 1 {
+            table[index] = Kind::Float;
+        }
+        index += 1;
+    }
+    index = 0;
+    while index < KINDS.len() {
+        table[KINDS[index].get_tag() as usize] = KINDS[index];
+        index += 1;
+    }
+    table
+};
+
+impl Kind {
+    const fn get_tag(self) -> u8 {
+        (self as u8) << 2 | 3
+    }
+}
+
+/// Consecutive values in the heap. `offset` counts values.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Block {
+    pub offset: usize,
+    pub length: usize,
+}
+
+impl Block {
+    pub(crate) fn to_range(self) -> std::ops::Range<usize> {
+        self.offset..self.offset + self.length
+    }
+}
+
+/// Consecutive bytes in the heap or in the launch input. Spans may overlap, so a slice of a str needs no copy.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Span {
+    pub offset: usize,
+    pub length: usize,
+    pub is_in_input: bool,
+    /// If false, the bytes may still be ASCII.
+    pub is_known_ascii: bool,
+}
+
+/// The exclusive upper bound of the offset and of the length of a span.
+pub(crate) const SPAN_LIMIT: usize = 1 << 27;
+const FLOAT_EXPONENT_BIAS: u64 = 1 << 60;
+
+impl Value {
+    pub(crate) const UNBOUND: Self = Self::from_payload(Kind::Unbound, 0);
+    pub(crate) const NONE: Self = Self::from_payload(Kind::None, 0);
+    pub(crate) const FALSE: Self = Self::from_bool(false);
+    pub(crate) const TRUE: Self = Self::from_bool(true);
+    pub(crate) const ZERO: Self = Self(0);
+    /// Every heap starts with two zeros, which are the box of this value.
+    pub(crate) const FLOAT_ZERO: Self = Self::from_block(Kind::Float, Block { offset: 0, length: 2 });
+    pub(crate) const EMPTY_STR: Self = Self::from_payload(Kind::Str, 1);
+
+    pub(crate) const fn from_payload(kind: Kind, payload: u32) -> Self {
+        Self((payload as u64) << 8 | kind.get_tag() as u64)
+    }
+
+    pub(crate) const fn from_bool(value: bool) -> Self {
+        Self::from_payload(Kind::Bool, value as u32)
+    }
+
+    /// An int that is a length, an index or a count, and so fits in 63 bits.
+    pub(crate) const fn from_usize(value: usize) -> Self {
+        Self((value as u64) << 1)
+    }
+
+    #[inline]
+    pub(crate) fn from_small_int(value: i64) -> Option<Self> {
+        value.checked_add(value).map(Self::from_doubled_int)
+    }
+
+    /// The int `doubled / 2`. Immediate ints are added and compared in this form.
+    #[inline]
+    pub(crate) const fn from_doubled_int(doubled: i64) -> Self {
+        Self(doubled as u64)
+    }
+
+    #[inline]
+    pub(crate) fn from_immediate_float(value: f64) -> Option<Self> {
+        let rotated = value.to_bits().wrapping_sub(FLOAT_EXPONENT_BIAS).rotate_left(3);
+        if rotated & 3 == 1 { Some(Self(rotated)) } else { (value.to_bits() == 0).then_some(Self::FLOAT_ZERO) }
+    }
+
+    #[inline]
+    pub(crate) const fn from_block(kind: Kind, block: Block) -> Self {
+        Self((block.length as u64) << 32 | (block.offset as u64) << 8 | kind.get_tag() as u64)
+    }
+
+    #[inline]
+    pub(crate) const fn from_span(kind: Kind, span: Span) -> Self {
+        let flags = (span.is_in_input as u64) << 9 | (span.is_known_ascii as u64) << 8;
+        Self((span.length as u64) << 37 | (span.offset as u64) << 10 | flags | kind.get_tag() as u64)
+    }
+
+    #[inline]
+    pub(crate) fn kind(self) -> Kind {
+        KIND_BY_LOW_BYTE[self.0 as u8 as usize]
+    }
+
+    /// Whether the kind is `kind`. For `Int` and `Float`, whether the value is boxed.
+    #[inline]
+    pub(crate) fn has_tag(self, kind: Kind) -> bool {
+        self.0 as u8 == kind.get_tag()
+    }
+
+    /// The same span or block with another kind.
+    pub(crate) fn with_kind(self, kind: Kind) -> Self {
+        Self(self.0 & !0xff | kind.get_tag() as u64)
+    }
+
+    /// The same reference to a block that has moved to `offset`.
+    pub(crate) fn with_block_offset(self, offset: usize) -> Self {
+        Self(self.0 & !0xffff_ff00 | (offset as u64) << 8)
+    }
+
+    /// The same reference to a span that has moved to `offset` in the heap.
+    pub(crate) fn with_span_offset(self, offset: usize) -> Self {
+        Self(self.0 & !((1 << 37) - (1 << 9)) | (offset as u64) << 10)
+    }
+
+    /// Whether this is an omitted argument or `None`.
+    pub(crate) fn is_missing_or_none(self) -> bool {
+        self == Self::UNBOUND || self == Self::NONE
+    }
+
+    /// `None` for an omitted argument.
+    pub(crate) fn to_option(self) -> Option<Self> {
+        (self != Self::UNBOUND).then_some(self)
+    }
+
+    #[inline]
+    pub(crate) fn is_block(self) -> bool {
+        self.0 & 3 == 3 && self.0 as u8 >= Kind::Int.get_tag()
+    }
+
+    /// Whether this is a span or a block.
+    #[inline]
+    pub(crate) fn is_reference(self) -> bool {
+        self.0 & 3 == 3 && self.0 as u8 >= Kind::Str.get_tag()
+    }
+
+    #[inline]
+    pub(crate) fn to_payload(self) -> u32 {
+        (self.0 >> 8) as u32
+    }
+
+    #[inline]
+    pub(crate) fn to_small_int(self) -> Option<i64> {
+        (self.0 & 1 == 0).then_some(self.0 as i64 >> 1)
+    }
+
+    /// Twice the values of `self` and `other`, if both are immediate ints.
+    #[inline]
+    pub(crate) fn to_doubled_ints(self, other: Self) -> Option<(i64, i64)> {
+        ((self.0 | other.0) & 1 == 0).then_some((self.0 as i64, other.0 as i64))
+    }
+
+    /// The inverse of [`Self::from_usize`], truncated so that arithmetic on a corrupt field cannot overflow.
+    #[inline]
+    pub(crate) fn to_usize(self) -> usize {
+        (self.0 >> 1) as usize & ((1 << 48) - 1)
+    }
+
+    #[inline]
+    pub(crate) fn to_immediate_float(self) -> Option<f64> {
+        if self.0 & 3 == 1 {
+            Some(f64::from_bits(self.0.rotate_right(3).wrapping_add(FLOAT_EXPONENT_BIAS)))
+        } else {
+            (self == Self::FLOAT_ZERO).then_some(0.0)
+        }
+    }
+
+    #[inline]
+    pub(crate) fn to_block(self) -> Block {
+        Block { offset: (self.0 as u32 >> 8) as usize, length: (self.0 >> 32) as usize }
+    }
+
+    #[inline]
+    pub(crate) fn to_span(self) -> Span {
+        Span {
+            offset: (self.0 >> 10) as usize & (SPAN_LIMIT - 1),
+            length: (self.0 >> 37) as usize,
+            is_in_input: self.0 & 1 << 9 != 0,
+            is_known_ascii: self.0 & 1 << 8 != 0,
+        }
+    }
+}
