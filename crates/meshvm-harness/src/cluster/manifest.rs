@@ -1,0 +1,113 @@
+//! What a local cluster keeps outside its nodes' directories, so that it can restart a node that lost its data.
+
+use std::io::Write;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use meshvm_protocol::{ClusterId, ClusterMap, Member, REPLICA_COUNT};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::Machine;
+
+const MANIFEST_FILE: &str = "cluster.json";
+pub(super) const MEMBERS_FILE: &str = "members.txt";
+/// Below the ephemeral ports, so that no outgoing connection takes the port of a node that is down.
+const PORT_RANGE: Range<u16> = 10_000..32_000;
+/// A node's default memory budget, and as much again for the page cache.
+const MEMORY_BYTES_PER_NODE: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterOptions {
+    pub node_count: usize,
+    pub shard_count: Option<u32>,
+    /// A credentials directory, to turn TLS on.
+    pub credentials: Option<PathBuf>,
+    /// Further arguments of `meshvm node start`, in which `{id}` stands for the node id.
+    pub node_arguments: Vec<String>,
+}
+
+impl ClusterOptions {
+    pub fn new(node_count: usize) -> Self {
+        Self { node_count, shard_count: None, credentials: None, node_arguments: Vec::new() }
+    }
+}
+
+/// Returns one node per two cores, as far as memory allows, and at least 3.
+pub fn choose_node_count(machine: &Machine) -> usize {
+    (machine.core_count / 2).min((machine.available_memory_bytes / MEMORY_BYTES_PER_NODE) as usize).max(REPLICA_COUNT)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ClusterManifest {
+    /// Random, so that two clusters that happen to use the same ports refuse each other.
+    pub(super) cluster_name: String,
+    pub(super) addresses: Vec<String>,
+    pub(super) options: ClusterOptions,
+}
+
+impl ClusterManifest {
+    pub(super) fn generate(mut options: ClusterOptions) -> Result<Self> {
+        options.credentials = options.credentials.map(fs_err::canonicalize).transpose()?;
+        let addresses = find_free_addresses(options.node_count)?;
+        let manifest = Self { cluster_name: format!("local-{:016x}", rand::random::<u64>()), addresses, options };
+        manifest.validate()?;
+        Ok(manifest)
+    }
+
+    pub(super) fn exists(directory: &Path) -> bool {
+        directory.join(MANIFEST_FILE).exists()
+    }
+
+    pub(super) fn load(directory: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists(directory),
+            "{} holds no cluster ({MANIFEST_FILE} is missing); `meshvm cluster up` creates one",
+            directory.display()
+        );
+        let path = directory.join(MANIFEST_FILE);
+        let manifest = serde_json::from_slice(&fs_err::read(&path)?).map_err(anyhow::Error::from);
+        manifest
+            .and_then(|manifest: Self| manifest.validate().map(|()| manifest))
+            .with_context(|| format!("{} is invalid", path.display()))
+    }
+
+    pub(super) fn store(&self, directory: &Path) -> Result<()> {
+        fs_err::create_dir_all(directory)?;
+        replace_file(directory, MEMBERS_FILE, &self.addresses.join("\n"))?;
+        replace_file(directory, MANIFEST_FILE, &serde_json::to_string_pretty(self)?)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let to_member = |address: &String| Member { address: address.clone(), failure_domain: String::new() };
+        ClusterMap::new(
+            ClusterId::default(),
+            self.addresses.iter().map(to_member).collect(),
+            self.options.shard_count,
+        )?;
+        Ok(())
+    }
+}
+
+fn find_free_addresses(address_count: usize) -> Result<Vec<String>> {
+    let mut ports: Vec<_> = PORT_RANGE.collect();
+    ensure!(address_count <= ports.len(), "{address_count} nodes need more than the ports {PORT_RANGE:?}");
+    ports.shuffle(&mut rand::rng());
+    let free_addresses = ports
+        .into_iter()
+        .filter_map(|port| Some(TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok()?.to_string()));
+    let addresses: Vec<_> = free_addresses.take(address_count).collect();
+    ensure!(addresses.len() == address_count, "only {} of {address_count} loopback ports are free", addresses.len());
+    Ok(addresses)
+}
+
+/// Replaces the file atomically and durably.
+fn replace_file(directory: &Path, file_name: &str, content: &str) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file, "{content}")?;
+    file.as_file().sync_all()?;
+    file.persist(directory.join(file_name))?;
+    Ok(fs_err::File::open(directory)?.sync_all()?)
+}

@@ -1,0 +1,193 @@
+//! The health of a cluster, derived from what its nodes report.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use meshvm_protocol::{ClusterMap, Epoch, NodeId, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, ShardId};
+use serde::Serialize;
+
+const QUORUM_SIZE: usize = REPLICA_COUNT / 2 + 1;
+const LISTED_SHARD_COUNT_MAX: usize = 20;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterHealth {
+    /// In hexadecimal.
+    pub cluster_id: String,
+    /// Every shard has a leader and a quorum.
+    pub is_available: bool,
+    /// In addition, every node answers and every replica takes part in its shard.
+    pub is_healthy: bool,
+    pub nodes: Vec<NodeHealth>,
+    pub shards: Vec<ShardHealth>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeHealth {
+    pub id: NodeId,
+    pub address: String,
+    /// Why the node did not answer.
+    pub error: Option<String>,
+    pub leader_count: usize,
+    pub counters: BTreeMap<String, u64>,
+    pub gauges: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ShardHealth {
+    pub id: ShardId,
+    /// The preferred leader first.
+    pub replicas: Vec<NodeId>,
+    /// `None` if the shard is stalled.
+    pub leader: Option<NodeId>,
+    pub epoch: Epoch,
+    /// The stops that the leader has applied since its process started.
+    pub stop_count: u64,
+    /// Why replicas do not take part.
+    pub problems: Vec<String>,
+}
+
+impl ClusterHealth {
+    pub fn assess(map: &ClusterMap, statuses: BTreeMap<NodeId, anyhow::Result<NodeStatus>>) -> Self {
+        let shards: Vec<_> = map.all_shards().map(|shard| assess_shard(map, shard, &statuses)).collect();
+        let nodes: Vec<_> = (statuses.into_iter())
+            .map(|(id, status)| {
+                let error = status.as_ref().err().map(|error| format!("{error:#}"));
+                let (counters, gauges) = status.map(|status| (status.counters, status.gauges)).unwrap_or_default();
+                let leader_count = shards.iter().filter(|shard| shard.leader == Some(id)).count();
+                NodeHealth { id, address: map.members[&id].address.clone(), error, leader_count, counters, gauges }
+            })
+            .collect();
+        Self {
+            cluster_id: format!("{:016x}", map.cluster_id.0),
+            is_available: shards.iter().all(|shard| shard.leader.is_some()),
+            is_healthy: shards.iter().all(ShardHealth::is_healthy) && nodes.iter().all(|node| node.error.is_none()),
+            nodes,
+            shards,
+        }
+    }
+}
+
+impl ShardHealth {
+    pub fn is_healthy(&self) -> bool {
+        self.leader.is_some() && self.problems.is_empty()
+    }
+}
+
+fn assess_shard(
+    map: &ClusterMap,
+    shard: ShardId,
+    statuses: &BTreeMap<NodeId, anyhow::Result<NodeStatus>>,
+) -> ShardHealth {
+    let mut problems = Vec::new();
+    let mut voters: Vec<(NodeId, &ReplicaStatus)> = Vec::new();
+    for &node in map.get_replicas(shard) {
+        let Some(Ok(status)) = statuses.get(&node) else {
+            problems.push(format!("node {node} does not answer"));
+            continue;
+        };
+        let Some(replica) = status.replicas.iter().find(|replica| replica.shard == shard) else {
+            problems.push(format!("node {node} has no replica"));
+            continue;
+        };
+        let is_recovering = replica.role == ReplicaRole::Recovering;
+        let problem = replica.problem.as_deref().or(is_recovering.then_some("recovering"));
+        problems.extend(problem.map(|problem| format!("node {node}: {problem}")));
+        voters.extend((!is_recovering).then_some((node, replica)));
+    }
+    let epoch = voters.iter().map(|(_, replica)| replica.epoch).max().unwrap_or_default();
+    // A leader of an earlier epoch is a zombie, and one without a quorum commits nothing.
+    let leader = (voters.iter().filter(|_| voters.len() >= QUORUM_SIZE))
+        .find(|(_, replica)| replica.role == ReplicaRole::Leader && replica.epoch == epoch);
+    if leader.is_none() && voters.len() >= QUORUM_SIZE {
+        problems.push("no leader is elected".to_owned());
+    }
+    ShardHealth {
+        id: shard,
+        replicas: map.get_replicas(shard).to_vec(),
+        leader: leader.map(|(node, _)| *node),
+        epoch,
+        stop_count: leader.map_or(0, |(_, replica)| replica.stop_count),
+        problems,
+    }
+}
+
+/// A summary line, then the shards that are not healthy, stalled ones first.
+impl fmt::Display for ClusterHealth {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let state = match (self.is_healthy, self.is_available) {
+            (true, _) => "healthy",
+            (false, true) => "degraded",
+            (false, false) => "stalled",
+        };
+        write!(
+            formatter,
+            "The cluster is {state}: {} of {} nodes answer, and {} of {} shards have a leader.",
+            self.nodes.iter().filter(|node| node.error.is_none()).count(),
+            self.nodes.len(),
+            self.shards.iter().filter(|shard| shard.leader.is_some()).count(),
+            self.shards.len(),
+        )?;
+        let mut shards: Vec<_> = self.shards.iter().filter(|shard| !shard.is_healthy()).collect();
+        shards.sort_by_key(|shard| shard.leader.is_some());
+        for shard in shards.iter().take(LISTED_SHARD_COUNT_MAX) {
+            let state = if shard.leader.is_some() { "degraded" } else { "stalled" };
+            write!(formatter, "\n  shard {} is {state}: {}", shard.id, shard.problems.join("; "))?;
+        }
+        if shards.len() > LISTED_SHARD_COUNT_MAX {
+            write!(formatter, "\n  and {} more shards", shards.len() - LISTED_SHARD_COUNT_MAX)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::{ClusterId, Member};
+
+    use super::ReplicaRole::{Follower, Leader, Recovering};
+    use super::*;
+
+    /// Assesses three nodes, each with the given role and epoch on every shard, or unreachable.
+    fn assess_roles(roles: [Option<(ReplicaRole, u64)>; 3]) -> ClusterHealth {
+        let members = (0..3).map(|port| Member { address: format!("host:{port}"), failure_domain: String::new() });
+        let map = ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap();
+        let statuses = map.members.keys().zip(roles).map(|(&node, role)| {
+            let status = role.ok_or_else(|| anyhow::anyhow!("connection refused")).map(|(role, epoch)| {
+                let replicas = map.all_shards().map(|shard| ReplicaStatus {
+                    shard,
+                    role,
+                    epoch: Epoch(epoch),
+                    leader: None,
+                    applied_index: 0,
+                    stop_count: 0,
+                    outbox_length: 0,
+                    problem: (role == Recovering).then(|| "waiting for node 3".to_owned()),
+                });
+                NodeStatus { node, replicas: replicas.collect(), counters: [].into(), gauges: [].into() }
+            });
+            (node, status)
+        });
+        ClusterHealth::assess(&map, statuses.collect())
+    }
+
+    #[test]
+    fn one_missing_replica_degrades_a_shard() {
+        assert!(assess_roles([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]).is_healthy);
+        let health = assess_roles([Some((Leader, 2)), Some((Follower, 2)), None]);
+        assert!(health.is_available && !health.is_healthy);
+    }
+
+    #[test]
+    fn a_leader_without_a_quorum_is_stalled_with_its_reasons() {
+        let health = assess_roles([Some((Leader, 2)), Some((Recovering, 0)), None]);
+        let expected = "shard 0 is stalled: node 2: waiting for node 3; node 3 does not answer";
+        assert!(!health.is_available && health.to_string().contains(expected), "{health}");
+    }
+
+    #[test]
+    fn a_leader_of_an_earlier_epoch_does_not_count() {
+        let health = assess_roles([Some((Leader, 2)), Some((Leader, 3)), Some((Follower, 3))]);
+        assert_eq!(health.shards[0].leader, Some(NodeId(2)));
+        assert!(!assess_roles([Some((Leader, 2)), Some((Follower, 3)), Some((Follower, 3))]).is_available);
+    }
+}

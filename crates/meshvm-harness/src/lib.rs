@@ -1,0 +1,17 @@
+//! What the demo, the benchmarks, the fault checks and the tests share: clusters of local node processes, generated
+//! workloads, and checks of their answers. Every function blocks, so call it outside an async runtime.
+
+mod cluster;
+mod health;
+mod machine;
+mod monitor;
+mod polling;
+mod scope;
+pub mod workload;
+
+pub use cluster::{ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, choose_node_count};
+pub use health::{ClusterHealth, NodeHealth, ShardHealth};
+pub use machine::Machine;
+pub use monitor::Monitor;
+pub use polling::wait_until;
+pub use scope::{TemporaryScope, clean_up_on_signal};

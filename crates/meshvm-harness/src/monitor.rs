@@ -1,0 +1,87 @@
+//! Status queries to the nodes of any cluster.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::{join_all, select_ok};
+use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, Response};
+use meshvm_transport::{Connection, Credentials};
+use tokio::runtime::Runtime;
+
+use crate::ClusterHealth;
+use crate::scope::lock;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Keeps one connection to each node that it has queried.
+pub struct Monitor {
+    seed_addresses: Vec<String>,
+    credentials: Option<Credentials>,
+    connections: Mutex<HashMap<String, Connection>>,
+    runtime: Runtime,
+}
+
+impl Monitor {
+    /// `seed_addresses` are any nodes of the cluster.
+    pub fn new(seed_addresses: Vec<String>, credentials: Option<Credentials>) -> Result<Self> {
+        anyhow::ensure!(!seed_addresses.is_empty(), "seed_addresses is empty");
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok(Self { seed_addresses, credentials, connections: Mutex::default(), runtime })
+    }
+
+    /// Returns the map of the first seed node that answers.
+    pub fn get_cluster_map(&self) -> Result<ClusterMap> {
+        let query_map = |address| async move {
+            match self.call_node(address, Request::GetClusterMap, QUERY_TIMEOUT).await? {
+                Response::ClusterMap(map) => Ok(map),
+                response => bail!("{address} sent {response:?} instead of its cluster map"),
+            }
+        };
+        let mut last_error = None;
+        for addresses in self.seed_addresses.chunks(meshvm_protocol::REPLICA_COUNT) {
+            match self.runtime.block_on(select_ok(addresses.iter().map(|address| Box::pin(query_map(address))))) {
+                Ok((map, _)) => return Ok(map),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        Err(last_error.expect("there is a seed address").context("no node of the cluster answers"))
+    }
+
+    pub fn get_node_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {
+        self.runtime.block_on(self.query_status(address, timeout))
+    }
+
+    /// Queries all members of `map` concurrently.
+    pub fn get_node_statuses(&self, map: &ClusterMap, timeout: Duration) -> BTreeMap<NodeId, Result<NodeStatus>> {
+        let queries = map.members.values().map(|member| self.query_status(&member.address, timeout));
+        map.members.keys().copied().zip(self.runtime.block_on(join_all(queries))).collect()
+    }
+
+    pub fn get_health(&self) -> Result<ClusterHealth> {
+        let map = self.get_cluster_map()?;
+        Ok(ClusterHealth::assess(&map, self.get_node_statuses(&map, QUERY_TIMEOUT)))
+    }
+
+    async fn query_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {
+        match self.call_node(address, Request::GetNodeStatus, timeout).await? {
+            Response::NodeStatus(status) => Ok(status),
+            response => bail!("{address} sent {response:?} instead of its status"),
+        }
+    }
+
+    async fn call_node(&self, address: &str, request: Request, timeout: Duration) -> Result<Response> {
+        let call = async {
+            let open_connection = lock(&self.connections).get(address).filter(|open| !open.is_closed()).cloned();
+            let connection = match open_connection {
+                Some(connection) => connection,
+                None => Connection::connect(address, self.credentials.as_ref()).await?,
+            };
+            lock(&self.connections).insert(address.to_owned(), connection.clone());
+            connection.call(request).await
+        };
+        let response = tokio::time::timeout(timeout, call).await.ok();
+        response.with_context(|| format!("{address} did not answer within {timeout:?}"))?.context(address.to_owned())
+    }
+}

@@ -1,0 +1,206 @@
+//! Records and inputs with the distributions of `workload/generate.py`. The output depends only on the options.
+
+use std::io::Write;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::model::LINE_WIDTH;
+
+const MANIFEST_NUMBER_LIMIT: usize = 1_000_000_000;
+const NUMERIC_COLUMN_COUNT: usize = 8;
+const REFERENCE_ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+const RECORD_LINE_BYTES: usize = 240;
+const INPUT_LINE_OVERHEAD_BYTES: usize = 100;
+/// The output that is generated in parallel between two writes.
+const BATCH_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatasetOptions {
+    pub seed: u64,
+    pub program_count: usize,
+    pub manifest_count: usize,
+    pub parcels_per_manifest: usize,
+    /// The skew of the manifest that a parcel leads to; 0 is uniform.
+    pub zipf_exponent: f64,
+    pub stop_counts: RangeInclusive<u32>,
+    pub invoice_bytes: RangeInclusive<usize>,
+    /// Datasets with different prefixes share no partition.
+    pub partition_prefix: String,
+}
+
+impl DatasetOptions {
+    /// Returns the defaults of `workload/generate.py` for `program_count` programs.
+    pub fn new(seed: u64, program_count: usize) -> Self {
+        Self {
+            seed,
+            program_count,
+            manifest_count: program_count.saturating_mul(2),
+            parcels_per_manifest: 16,
+            zipf_exponent: 0.8,
+            stop_counts: 5..=40,
+            invoice_bytes: 4096..=65536,
+            partition_prefix: "manifest/".to_owned(),
+        }
+    }
+
+    pub fn record_count(&self) -> usize {
+        self.manifest_count * self.parcels_per_manifest
+    }
+
+    fn estimate_input_line_bytes(&self) -> usize {
+        INPUT_LINE_OVERHEAD_BYTES + self.invoice_bytes.start().midpoint(*self.invoice_bytes.end())
+    }
+}
+
+/// The files of a generated dataset.
+#[derive(Clone, Debug)]
+pub struct Dataset {
+    pub records_path: PathBuf,
+    pub inputs_path: PathBuf,
+}
+
+impl Dataset {
+    pub fn in_directory(directory: &Path) -> Self {
+        Self { records_path: directory.join("records.jsonl"), inputs_path: directory.join("inputs.jsonl") }
+    }
+}
+
+/// Writes `records.jsonl` and `inputs.jsonl` to `output_directory`.
+pub fn generate_dataset(options: &DatasetOptions, output_directory: &Path) -> Result<Dataset> {
+    fs_err::create_dir_all(output_directory)?;
+    let dataset = Dataset::in_directory(output_directory);
+    let generator = Generator::new(options)?;
+    generator.write_records(&dataset.records_path)?;
+    generator.write_inputs(&dataset.inputs_path, 0..options.program_count)?;
+    Ok(dataset)
+}
+
+pub struct Generator {
+    options: DatasetOptions,
+    /// In order of descending popularity.
+    manifests: Vec<String>,
+    successor_distribution: WeightedIndex<f64>,
+}
+
+#[derive(Clone, Copy)]
+enum RandomStream {
+    Names,
+    Records,
+    Inputs,
+}
+
+impl Generator {
+    pub fn new(options: &DatasetOptions) -> Result<Self> {
+        let DatasetOptions { manifest_count, partition_prefix, .. } = options;
+        ensure!(
+            (1..=MANIFEST_NUMBER_LIMIT).contains(manifest_count),
+            "manifest_count is {manifest_count}, but must be between 1 and {MANIFEST_NUMBER_LIMIT}"
+        );
+        let mut rng = seed_rng(options.seed, RandomStream::Names, 0);
+        let numbers = rand::seq::index::sample(&mut rng, MANIFEST_NUMBER_LIMIT, *manifest_count);
+        let weights = (1..=*manifest_count).map(|rank| (rank as f64).powf(-options.zipf_exponent));
+        Ok(Self {
+            options: options.clone(),
+            manifests: numbers.iter().map(|number| format!("{partition_prefix}{number:09}")).collect(),
+            successor_distribution: WeightedIndex::new(weights)
+                .with_context(|| format!("zipf_exponent is {}", options.zipf_exponent))?,
+        })
+    }
+
+    /// Returns the manifest that most parcels lead to.
+    pub fn hottest_manifest(&self) -> &str {
+        &self.manifests[0]
+    }
+
+    pub fn write_records(&self, path: &Path) -> Result<()> {
+        let item_bytes = RECORD_LINE_BYTES * self.options.parcels_per_manifest;
+        write_items(path, 0..self.manifests.len(), item_bytes, |index, output| self.append_manifest(index, output))
+    }
+
+    /// Writes the inputs of the programs `invoice-N` for each N in `program_indices`.
+    pub fn write_inputs(&self, path: &Path, program_indices: Range<usize>) -> Result<()> {
+        let item_bytes = self.options.estimate_input_line_bytes();
+        write_items(path, program_indices, item_bytes, |index, output| self.append_input(index, output))
+    }
+
+    fn append_manifest(&self, manifest_index: usize, output: &mut Vec<u8>) -> std::io::Result<()> {
+        let mut rng = seed_rng(self.options.seed, RandomStream::Records, manifest_index);
+        for parcel_index in 0..self.options.parcels_per_manifest {
+            writeln!(
+                output,
+                concat!(
+                    r#"{{"partition":"{}","key":"parcel/{:02}","value":{{"tracking":"FM{:012}","status":"{}","#,
+                    r#""service":"{}","zone":{},"scanned_grams":{},"postcode":"{:05}","adjustment_cents":0,"#,
+                    r#""revision":0,"next_manifest":"{}"}}}}"#
+                ),
+                self.manifests[manifest_index],
+                parcel_index,
+                rng.random_range(0..10_u64.pow(12)),
+                match rng.random_range(0..10) {
+                    0..7 => "delivered",
+                    7..9 => "in_transit",
+                    _ => "returned",
+                },
+                if rng.random_ratio(1, 3) { "express" } else { "ground" },
+                rng.random_range(1..=8),
+                rng.random_range(50..=20_000),
+                rng.random_range(0..100_000),
+                self.manifests[self.successor_distribution.sample(&mut rng)],
+            )?;
+        }
+        Ok(())
+    }
+
+    fn append_input(&self, program_index: usize, output: &mut Vec<u8>) -> std::io::Result<()> {
+        let DatasetOptions { seed, stop_counts, invoice_bytes, .. } = &self.options;
+        let mut rng = seed_rng(*seed, RandomStream::Inputs, program_index);
+        write!(
+            output,
+            r#"{{"id":"invoice-{program_index}","input":{{"first_manifest":"{}","stop_count":{},"invoice":""#,
+            self.manifests[rng.random_range(0..self.manifests.len())],
+            rng.random_range(stop_counts.clone()),
+        )?;
+        let line_count = rng.random_range(invoice_bytes.start() / LINE_WIDTH..=invoice_bytes.end() / LINE_WIDTH);
+        let invoice_offset = output.len();
+        output.resize(invoice_offset + line_count * LINE_WIDTH, 0);
+        rng.fill_bytes(&mut output[invoice_offset..]);
+        for line in output[invoice_offset..].chunks_exact_mut(LINE_WIDTH) {
+            let (digits, reference) = line.split_at_mut(NUMERIC_COLUMN_COUNT);
+            digits.iter_mut().for_each(|byte| *byte = b'0' + *byte % 10);
+            reference.iter_mut().for_each(|byte| *byte = REFERENCE_ALPHABET[usize::from(*byte % 32)]);
+        }
+        output.write_all(b"\"}}\n")
+    }
+}
+
+fn seed_rng(seed: u64, stream: RandomStream, index: usize) -> StdRng {
+    let words = [seed, stream as u64, index as u64, 0].map(u64::to_le_bytes);
+    StdRng::from_seed(words.as_flattened().try_into().expect("four words are 32 bytes"))
+}
+
+/// Writes the items in order, and syncs them so that their writeback does not overlap a timed run.
+fn write_items(
+    path: &Path,
+    indices: Range<usize>,
+    item_bytes: usize,
+    append_item: impl Fn(usize, &mut Vec<u8>) -> std::io::Result<()> + Sync,
+) -> Result<()> {
+    let mut file = fs_err::File::create(path)?;
+    let mut buffers = vec![Vec::new(); rayon::current_num_threads()];
+    let items_per_buffer = (BATCH_BYTES / buffers.len() / item_bytes.max(1)).max(1);
+    for batch_start in indices.clone().step_by(items_per_buffer * buffers.len()) {
+        buffers.par_iter_mut().enumerate().try_for_each(|(buffer_index, buffer)| {
+            buffer.clear();
+            let start = batch_start + buffer_index * items_per_buffer;
+            (start..indices.end.min(start + items_per_buffer)).try_for_each(|index| append_item(index, buffer))
+        })?;
+        buffers.iter().try_for_each(|buffer| file.write_all(buffer))?;
+    }
+    Ok(file.sync_data()?)
+}

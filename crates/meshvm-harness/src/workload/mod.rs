@@ -1,0 +1,19 @@
+//! The workloads: generated data, and native checks of a run's answers.
+
+mod generator;
+mod json_lines;
+mod model;
+mod python;
+mod replay;
+mod shapes;
+mod store;
+mod verdict;
+
+pub use generator::{Dataset, DatasetOptions, Generator, generate_dataset};
+pub use python::{get_workload_directory, run_python_script};
+pub use replay::{Replay, Requests, verify_run};
+pub use shapes::Shape;
+pub use verdict::Verdict;
+
+/// The source of `workload/reconcile.py`.
+pub const RECONCILE_SOURCE: &str = include_str!("../../workload/reconcile.py");

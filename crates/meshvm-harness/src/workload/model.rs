@@ -1,0 +1,127 @@
+//! A native model of `workload/reconcile.py`.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use compact_str::CompactString;
+use serde::Deserialize;
+
+use super::store::{Manifest, Parcel};
+use super::verdict::Completion;
+
+pub(super) const LINE_WIDTH: usize = 32;
+const TICKET_KEY: &str = "ticket";
+
+#[derive(Deserialize)]
+pub(super) struct InputLine {
+    pub(super) id: String,
+    pub(super) input: Input,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Input {
+    first_manifest: CompactString,
+    stop_count: usize,
+    invoice: String,
+}
+
+/// An input, without the columns of the invoice that the program does not read.
+pub(super) struct Request {
+    pub(super) first_manifest: CompactString,
+    pub(super) stop_count: usize,
+    invoice_lines: Vec<InvoiceLine>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct InvoiceLine {
+    pub(super) parcel_index: u8,
+    /// Modulo 4,000.
+    billed_cents: u16,
+}
+
+impl Request {
+    /// Returns the line at `index` modulo the number of lines.
+    pub(super) fn get_line(&self, index: usize) -> InvoiceLine {
+        self.invoice_lines[index % self.invoice_lines.len()]
+    }
+}
+
+impl Input {
+    pub(super) fn into_request(self) -> Result<Request> {
+        let parse_line = |line: &[u8]| {
+            let number = std::str::from_utf8(&line[..8]).ok()?.parse::<u32>().ok()?;
+            Some(InvoiceLine { parcel_index: (number / 1_000_000) as u8, billed_cents: (number % 4000) as u16 })
+        };
+        let lines: Option<Vec<_>> = self.invoice.as_bytes().chunks_exact(LINE_WIDTH).map(parse_line).collect();
+        let invoice_lines = lines.context("an invoice line does not start with 8 digits")?;
+        ensure!(!invoice_lines.is_empty(), "the invoice is shorter than one line");
+        Ok(Request { first_manifest: self.first_manifest, stop_count: self.stop_count, invoice_lines })
+    }
+}
+
+/// The return value of the program.
+#[derive(Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Audit {
+    adjustment_cents: i64,
+    corrections: Vec<(CompactString, i64)>,
+    pub(super) trail: Vec<(CompactString, u64)>,
+}
+
+/// A program between two stops.
+pub(super) struct Execution {
+    request: Arc<Request>,
+    manifest: CompactString,
+    audit: Audit,
+}
+
+impl Execution {
+    pub(super) fn new(request: Arc<Request>) -> Self {
+        Self { manifest: request.first_manifest.clone(), request, audit: Audit::default() }
+    }
+
+    pub(super) fn stop_index(&self) -> usize {
+        self.audit.trail.len()
+    }
+
+    /// Returns the partition of the next stop, or `None` if the program has returned.
+    pub(super) fn next_partition(&self) -> Option<&CompactString> {
+        (self.stop_index() < self.request.stop_count).then_some(&self.manifest)
+    }
+
+    pub(super) fn run_stop(&mut self, manifest: &mut Manifest) {
+        let stop_index = self.stop_index();
+        let ticket = get_last_ticket(manifest) + 1;
+        manifest.counter = Some((TICKET_KEY, ticket.into()));
+        self.audit.trail.push((self.manifest.clone(), ticket));
+
+        let loaded_parcels = manifest.parcels.iter().filter(|(_, parcel)| parcel.status != "returned");
+        let loaded_grams: i64 = loaded_parcels.map(|(_, parcel)| parcel.scanned_grams).sum();
+        let line = self.request.get_line(loaded_grams as usize + stop_index);
+        let parcel_count = manifest.parcels.len();
+        let (_, parcel) = &mut manifest.parcels[usize::from(line.parcel_index) % parcel_count];
+        let difference_cents = i64::from(line.billed_cents) - compute_rate_cents(parcel);
+        if difference_cents.abs() > 200 {
+            parcel.adjustment_cents += difference_cents;
+            parcel.revision += 1;
+            self.audit.adjustment_cents += difference_cents;
+            self.audit.corrections.push((parcel.tracking.clone(), parcel.revision));
+        }
+        self.manifest = parcel.next_manifest.clone();
+    }
+
+    pub(super) fn into_completion(self) -> Completion<Audit> {
+        let hop_count = self.audit.trail.len() as u64;
+        Completion { hop_count, write_count: hop_count + self.audit.corrections.len() as u64, value: self.audit }
+    }
+}
+
+pub(super) fn get_last_ticket(manifest: &Manifest) -> u64 {
+    manifest.counter.as_ref().and_then(|(_, ticket)| ticket.as_u64()).unwrap_or(0)
+}
+
+fn compute_rate_cents(parcel: &Parcel) -> i64 {
+    let kilograms = (parcel.scanned_grams + 999) / 1000;
+    let cents = 450 + kilograms * 35 * parcel.zone;
+    if parcel.service == "express" { cents * 3 / 2 } else { cents }
+}

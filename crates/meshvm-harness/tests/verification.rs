@@ -1,0 +1,157 @@
+//! The native answer checks accept what CPython computes, and reject each kind of corruption.
+
+use std::path::{Path, PathBuf};
+
+use meshvm_harness::workload::{
+    Dataset, DatasetOptions, Generator, RECONCILE_SOURCE, Replay, Requests, Shape, Verdict, generate_dataset,
+    run_python_script, verify_run,
+};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const PROGRAM_COUNT: usize = 40;
+
+type Corruption = fn(&mut Vec<Value>, &mut Vec<Value>);
+
+/// Changes to the results and the final records that every check must report.
+const CORRUPTIONS: &[(&str, Corruption)] = &[
+    ("lost result", |results, _| drop(results.pop())),
+    ("duplicated result", |results, _| results.push(results[0].clone())),
+    ("unknown result", |results, _| results[0]["id"] = json!("invoice-unknown")),
+    ("failed result", |results, _| results[0]["status"] = json!("failed")),
+    ("aborted result", |results, _| results[0]["aborted"] = json!(true)),
+    ("result of another program", |results, _| results[0]["value"] = results[1]["value"].clone()),
+    ("altered hop count", |results, _| increment(&mut results[0]["hop_count"], 1)),
+    ("altered write count", |results, _| increment(&mut results[0]["write_count"], 1)),
+    ("lost record", |_, records| drop(records.remove(0))),
+    ("duplicated record", |_, records| records.push(records[0].clone())),
+    ("extra record", |_, records| records.push(json!({"partition": "other", "key": "ticket", "value": 1}))),
+    ("altered record", |_, records| increment(&mut records[0]["value"]["revision"], 1)),
+    ("extra field", |_, records| records[0]["value"]["extra"] = json!(1)),
+    ("int turned float", |_, records| records[0]["value"]["zone"] = json!(records[0]["value"]["zone"].as_f64())),
+    ("duplicated write", |_, records| increment(find_counter(records), 1)),
+    ("lost write", |_, records| increment(find_counter(records), -1)),
+];
+
+fn increment(value: &mut Value, amount: i64) {
+    *value = json!(value.as_i64().unwrap() + amount);
+}
+
+fn find_counter(records: &mut [Value]) -> &mut Value {
+    let record = records.iter_mut().find(|record| record["key"] == "ticket" || record["key"] == "visits").unwrap();
+    if record["key"] == "ticket" { &mut record["value"] } else { &mut record["value"]["count"] }
+}
+
+fn read_lines(path: &Path) -> Vec<Value> {
+    std::fs::read_to_string(path).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// A run of a program under CPython.
+struct ReferenceRun {
+    directory: TempDir,
+    options: DatasetOptions,
+    dataset: Dataset,
+    results: Vec<Value>,
+    records: Vec<Value>,
+}
+
+impl ReferenceRun {
+    fn new(source: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let options = DatasetOptions::new(7, PROGRAM_COUNT);
+        let dataset = generate_dataset(&options, directory.path()).unwrap();
+        let [program, results, export] = ["program.py", "results", "export"].map(|name| directory.path().join(name));
+        std::fs::write(&program, source).unwrap();
+        let output = run_python_script("run_reference.py", &program, &dataset, &results, &export).unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Self { results: read_lines(&results), records: read_lines(&export), directory, options, dataset }
+    }
+
+    fn write_lines(&self, name: &str, lines: &[Value]) -> PathBuf {
+        let path = self.directory.path().join(name);
+        std::fs::write(&path, lines.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
+        path
+    }
+
+    fn verify(&self, shape: Option<Shape>, corrupt: Corruption) -> Verdict {
+        let (mut results, mut records) = (self.results.clone(), self.records.clone());
+        corrupt(&mut results, &mut records);
+        let (results, export) = (self.write_lines("results", &results), self.write_lines("export", &records));
+        match shape {
+            Some(shape) => shape.verify_run(&self.dataset, &results, &export).unwrap(),
+            None => verify_run(&self.dataset, &results, &export).unwrap(),
+        }
+    }
+
+    fn assert_check_is_exact(&self, shape: Option<Shape>) {
+        let verdict = self.verify(shape, |_, _| ());
+        assert!(verdict.is_correct(), "{shape:?}: {verdict}");
+        let stop_count: u64 = self.results.iter().map(|result| result["hop_count"].as_u64().unwrap()).sum();
+        assert_eq!(
+            (verdict.program_count, verdict.stop_count, verdict.record_count),
+            (PROGRAM_COUNT as u64, stop_count, self.records.len() as u64)
+        );
+        for (name, corrupt) in CORRUPTIONS {
+            assert!(!self.verify(shape, *corrupt).is_correct(), "{shape:?}: {name} was not reported");
+        }
+    }
+}
+
+#[test]
+fn reconciliation_check_is_exact() {
+    ReferenceRun::new(RECONCILE_SOURCE).assert_check_is_exact(None);
+}
+
+#[test]
+fn check_of_each_shape_is_exact() {
+    use Shape::*;
+    for shape in [SmallObjects, GrowingState, RewrittenState, ReadMostly, PingPong, TinyState] {
+        ReferenceRun::new(shape.source()).assert_check_is_exact(Some(shape));
+    }
+}
+
+#[test]
+fn altered_trails_and_amounts_are_reported() {
+    let run = ReferenceRun::new(RECONCILE_SOURCE);
+    let corruptions: [(&str, Corruption); 5] = [
+        ("differs from the replay", |results, _| increment(&mut results[0]["value"]["adjustment_cents"], 1)),
+        ("differs from the replay", |results, _| increment(&mut results[0]["value"]["corrections"][0][1], 1)),
+        ("the replay hops to", |results, _| results[0]["value"]["trail"][1][0] = json!("other")),
+        ("issued twice", |results, _| increment(&mut results[0]["value"]["trail"][2][1], -1)),
+        ("wait for a ticket", |results, _| increment(&mut results[0]["value"]["trail"][2][1], 100_000)),
+    ];
+    for (expected_text, corrupt) in corruptions {
+        let verdict = run.verify(None, corrupt).to_string();
+        assert!(verdict.contains(expected_text), "{expected_text}: {verdict}");
+    }
+}
+
+#[test]
+fn overlapping_jobs_are_checked_together() {
+    let run = ReferenceRun::new(RECONCILE_SOURCE);
+    let mut replay = Replay::new(&[&run.dataset.records_path]).unwrap();
+    for indices in [0..PROGRAM_COUNT / 2, PROGRAM_COUNT / 2..PROGRAM_COUNT] {
+        let inputs_path = run.directory.path().join("part");
+        Generator::new(&run.options).unwrap().write_inputs(&inputs_path, indices.clone()).unwrap();
+        let mut results = run.results.clone();
+        results.retain(|result| indices.clone().any(|index| result["id"] == format!("invoice-{index}")));
+        replay.add_job(&Requests::load(&inputs_path).unwrap(), &run.write_lines("results", &results)).unwrap();
+    }
+    let verdict = replay.finish(&run.write_lines("export", &run.records)).unwrap();
+    assert!(verdict.is_correct() && verdict.program_count == PROGRAM_COUNT as u64, "{verdict}");
+}
+
+#[test]
+fn generated_data_depends_on_the_seed_and_is_skewed() {
+    let generate = |seed| {
+        let directory = tempfile::tempdir().unwrap();
+        let dataset = generate_dataset(&DatasetOptions::new(seed, 200), directory.path()).unwrap();
+        (read_lines(&dataset.records_path), read_lines(&dataset.inputs_path))
+    };
+    let (records, inputs) = generate(1);
+    assert!(generate(1) == (records.clone(), inputs.clone()) && generate(2).1 != inputs);
+    assert_eq!((records.len(), inputs.len()), (400 * 16, 200));
+    let hot_count = records.iter().filter(|record| record["value"]["next_manifest"] == records[0]["partition"]).count();
+    let expected_count = records.len() as f64 / (1..=400).map(|rank| f64::from(rank).powf(-0.8)).sum::<f64>();
+    assert!((hot_count as f64 / expected_count - 1.0).abs() < 0.15, "{hot_count} against {expected_count}");
+}
