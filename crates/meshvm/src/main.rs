@@ -1,7 +1,9 @@
 //! The `meshvm` command line. Data goes to stdout; progress and diagnostics go to stderr.
 
 mod commands;
+mod data_output;
 mod exit_code;
+mod file_arguments;
 mod logging;
 mod options;
 

@@ -2,9 +2,11 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use meshvm_client::{Client, ClientOptions, Credentials};
 use serde::Serialize;
 
 #[derive(Args, Clone, Debug, Default)]
@@ -16,6 +18,9 @@ pub(crate) struct GlobalOptions {
     /// Directory written by `meshvm credentials create`; required unless the cluster listens on loopback only
     #[arg(long, global = true, env = "MESHVM_CREDENTIALS", value_name = "DIR")]
     pub(crate) credentials: Option<PathBuf>,
+    /// Give up when a shard serves no request for this long [default: 120]
+    #[arg(long, global = true, env = "MESHVM_REQUEST_TIMEOUT", value_name = "SECONDS")]
+    pub(crate) request_timeout: Option<std::num::NonZeroU32>,
     /// Print JSON instead of text
     #[arg(long, global = true)]
     pub(crate) json: bool,
@@ -28,6 +33,19 @@ impl GlobalOptions {
             "no cluster is named: pass --address HOST:PORT or set MESHVM_ADDRESS (`meshvm cluster up` prints it)"
         );
         Ok(&self.address)
+    }
+
+    pub(crate) fn load_client_options(&self) -> Result<ClientOptions> {
+        let credentials = self.credentials.as_deref().map(Credentials::load_for_client).transpose()?;
+        let mut options = ClientOptions { credentials, ..Default::default() };
+        if let Some(seconds) = self.request_timeout {
+            options.request_timeout = Duration::from_secs(seconds.get().into());
+        }
+        Ok(options)
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Client> {
+        Ok(Client::connect(self.require_addresses()?, self.load_client_options()?).await?)
     }
 
     /// Prints `report` to stdout: as one line of JSON with `--json`, else as text.

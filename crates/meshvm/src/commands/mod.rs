@@ -1,6 +1,13 @@
 //! One module per command, each with its `Arguments` and an `execute` function.
 
+mod check;
 mod completions;
+mod export;
+mod get;
+mod import;
+mod job;
+mod run;
+mod scan;
 
 use std::process::ExitCode;
 
@@ -11,12 +18,26 @@ use crate::options::GlobalOptions;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
+    Run(run::Arguments),
+    Job(job::Arguments),
+    Import(import::Arguments),
+    Export(export::Arguments),
+    Get(get::Arguments),
+    Scan(scan::Arguments),
+    Check(check::Arguments),
     Completions(completions::Arguments),
 }
 
 impl Command {
     pub(crate) fn execute(self, options: &GlobalOptions) -> Result<ExitCode> {
         match self {
+            Self::Run(arguments) => run::execute(arguments, options),
+            Self::Job(arguments) => job::execute(arguments, options),
+            Self::Import(arguments) => import::execute(arguments, options),
+            Self::Export(arguments) => export::execute(arguments, options),
+            Self::Get(arguments) => get::execute(arguments, options),
+            Self::Scan(arguments) => scan::execute(arguments, options),
+            Self::Check(arguments) => check::execute(arguments, options),
             Self::Completions(arguments) => completions::execute(arguments),
         }
     }

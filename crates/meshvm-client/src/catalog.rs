@@ -1,0 +1,111 @@
+//! The job catalog on the metadata shard, and the recognition of interrupted jobs.
+
+use std::time::{Duration, SystemTime};
+
+use meshvm_protocol::{JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, Response, ShardId, ShardRequest};
+use rand::Rng;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use crate::{Client, ClientError, Result};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+pub(crate) const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A client is presumed dead after this many polls without a heartbeat. Counting polls rather than time excludes
+/// outages of the metadata shard, during which no heartbeat can arrive.
+pub(crate) const SILENT_POLL_COUNT: u32 = 15;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct JobListing {
+    pub id: String,
+    pub phase: JobPhase,
+    pub created_at_ms: u64,
+    /// `None` until a client has had all its launches acknowledged.
+    pub program_count: Option<u64>,
+}
+
+impl Client {
+    /// Creates the job `job_id`, or returns it if it exists with the same definition.
+    pub async fn create_job(
+        &self,
+        job_id: &str,
+        definition: JobDefinition,
+        fingerprint: Option<u128>,
+    ) -> Result<JobRecord> {
+        let created_at_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
+        let request = ShardRequest::CreateJob { name: job_id.to_owned(), definition, fingerprint, created_at_ms };
+        self.request_job(request).await.and_then(refuse_deleted)
+    }
+
+    pub async fn get_job(&self, job_id: &str) -> Result<JobRecord> {
+        self.request_job(ShardRequest::GetJob { name: job_id.to_owned() }).await
+    }
+
+    pub async fn update_job(&self, job_id: &str, event: JobEvent) -> Result<JobRecord> {
+        self.request_job(ShardRequest::UpdateJob { name: job_id.to_owned(), event }).await
+    }
+
+    /// Returns the jobs that are not deleted, oldest first.
+    pub async fn list_jobs(&self) -> Result<Vec<JobListing>> {
+        let describe_job = |JobRecord { name, phase, created_at_ms, program_count, .. }| JobListing {
+            id: name,
+            phase,
+            created_at_ms,
+            program_count,
+        };
+        Ok(self.list_matching_jobs(None).await?.into_iter().map(describe_job).collect())
+    }
+
+    async fn list_matching_jobs(&self, fingerprint: Option<u128>) -> Result<Vec<JobRecord>> {
+        let mut jobs: Vec<JobRecord> = Vec::new();
+        loop {
+            let request = ShardRequest::ListJobs { start_after: jobs.last().map(|job| job.name.clone()), fingerprint };
+            match self.send_request(ShardId::METADATA, request).await? {
+                Response::Jobs(page) if page.is_empty() => break,
+                Response::Jobs(page) => jobs.extend(page),
+                _ => return Err(ClientError::unexpected_response("a list of jobs")),
+            }
+        }
+        jobs.sort_by_key(|job| job.number);
+        Ok(jobs)
+    }
+
+    async fn request_job(&self, request: ShardRequest) -> Result<JobRecord> {
+        match self.send_request(ShardId::METADATA, request).await? {
+            Response::Job(job) => Ok(job),
+            _ => Err(ClientError::unexpected_response("a job")),
+        }
+    }
+
+    /// Returns the oldest open job with `fingerprint` whose client neither finished nor is still working.
+    pub(crate) async fn find_interrupted_job(&self, fingerprint: u128) -> Result<Option<JobRecord>> {
+        let mut candidates = self.list_matching_jobs(Some(fingerprint)).await?;
+        for _ in 0..SILENT_POLL_COUNT {
+            if candidates.is_empty() {
+                break;
+            }
+            sleep(JOB_POLL_INTERVAL).await;
+            let current = self.list_matching_jobs(Some(fingerprint)).await?;
+            candidates.retain(|candidate| current.contains(candidate));
+        }
+        Ok(candidates.into_iter().next())
+    }
+
+    /// Shows that a client is working on `job_id`, until the job is deleted or unreachable.
+    pub(crate) async fn send_heartbeats(&self, job_id: &str) -> ClientError {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            if let Err(error) = self.update_job(job_id, JobEvent::Heartbeat).await.and_then(refuse_deleted) {
+                return error;
+            }
+        }
+    }
+}
+
+pub(crate) fn refuse_deleted(job: JobRecord) -> Result<JobRecord> {
+    if job.phase >= JobPhase::Deleting { Err(RequestError::JobDeleted.into()) } else { Ok(job) }
+}
+
+pub(crate) fn generate_job_id() -> String {
+    format!("job-{:016x}", rand::rng().random::<u64>())
+}

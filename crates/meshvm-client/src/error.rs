@@ -1,0 +1,41 @@
+//! The errors of client operations.
+
+use std::io;
+use std::time::Duration;
+
+use meshvm_protocol::{RequestError, ShardId};
+
+pub type Result<T, E = ClientError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("cannot reach the cluster: {causes}")]
+    Unreachable { causes: String },
+    #[error("shard {shard} served no request for {timeout:.0?}: {causes}")]
+    ShardUnavailable { shard: ShardId, timeout: Duration, causes: String },
+    /// The cluster refused the request, and would refuse it again.
+    #[error(transparent)]
+    Refused(#[from] RequestError),
+    #[error("the cluster sent an invalid response: {0}")]
+    InvalidResponse(String),
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("{file_name}, line {line_number}: {message}")]
+    InvalidLine { file_name: String, line_number: u64, message: String },
+    #[error("{file_name}: {message}")]
+    InvalidFile { file_name: String, message: String },
+    #[error("cannot read {file_name}: {cause}")]
+    Read { file_name: String, cause: io::Error },
+    /// The import stopped at an invalid row. Exactly the `record_count` rows before it were stored.
+    #[error(
+        "{cause}\nThe {record_count} records before it were imported, and none after it. \
+         Correct the file and import it again."
+    )]
+    PartialImport { record_count: u64, cause: Box<ClientError> },
+}
+
+impl ClientError {
+    pub(crate) fn unexpected_response(expected: &str) -> Self {
+        Self::InvalidResponse(format!("expected {expected}"))
+    }
+}

@@ -1,0 +1,103 @@
+//! Reading records.
+
+use futures_util::{TryStreamExt, stream};
+use meshvm_protocol::{Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
+use tokio::sync::mpsc;
+
+use crate::results::{write_document, write_member};
+use crate::task_stream::run_blocking;
+use crate::{Client, ClientError, Result, TaskStream};
+
+/// The number of shards that an export reads at a time.
+const EXPORT_CONCURRENCY: usize = 64;
+
+/// Appends `record` as one line of JSON.
+pub fn write_record_line(record: &Record, output: &mut Vec<u8>) -> Result<()> {
+    write_member(br#"{"partition":"#, &record.partition, output);
+    write_member(br#","key":"#, &record.key, output);
+    output.extend_from_slice(br#","value":"#);
+    write_document(&record.value, output)?;
+    output.extend_from_slice(b"}\n");
+    Ok(())
+}
+
+impl Client {
+    /// Returns the value of a record as JSON, or `None` if it does not exist.
+    pub async fn get_record(&self, partition: &str, key: &str) -> Result<Option<Vec<u8>>> {
+        // A key sorts before every other key that it is a prefix of.
+        let query = RecordQuery {
+            partition: Some(partition.to_owned()),
+            key_prefix: key.to_owned(),
+            start_after: None,
+            limit: Some(1),
+        };
+        let (records, _) = self.read_records(self.map().locate_partition(partition), query).await?;
+        let Some(record) = records.first().filter(|record| record.key == key) else { return Ok(None) };
+        let mut json = Vec::new();
+        write_document(&record.value, &mut json)?;
+        Ok(Some(json))
+    }
+
+    /// Streams records of `partition` in key order, as blocks of JSON lines.
+    pub fn scan_records(
+        &self,
+        partition: &str,
+        key_prefix: &str,
+        start_after: Option<&str>,
+        limit: Option<u64>,
+    ) -> TaskStream<Vec<u8>> {
+        let query = RecordQuery {
+            partition: Some(partition.to_owned()),
+            key_prefix: key_prefix.to_owned(),
+            start_after: start_after.map(|key| RecordCursor { partition: partition.to_owned(), key: key.to_owned() }),
+            limit,
+        };
+        self.stream_records(vec![self.map().locate_partition(partition)], query)
+    }
+
+    /// Streams every record, as blocks of JSON lines. The records of a partition are in key order, but blocks of
+    /// different shards interleave. It is not a snapshot: each block is current when it is read.
+    pub fn export_records(&self) -> TaskStream<Vec<u8>> {
+        self.stream_records(self.map().data_shards().collect(), RecordQuery::default())
+    }
+
+    /// Returns one page of records, and whether more follow.
+    pub async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<(Vec<Record>, bool)> {
+        match self.send_request(shard, ShardRequest::ReadRecords(query)).await? {
+            Response::Records { records, has_more } if !(has_more && records.is_empty()) => Ok((records, has_more)),
+            _ => Err(ClientError::unexpected_response("records")),
+        }
+    }
+
+    fn stream_records(&self, shards: Vec<ShardId>, query: RecordQuery) -> TaskStream<Vec<u8>> {
+        let (sender, mut blocks) = TaskStream::new();
+        let client = self.clone();
+        blocks.spawn(async move {
+            let read_shard = |shard| client.send_shard_records(shard, query.clone(), &sender);
+            stream::iter(shards.into_iter().map(Ok)).try_for_each_concurrent(EXPORT_CONCURRENCY, read_shard).await
+        });
+        blocks
+    }
+
+    async fn send_shard_records(
+        &self,
+        shard: ShardId,
+        mut query: RecordQuery,
+        output: &mpsc::Sender<Vec<u8>>,
+    ) -> Result<()> {
+        while query.limit != Some(0) {
+            let (records, has_more) = self.read_records(shard, query.clone()).await?;
+            let Some(last) = records.last() else { break };
+            query.start_after = Some(RecordCursor { partition: last.partition.clone(), key: last.key.clone() });
+            query.limit = query.limit.map(|limit| limit.saturating_sub(records.len() as u64));
+            let block = run_blocking(move || {
+                let mut block = Vec::new();
+                records.iter().try_for_each(|record| write_record_line(record, &mut block)).map(|()| block)
+            });
+            if output.send(block.await?).await.is_err() || !has_more {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

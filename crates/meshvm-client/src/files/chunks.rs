@@ -1,0 +1,252 @@
+//! Parallel parsing of JSON Lines, in chunks of whole lines that are delivered in file order.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use memchr::{memchr, memrchr};
+use tokio::sync::{mpsc, oneshot};
+use twox_hash::XxHash3_128;
+
+use super::{LINE_BYTES_MAX, RowShape, convert_read_error};
+use crate::task_stream::run_blocking;
+use crate::{ClientError, Result};
+
+/// Small enough that a chunk stays in a core's cache from reading to compression.
+const CHUNK_BYTES: usize = 512 << 10;
+/// The step by which a chunk is extended to the end of its last line.
+const EXTENSION_BYTES: usize = 32 << 10;
+const THREAD_COUNT_MAX: usize = 16;
+/// The chunks per thread that may be parsed ahead of the consumer.
+const READ_AHEAD_PER_THREAD: usize = 2;
+
+/// UTF-8 JSON Lines that can be read more than once, and at any offset.
+#[derive(Clone)]
+pub(crate) struct JsonLinesFile {
+    pub(crate) name: String,
+    file: Arc<File>,
+    length: u64,
+}
+
+impl JsonLinesFile {
+    pub(super) fn new(name: String, file: File, length: u64) -> Self {
+        Self { name, file: Arc::new(file), length }
+    }
+
+    pub(crate) fn to_lines(&self) -> JsonLines {
+        JsonLines { name: self.name.clone(), cursor: Cursor::File { file: self.clone(), offset: 0 } }
+    }
+
+    /// Returns the lines that start within `CHUNK_BYTES` from `offset`. `buffer` only grows, so it is zeroed once.
+    fn read_chunk<'a>(&self, offset: u64, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        // The preceding byte shows whether a line starts at `offset`.
+        let base = offset.saturating_sub(1);
+        let mut extend_buffer = |start: usize, byte_count: usize| {
+            let end = (start + byte_count).min((self.length - base).try_into().unwrap_or(usize::MAX));
+            buffer.resize(buffer.len().max(end), 0);
+            self.file.read_exact_at(&mut buffer[start..end], base + start as u64)?;
+            io::Result::Ok((end, memchr(b'\n', &buffer[start..end]).map(|index| start + index + 1)))
+        };
+        // The last byte of the range is left to the extension, whose first newline then ends the chunk.
+        let (mut end, first_line_end) = extend_buffer(0, (offset - base) as usize + CHUNK_BYTES - 1)?;
+        let Some(start) = (if offset == 0 { Some(0) } else { first_line_end }) else { return Ok(&[]) };
+        while base + (end as u64) < self.length && end <= CHUNK_BYTES + LINE_BYTES_MAX {
+            let (filled_length, line_end) = extend_buffer(end, EXTENSION_BYTES)?;
+            end = line_end.unwrap_or(filled_length);
+            if line_end.is_some() {
+                break;
+            }
+        }
+        Ok(&buffer[start..end])
+    }
+}
+
+/// UTF-8 JSON Lines that are read once.
+pub(crate) struct JsonLines {
+    name: String,
+    cursor: Cursor,
+}
+
+enum Cursor {
+    File { file: JsonLinesFile, offset: u64 },
+    Stream(BufReader<Box<dyn Read + Send>>),
+    Exhausted,
+}
+
+/// A chunk that one thread has taken.
+enum Claim {
+    /// Still to be read, concurrently with other chunks.
+    Range(JsonLinesFile, u64),
+    /// In the thread's buffer, possibly cut short by an error.
+    Buffered(io::Result<()>),
+}
+
+impl Cursor {
+    fn claim_chunk(&mut self, buffer: &mut Vec<u8>) -> Option<Claim> {
+        match self {
+            Self::File { file, offset } if *offset < file.length => {
+                let claim = Claim::Range(file.clone(), *offset);
+                *offset += CHUNK_BYTES as u64;
+                Some(claim)
+            }
+            Self::Stream(reader) => {
+                buffer.clear();
+                let outcome = reader.take(CHUNK_BYTES as u64).read_to_end(buffer);
+                let outcome = outcome.and_then(|_| reader.take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', buffer));
+                if outcome.is_err() {
+                    buffer.truncate(memrchr(b'\n', buffer).map_or(0, |index| index + 1));
+                }
+                if !matches!(outcome, Ok(1..)) {
+                    *self = Self::Exhausted;
+                }
+                Some(Claim::Buffered(outcome.map(drop)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl JsonLines {
+    pub(super) fn from_stream(name: String, reader: impl Read + Send + 'static) -> Self {
+        Self { name, cursor: Cursor::Stream(BufReader::with_capacity(64 << 10, Box::new(reader))) }
+    }
+
+    /// Copies a stream into an unnamed temporary file.
+    pub(crate) async fn into_file(self) -> Result<JsonLinesFile> {
+        let Self { name, cursor } = self;
+        let mut reader = match cursor {
+            Cursor::File { file, .. } => return Ok(file),
+            Cursor::Stream(reader) => reader,
+            Cursor::Exhausted => unreachable!("only parse_rows exhausts a cursor"),
+        };
+        run_blocking(move || {
+            let spool = tempfile::tempfile().and_then(|mut file| Ok((io::copy(&mut reader, &mut file)?, file)));
+            let description = format!("{name} into a temporary file in {}", std::env::temp_dir().display());
+            let (length, file) = spool.map_err(|error| convert_read_error(&description, error))?;
+            Ok(JsonLinesFile::new(name, file, length))
+        })
+        .await
+    }
+
+    /// Starts threads that call `convert_row` with the names and the payload of each row, and `convert_chunk` with
+    /// each chunk's rows and their line indexes in the chunk. Blank lines are skipped.
+    pub(crate) fn parse_rows<const N: usize, Row, Output: Send + 'static>(
+        self,
+        shape: RowShape<N>,
+        convert_row: impl Fn([String; N], &[u8]) -> Row + Clone + Send + 'static,
+        convert_chunk: fn(Vec<(u64, Row)>) -> Output,
+    ) -> ChunkStream<Output>
+    where
+        Row: 'static,
+    {
+        let mut thread_count = thread::available_parallelism().map_or(1, usize::from).min(THREAD_COUNT_MAX);
+        if let Cursor::File { file, .. } = &self.cursor {
+            thread_count = file.length.div_ceil(CHUNK_BYTES as u64).clamp(1, thread_count as u64) as usize;
+        }
+        let (order_sender, order_receiver) = mpsc::channel(thread_count * READ_AHEAD_PER_THREAD);
+        let cursor = Arc::new(Mutex::new(self.cursor));
+        for _ in 0..thread_count {
+            let (cursor, order_sender, convert_row) = (cursor.clone(), order_sender.clone(), convert_row.clone());
+            thread::spawn(move || {
+                let (mut buffer, mut document) = (Vec::new(), Vec::new());
+                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender, &mut buffer) {
+                    let (text, read_outcome) = match claim {
+                        Claim::Range(file, offset) => match file.read_chunk(offset, &mut buffer) {
+                            Ok(text) => (text, Ok(())),
+                            Err(error) => (&[][..], Err(error)),
+                        },
+                        Claim::Buffered(outcome) => (&buffer[..], outcome),
+                    };
+                    let mut rows = Vec::new();
+                    let (line_count, line_outcome) = visit_lines(text, |line_index, line| {
+                        let (names, payload) = shape.parse_row(line, &mut document)?;
+                        rows.push((line_index, convert_row(names, payload)));
+                        Ok(())
+                    });
+                    let (hash, output) = (XxHash3_128::oneshot(text), convert_chunk(rows));
+                    let _ = sender.send(ParsedChunk { output, hash, line_count, line_outcome, read_outcome });
+                }
+            });
+        }
+        ChunkStream { name: self.name, order_receiver, next_line_number: 1, error: None }
+    }
+}
+
+/// Takes the next chunk and its position in the output; `None` at the end or when the consumer is gone.
+fn claim_in_order<T>(
+    cursor: &Mutex<Cursor>,
+    order_sender: &mpsc::Sender<oneshot::Receiver<T>>,
+    buffer: &mut Vec<u8>,
+) -> Option<(Claim, oneshot::Sender<T>)> {
+    let mut cursor = cursor.lock().unwrap();
+    let claim = cursor.claim_chunk(buffer)?;
+    let (sender, receiver) = oneshot::channel();
+    order_sender.blocking_send(receiver).ok()?;
+    Some((claim, sender))
+}
+
+/// Calls `visit` for each line that is not blank, and returns the number of lines before the end or the first error.
+fn visit_lines(mut text: &[u8], mut visit: impl FnMut(u64, &[u8]) -> Result<(), String>) -> (u64, Result<(), String>) {
+    let mut line_index = 0;
+    while !text.is_empty() {
+        let line;
+        (line, text) = text.split_at(memchr(b'\n', text).map_or(text.len(), |index| index + 1));
+        if line.len() > LINE_BYTES_MAX {
+            return (line_index, Err(format!("the line is longer than {LINE_BYTES_MAX} bytes")));
+        }
+        if !line.trim_ascii().is_empty()
+            && let Err(message) = visit(line_index, line.trim_ascii_end())
+        {
+            return (line_index, Err(message));
+        }
+        line_index += 1;
+    }
+    (line_index, Ok(()))
+}
+
+struct ParsedChunk<Output> {
+    output: Output,
+    hash: u128,
+    line_count: u64,
+    line_outcome: Result<(), String>,
+    read_outcome: io::Result<()>,
+}
+
+pub(crate) struct Chunk<Output> {
+    pub(crate) output: Output,
+    /// A hash of the chunk's text.
+    pub(crate) hash: u128,
+    pub(crate) first_line_number: u64,
+}
+
+/// Dropping it ends the threads.
+pub(crate) struct ChunkStream<Output> {
+    name: String,
+    order_receiver: mpsc::Receiver<oneshot::Receiver<ParsedChunk<Output>>>,
+    next_line_number: u64,
+    error: Option<ClientError>,
+}
+
+impl<Output> ChunkStream<Output> {
+    /// Returns the next chunk. An error comes after every row that precedes it.
+    pub(crate) async fn next(&mut self) -> Result<Option<Chunk<Output>>> {
+        if let Some(error) = self.error.take() {
+            return Err(error);
+        }
+        let Some(receiver) = self.order_receiver.recv().await else { return Ok(None) };
+        let parsed = receiver.await.expect("a parser thread panicked");
+        let first_line_number = self.next_line_number;
+        self.next_line_number += parsed.line_count;
+        self.error = match parsed.line_outcome {
+            Ok(()) => parsed.read_outcome.err().map(|error| convert_read_error(&self.name, error)),
+            Err(message) => Some(ClientError::InvalidLine {
+                file_name: self.name.clone(),
+                line_number: self.next_line_number,
+                message,
+            }),
+        };
+        Ok(Some(Chunk { output: parsed.output, hash: parsed.hash, first_line_number }))
+    }
+}

@@ -1,0 +1,184 @@
+//! The types of CSV columns. A column has one type, so `01234` makes every cell of its column a string.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::results::write_member;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnType {
+    Str,
+    Int,
+    Float,
+    Bool,
+    /// Each cell is JSON text. Never inferred.
+    Json,
+}
+
+const TYPE_NAMES: [(ColumnType, &str); 5] = [
+    (ColumnType::Str, "str"),
+    (ColumnType::Int, "int"),
+    (ColumnType::Float, "float"),
+    (ColumnType::Bool, "bool"),
+    (ColumnType::Json, "json"),
+];
+
+impl FromStr for ColumnType {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let entry = TYPE_NAMES.iter().find(|(_, name)| name.eq_ignore_ascii_case(text.trim()));
+        entry.map(|entry| entry.0).ok_or_else(|| format!("the type {text:?} is not str, int, float, bool or json"))
+    }
+}
+
+impl fmt::Display for ColumnType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(TYPE_NAMES[*self as usize].1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecimalSeparator {
+    /// `1,234.5`
+    Point,
+    /// `1.234,5`
+    Comma,
+}
+
+impl FromStr for DecimalSeparator {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "." => Ok(Self::Point),
+            "," => Ok(Self::Comma),
+            _ => Err(format!("the decimal separator {text:?} is neither \".\" nor \",\"")),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Number {
+    Int(i64),
+    Float(f64),
+}
+
+/// How the cells of one column become JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct CellFormat {
+    pub(super) column_type: ColumnType,
+    decimal_separator: DecimalSeparator,
+    /// A declared numeric type also accepts leading zeros and a plus sign.
+    is_declared: bool,
+}
+
+impl CellFormat {
+    pub(super) const STR: Self =
+        Self { column_type: ColumnType::Str, decimal_separator: DecimalSeparator::Point, is_declared: false };
+
+    /// Chooses the format of a column from `cells`, its non-empty sampled cells. Returns the index of a cell as the
+    /// error if the decimal separator cannot be decided.
+    pub(super) fn infer(
+        cells: &[&str],
+        declared_type: Option<ColumnType>,
+        declared_separator: Option<DecimalSeparator>,
+        delimiter: u8,
+    ) -> Result<Self, usize> {
+        let is_declared = declared_type.is_some();
+        let create = |column_type, decimal_separator| Self { column_type, decimal_separator, is_declared };
+        let default_separator = declared_separator.unwrap_or(DecimalSeparator::Point);
+        match declared_type {
+            Some(ColumnType::Int | ColumnType::Float) => {}
+            Some(column_type) => return Ok(create(column_type, default_separator)),
+            None if cells.is_empty() => return Ok(Self::STR),
+            None if cells.iter().all(|cell| parse_bool(cell).is_some()) => {
+                return Ok(create(ColumnType::Bool, default_separator));
+            }
+            None => {}
+        }
+        let parse_cells = |separator| {
+            let is_candidate = declared_separator.is_none_or(|declared| declared == separator);
+            let numbers = cells.iter().map(|cell| parse_number(cell, separator, is_declared));
+            is_candidate.then(|| numbers.collect::<Option<Vec<_>>>())?
+        };
+        let find_comma = || cells.iter().position(|cell| cell.contains(','));
+        let is_comma_delimited = delimiter == b',';
+        let (numbers, separator) = match (parse_cells(DecimalSeparator::Point), parse_cells(DecimalSeparator::Comma)) {
+            (None, None) => return Ok(declared_type.map_or(Self::STR, |declared| create(declared, default_separator))),
+            (Some(numbers), None) => (numbers, DecimalSeparator::Point),
+            // Where commas delimit cells, "1,2" is as likely a list as a number.
+            (None, Some(numbers)) => match find_comma() {
+                Some(index) if is_comma_delimited && declared_separator.is_none() && !is_declared => return Err(index),
+                _ => (numbers, DecimalSeparator::Comma),
+            },
+            (Some(numbers), Some(others)) => {
+                match numbers.iter().zip(&others).position(|(left, right)| left != right) {
+                    Some(index) if !is_comma_delimited || find_comma().is_some() => return Err(index),
+                    _ => (numbers, DecimalSeparator::Point),
+                }
+            }
+        };
+        let is_integral = numbers.iter().all(|number| matches!(number, Number::Int(_)));
+        let inferred_type = if is_integral { ColumnType::Int } else { ColumnType::Float };
+        Ok(create(declared_type.unwrap_or(inferred_type), separator))
+    }
+
+    /// Appends `cell` as JSON on one line; `None` if it does not have this format.
+    pub(super) fn write_cell(self, cell: &str, output: &mut Vec<u8>) -> Option<()> {
+        match self.column_type {
+            ColumnType::Str => write_member(b"", cell, output),
+            _ if cell.is_empty() => output.extend_from_slice(b"null"),
+            ColumnType::Bool => write_member(b"", &parse_bool(cell)?, output),
+            ColumnType::Json => {
+                let mut document = Vec::new();
+                meshvm_document::encode_json(cell.as_bytes(), &mut document).ok()?;
+                meshvm_document::write_json(&document, output).ok()?;
+            }
+            column_type => match (parse_number(cell, self.decimal_separator, self.is_declared)?, column_type) {
+                (Number::Int(value), ColumnType::Int) => write_member(b"", &value, output),
+                (Number::Int(value), _) => write_member(b"", &(value as f64), output),
+                (Number::Float(value), ColumnType::Float) => write_member(b"", &value, output),
+                (Number::Float(_), _) => return None,
+            },
+        }
+        Some(())
+    }
+}
+
+fn parse_bool(cell: &str) -> Option<bool> {
+    [true, false].into_iter().find(|&value| cell.eq_ignore_ascii_case(if value { "true" } else { "false" }))
+}
+
+/// Parses a decimal number with optional groups of thousands. Unless `is_declared`, text that a number would not
+/// preserve or that is typical of a code (`007`, `+4912`, `12E3`) is refused.
+fn parse_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> Option<Number> {
+    let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let (sign, unsigned) = match cell.strip_prefix(['-', '\u{2212}']) {
+        Some(unsigned) => ("-", unsigned),
+        None => ("", cell.strip_prefix('+').filter(|_| is_declared).unwrap_or(cell)),
+    };
+    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).map_or((unsigned, None), |(m, e)| (m, Some(e)));
+    let (integer, fraction) = mantissa.split_once(decimal_mark).map_or((mantissa, None), |(i, f)| (i, Some(f)));
+
+    let mut groups = integer.split([group_mark, '\'', '\u{2019}', '\u{a0}', '\u{202f}']);
+    let first_group = groups.next()?;
+    let is_grouped = first_group.len() < integer.len();
+    let has_leading_zero = integer.len() > 1 && integer.starts_with('0');
+    let is_valid = (is_digits(first_group) || integer.is_empty() && fraction.is_some())
+        && (!is_grouped || first_group.len() <= 3 && !has_leading_zero)
+        && groups.all(|group| group.len() == 3 && is_digits(group))
+        && fraction.is_none_or(is_digits);
+    let is_code = has_leading_zero || exponent.is_some_and(is_digits) && fraction.is_none();
+    if !is_valid || is_code && !is_declared {
+        return None;
+    }
+    let mut literal = sign.to_owned();
+    literal.extend(integer.chars().filter(char::is_ascii_digit));
+    if fraction.is_none() && exponent.is_none() {
+        return literal.parse().ok().map(Number::Int);
+    }
+    literal.extend([".", fraction.unwrap_or("0"), "e", exponent.unwrap_or("0")]);
+    literal.parse().ok().filter(|value: &f64| value.is_finite()).map(Number::Float)
+}

@@ -1,0 +1,76 @@
+//! One line of JSON Lines: a record or a program's input.
+
+use meshvm_document::{DocumentError, Item, encode_json, read_item, read_map};
+
+pub(super) const ENCODING_HINT: &str =
+    "the text is not valid UTF-8; save the file as UTF-8 or pass its encoding, such as --encoding windows-1252";
+
+/// A field's name and the maximum length of its value in bytes.
+pub(crate) type Field = (&'static str, usize);
+
+/// The fields of a row: `N` strings that identify it, and one value of any type.
+#[derive(Clone, Copy)]
+pub(crate) struct RowShape<const N: usize> {
+    pub(crate) names: [Field; N],
+    pub(crate) payload: Field,
+    /// Whether the payload of a CSV row also has the columns of `names`.
+    pub(crate) payload_repeats_names: bool,
+}
+
+impl<const N: usize> RowShape<N> {
+    /// Returns the names and the payload document, which is stored in `document`. Other fields are ignored.
+    pub(super) fn parse_row<'a>(
+        &self,
+        line: &[u8],
+        document: &'a mut Vec<u8>,
+    ) -> Result<([String; N], &'a [u8]), String> {
+        if !line.trim_ascii_start().starts_with(b"{") {
+            return Err(format!("expected {}; for CSV, pass --format csv", self.describe()));
+        }
+        document.clear();
+        encode_json(line, document).map_err(|error| match error {
+            _ if str::from_utf8(line).is_err() => ENCODING_HINT.to_owned(),
+            DocumentError::InvalidJson { .. } => format!("{error}; expected {}", self.describe()),
+            _ => error.to_string(),
+        })?;
+        let mut names = [const { None }; N];
+        let mut payload = None;
+        for entry in read_map(document).map_err(|error| error.to_string())? {
+            let (key, value) = entry.map_err(|error| error.to_string())?;
+            if key == self.payload.0 {
+                check_length(self.payload, value.len())?;
+                payload = Some(value);
+            } else if let Some(index) = self.names.iter().position(|&(name, _)| name == key) {
+                names[index] = Some(read_name(self.names[index], value)?);
+            }
+        }
+        let describe_missing = |name| format!("the field {name:?} is missing; expected {}", self.describe());
+        if let Some(index) = names.iter().position(Option::is_none) {
+            return Err(describe_missing(self.names[index].0));
+        }
+        Ok((names.map(Option::unwrap_or_default), payload.ok_or_else(|| describe_missing(self.payload.0))?))
+    }
+
+    fn describe(&self) -> String {
+        let fields: Vec<_> =
+            self.names.iter().chain([&self.payload]).map(|(name, _)| format!("{name:?}: ...")).collect();
+        format!("one object {{{}}} on each line", fields.join(", "))
+    }
+}
+
+fn read_name(field: Field, value: &[u8]) -> Result<String, String> {
+    let name = match read_item(value).map_err(|error| error.to_string())? {
+        Item::Str(text) => String::from_utf8_lossy(text).into_owned(),
+        Item::Int(number) => number.to_string(),
+        item => return Err(format!("{:?} must be a string or an integer, not {}", field.0, item.describe_type())),
+    };
+    check_length(field, name.len())?;
+    Ok(name)
+}
+
+pub(crate) fn check_length((name, length_max): Field, length: usize) -> Result<(), String> {
+    if length > length_max {
+        return Err(format!("{name:?} has {length} bytes, and the limit is {length_max}"));
+    }
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! Status, cancellation and deletion of a job on every shard.
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::{
+    JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, RequestError, Response, ShardId, ShardRequest, Status,
+};
+use serde::Serialize;
+use tokio::time::sleep;
+
+use crate::catalog::{JOB_POLL_INTERVAL, refuse_deleted};
+use crate::{Client, ClientError, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct JobStatus {
+    pub id: String,
+    pub phase: JobPhase,
+    pub created_at_ms: u64,
+    /// Whether a client has had all its launches acknowledged.
+    pub is_launch_complete: bool,
+    pub launched_count: u64,
+    pub queued_count: u64,
+    pub running_count: u64,
+    pub finished_count: u64,
+    pub status_counts: BTreeMap<Status, u64>,
+}
+
+impl JobStatus {
+    fn new(job: JobRecord, shards: &[(ShardId, JobProgress)]) -> Self {
+        let sum = |get_count: fn(&JobProgress) -> u64| shards.iter().map(|(_, shard)| get_count(shard)).sum::<u64>();
+        let launched_count = sum(|shard| shard.launched_count);
+        let queued_count = sum(|shard| shard.queued_count);
+        let finished_count = sum(JobProgress::finished_count);
+        let mut status_counts = BTreeMap::new();
+        for (&status, count) in shards.iter().flat_map(|(_, shard)| &shard.finished_counts) {
+            *status_counts.entry(status).or_default() += count;
+        }
+        Self {
+            id: job.name,
+            phase: job.phase,
+            created_at_ms: job.created_at_ms,
+            is_launch_complete: job.program_count.is_some(),
+            launched_count,
+            queued_count,
+            running_count: launched_count.saturating_sub(queued_count + finished_count),
+            finished_count,
+            status_counts,
+        }
+    }
+}
+
+impl Client {
+    pub async fn get_job_status(&self, job_id: &str) -> Result<JobStatus> {
+        let job = self.get_job(job_id).await?;
+        if job.phase == JobPhase::Deleted {
+            return Err(RequestError::JobDeleted.into());
+        }
+        let shards = self.get_progress_by_shard(job.number).await?;
+        Ok(JobStatus::new(job, &shards))
+    }
+
+    /// Ends each unfinished program of the job at its next stop. Returns without waiting for their results.
+    pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus> {
+        let job = refuse_deleted(self.update_job(job_id, JobEvent::Advance(JobPhase::Cancelled)).await?)?;
+        let request = ShardRequest::CancelJob { job: job.number };
+        let shards = self.collect_progress(self.map().data_shards().collect(), request).await?;
+        Ok(JobStatus::new(job, &shards))
+    }
+
+    /// Cancels the job, waits for its programs to end, and removes its launches and results. If it is interrupted,
+    /// another call completes it.
+    pub async fn delete_job(&self, job_id: &str) -> Result<()> {
+        let job = match self.update_job(job_id, JobEvent::Advance(JobPhase::Deleting)).await {
+            Ok(job) if job.phase == JobPhase::Deleting => job.number,
+            Ok(_) | Err(ClientError::Refused(RequestError::JobDeleted)) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
+        loop {
+            let mut shards = self.collect_progress(unfinished_shards, ShardRequest::CloseJob { job }).await?;
+            shards.retain(|(_, progress)| progress.finished_count() < progress.launched_count);
+            unfinished_shards = shards.into_iter().map(|(shard, _)| shard).collect();
+            if unfinished_shards.is_empty() {
+                break;
+            }
+            sleep(JOB_POLL_INTERVAL).await;
+        }
+        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await?;
+        self.update_job(job_id, JobEvent::Advance(JobPhase::Deleted)).await.map(drop)
+    }
+
+    pub(crate) async fn get_progress_by_shard(&self, job: JobNumber) -> Result<Vec<(ShardId, JobProgress)>> {
+        self.collect_progress(self.map().data_shards().collect(), ShardRequest::GetJobProgress { job }).await
+    }
+
+    async fn collect_progress(
+        &self,
+        shards: Vec<ShardId>,
+        request: ShardRequest,
+    ) -> Result<Vec<(ShardId, JobProgress)>> {
+        let extract_progress = |(shard, response)| match response {
+            Response::JobProgress(progress) => Ok((shard, progress)),
+            _ => Err(ClientError::unexpected_response("the progress of a job")),
+        };
+        self.broadcast_request(shards, request).await?.into_iter().map(extract_progress).collect()
+    }
+}

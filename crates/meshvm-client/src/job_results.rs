@@ -1,0 +1,74 @@
+//! The results of a job that any client launched.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use meshvm_protocol::JobRecord;
+use tokio::time::sleep;
+
+use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
+use crate::{Client, Result, ResultBatch, ResultCounts, TaskStream};
+
+/// Yields the result of each program that was launched when it was opened, once.
+pub struct JobResults {
+    /// False if the launching client stopped before all its launches were acknowledged.
+    pub is_launch_complete: bool,
+    pub program_count: u64,
+    /// Describes the batches returned so far.
+    pub counts: ResultCounts,
+    batches: TaskStream<ResultBatch>,
+}
+
+impl JobResults {
+    /// Waits for more results; `None` after the last. Cancel-safe.
+    pub async fn next_batch(&mut self) -> Result<Option<ResultBatch>> {
+        Ok(self.batches.next().await?.inspect(|batch| self.counts.add_batch(batch)))
+    }
+}
+
+impl Client {
+    /// Waits until no client is launching programs of `job_id`, then starts to read its results.
+    pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
+        let record = self.wait_until_launched(job_id).await?;
+        let job = record.number;
+        let shards = self.get_progress_by_shard(job).await?;
+        // A purged shard reports no programs, which must not pass for a complete answer.
+        refuse_deleted(self.get_job(job_id).await?)?;
+        let program_count = shards.iter().map(|(_, progress)| progress.launched_count).sum();
+        let unread_count = Arc::new(AtomicU64::new(program_count));
+        let (sender, mut batches) = TaskStream::new();
+        for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.launched_count > 0) {
+            let (client, sender, unread_count) = (self.clone(), sender.clone(), unread_count.clone());
+            batches.spawn(async move {
+                let mut next_index = 0;
+                while next_index < progress.launched_count {
+                    let results = client.read_results_paced(shard, job, next_index, unread_count.load(Relaxed)).await?;
+                    let mut batch = ResultBatch::default();
+                    for result in results.into_iter().take((progress.launched_count - next_index) as usize) {
+                        batch.push_result(result, None)?;
+                    }
+                    next_index += batch.programs.len() as u64;
+                    unread_count.fetch_sub(batch.programs.len() as u64, Relaxed);
+                    if !batch.programs.is_empty() && sender.send(batch).await.is_err() {
+                        break;
+                    }
+                }
+                Ok(())
+            });
+        }
+        let is_launch_complete = record.program_count.is_some();
+        Ok(JobResults { is_launch_complete, program_count, counts: ResultCounts::default(), batches })
+    }
+
+    async fn wait_until_launched(&self, job_id: &str) -> Result<JobRecord> {
+        let mut job = refuse_deleted(self.get_job(job_id).await?)?;
+        let mut silent_poll_count = 0;
+        while job.program_count.is_none() && silent_poll_count < SILENT_POLL_COUNT {
+            sleep(JOB_POLL_INTERVAL).await;
+            let current = refuse_deleted(self.get_job(job_id).await?)?;
+            silent_poll_count = if current.heartbeat_count == job.heartbeat_count { silent_poll_count + 1 } else { 0 };
+            job = current;
+        }
+        Ok(job)
+    }
+}

@@ -1,0 +1,147 @@
+//! The work of a run on one home shard: sending its launches and collecting their results.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResult, Response, ShardId, ShardRequest};
+use tokio::sync::{mpsc, watch};
+
+use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH};
+use crate::{Client, ClientError, Result, ResultBatch};
+
+/// What the shard tasks of one run share.
+pub(crate) struct RunState {
+    pub(crate) client: Client,
+    pub(crate) job: JobNumber,
+    pub(crate) definition: JobDefinition,
+    pub(crate) acknowledged_count: watch::Sender<u64>,
+    pub(crate) new_count: AtomicU64,
+    pub(crate) received_count: AtomicU64,
+}
+
+impl Client {
+    /// Launches programs whose home is `shard` and returns how many of them are new.
+    pub async fn launch_batch(
+        &self,
+        shard: ShardId,
+        job: JobNumber,
+        definition: JobDefinition,
+        launches: Vec<Launch>,
+    ) -> Result<u64> {
+        match self.send_request(shard, ShardRequest::Launch { job, definition, launches }).await? {
+            Response::Launched { new_count } => Ok(new_count),
+            _ => Err(ClientError::unexpected_response("a launch acknowledgement")),
+        }
+    }
+}
+
+/// Launches everything in `queue` and, unless `output` is `None`, sends it one result for each launch.
+pub(crate) async fn run_shard(
+    run: Arc<RunState>,
+    shard: ShardId,
+    mut queue: BatchReceiver<Launch>,
+    output: Option<mpsc::Sender<ResultBatch>>,
+) -> Result<()> {
+    let mut matcher = ResultMatcher::default();
+    let mut launches = FuturesUnordered::new();
+    let mut reads = FuturesUnordered::new();
+    let mut deliveries = FuturesUnordered::new();
+    let mut is_queue_open = true;
+    loop {
+        let is_launching = is_queue_open || !launches.is_empty();
+        if !is_launching {
+            matcher.discard_unmatched();
+        }
+        if let Some(output) = &output
+            && deliveries.is_empty()
+        {
+            if !matcher.ready.programs.is_empty() {
+                run.received_count.fetch_add(matcher.ready.programs.len() as u64, Relaxed);
+                deliveries.push(output.send(std::mem::take(&mut matcher.ready)));
+            } else if reads.is_empty() && matcher.needs_results() {
+                let unfinished_count = run.acknowledged_count.borrow().saturating_sub(run.received_count.load(Relaxed));
+                reads.push(run.client.read_results_paced(shard, run.job, matcher.next_index, unfinished_count));
+            }
+        }
+        if !is_launching && matcher.awaited.is_empty() && deliveries.is_empty() {
+            return Ok(());
+        }
+        tokio::select! {
+            batch = queue.receive_batch(), if is_queue_open && launches.len() < PIPELINE_DEPTH => match batch {
+                Some(batch) => launches.push(send_launches(&run, shard, batch)),
+                None => is_queue_open = false,
+            },
+            Some(acknowledgement) = launches.next() => {
+                let (program_ids, sent_at) = acknowledgement?;
+                if output.is_some() {
+                    matcher.add_launches(program_ids, sent_at)?;
+                }
+            }
+            Some(results) = reads.next() => matcher.add_results(results?)?,
+            // A closed channel means that the run was dropped, which aborts this task.
+            Some(_) = deliveries.next() => {}
+        }
+    }
+}
+
+async fn send_launches(run: &RunState, shard: ShardId, batch: Batch<Launch>) -> Result<(Vec<String>, Instant)> {
+    let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
+    let sent_at = Instant::now();
+    let new_count = run.client.launch_batch(shard, run.job, run.definition.clone(), batch.items).await?;
+    drop(batch.permit);
+    run.new_count.fetch_add(new_count, Relaxed);
+    run.acknowledged_count.send_modify(|count| *count += program_ids.len() as u64);
+    Ok((program_ids, sent_at))
+}
+
+/// Pairs a shard's results with acknowledged launches, in whichever order they arrive. A result without such a launch
+/// is withheld: it belongs to another client's input, or to an earlier launch that may conflict with ours.
+#[derive(Default)]
+struct ResultMatcher {
+    /// The acknowledged launches without a result, and when they were sent.
+    awaited: HashMap<String, Instant>,
+    unmatched: HashMap<String, ProgramResult>,
+    unmatched_bytes: usize,
+    next_index: u64,
+    ready: ResultBatch,
+}
+
+impl ResultMatcher {
+    fn needs_results(&self) -> bool {
+        !self.awaited.is_empty() && self.unmatched_bytes < BATCH_BYTES
+    }
+
+    fn add_launches(&mut self, program_ids: Vec<String>, sent_at: Instant) -> Result<()> {
+        for program_id in program_ids {
+            if let Some(result) = self.unmatched.remove(&program_id) {
+                self.unmatched_bytes -= result.packed_outcome.len();
+                self.ready.push_result(result, Some(sent_at.elapsed()))?;
+            } else {
+                self.awaited.insert(program_id, sent_at);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_results(&mut self, results: Vec<ProgramResult>) -> Result<()> {
+        self.next_index += results.len() as u64;
+        for result in results {
+            if let Some(sent_at) = self.awaited.remove(&result.program_id) {
+                self.ready.push_result(result, Some(sent_at.elapsed()))?;
+            } else {
+                self.unmatched_bytes += result.packed_outcome.len();
+                self.unmatched.insert(result.program_id.clone(), result);
+            }
+        }
+        Ok(())
+    }
+
+    fn discard_unmatched(&mut self) {
+        self.unmatched.clear();
+        self.unmatched_bytes = 0;
+    }
+}

@@ -1,0 +1,46 @@
+//! The client of a meshvm cluster. It needs a tokio runtime.
+//!
+//! Every request is idempotent, so the client retries through failovers, and every operation may be repeated after a
+//! crash.
+//!
+//! ```no_run
+//! use meshvm_client::{Client, ClientOptions, Inputs, RunOptions};
+//! # async fn run_job(definition: meshvm_protocol::JobDefinition) -> meshvm_client::Result<()> {
+//! let client = Client::connect(&["127.0.0.1:7400".to_owned()], ClientOptions::default()).await?;
+//! let inputs = Inputs::from_json([("invoice-7".to_owned(), r#"{"cents": 450}"#)])?;
+//! let mut run = client.start_run(definition, inputs, RunOptions::default()).await?;
+//! while let Some(batch) = run.next_batch().await? {
+//!     print!("{}", String::from_utf8_lossy(&batch.json_lines));
+//! }
+//! run.finish().await?;
+//! # Ok(()) }
+//! ```
+
+mod batching;
+mod catalog;
+mod error;
+mod export;
+mod files;
+mod import;
+mod inputs;
+mod job_control;
+mod job_results;
+mod launcher;
+mod results;
+mod routing;
+mod run;
+mod task_stream;
+
+pub use catalog::JobListing;
+pub use error::{ClientError, Result};
+pub use export::write_record_line;
+pub use files::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, Source};
+pub use import::{ImportProgress, ImportSummary};
+pub use inputs::Inputs;
+pub use job_control::JobStatus;
+pub use job_results::JobResults;
+pub use meshvm_transport::Credentials;
+pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_status};
+pub use routing::{Client, ClientOptions, query_node_status};
+pub use run::{JobRun, RunOptions, RunProgress, RunSummary};
+pub use task_stream::TaskStream;

@@ -1,0 +1,133 @@
+//! Reading results from their home shards, and their JSON form.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_protocol::{JobNumber, Outcome, ProgramResult, Response, ShardId, ShardRequest, Status};
+use serde::Serialize;
+
+use crate::{Client, ClientError, Result};
+
+/// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
+const POLL_COST: Duration = Duration::from_micros(100);
+const POLL_DELAY_MAX: Duration = Duration::from_millis(500);
+/// A shard is polled at full speed when the job has fewer unfinished programs than this per poll in a round.
+const RESULTS_PER_POLL: u64 = 4;
+
+#[derive(Clone, Debug)]
+pub struct FinishedProgram {
+    pub program_id: String,
+    pub outcome: Outcome,
+    /// From sending the launch to receiving the result; `None` if another client launched the program.
+    pub latency: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ResultBatch {
+    pub programs: Vec<FinishedProgram>,
+    /// One line of JSON for each of `programs`, in the same order.
+    pub json_lines: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ResultCounts {
+    pub result_count: u64,
+    pub status_counts: BTreeMap<Status, u64>,
+    /// The programs that did not complete but whose writes up to that point are applied.
+    pub partial_write_count: u64,
+    pub hop_count: u64,
+    pub write_count: u64,
+    pub gas_used: u64,
+}
+
+impl ResultCounts {
+    pub fn is_all_completed(&self) -> bool {
+        self.status_counts.keys().all(|&status| status == Status::Completed)
+    }
+
+    pub(crate) fn add_batch(&mut self, batch: &ResultBatch) {
+        for FinishedProgram { outcome: Outcome { status, usage, .. }, .. } in &batch.programs {
+            self.result_count += 1;
+            *self.status_counts.entry(*status).or_default() += 1;
+            self.partial_write_count += u64::from(*status != Status::Completed && usage.write_count > 0);
+            self.hop_count += u64::from(usage.hop_count);
+            self.write_count += usage.write_count;
+            self.gas_used = self.gas_used.saturating_add(usage.gas_used);
+        }
+    }
+}
+
+impl ResultBatch {
+    /// Returns the JSON lines of the programs that have one of `statuses`, or all lines if `statuses` is empty.
+    pub fn select_lines(self, statuses: &[Status]) -> Vec<u8> {
+        if statuses.is_empty() {
+            return self.json_lines;
+        }
+        let lines = self.programs.iter().zip(self.json_lines.split_inclusive(|&byte| byte == b'\n'));
+        let selected = lines.filter(|(program, _)| statuses.contains(&program.outcome.status));
+        selected.flat_map(|(_, line)| line).copied().collect()
+    }
+
+    pub(crate) fn push_result(&mut self, result: ProgramResult, latency: Option<Duration>) -> Result<()> {
+        let outcome = result.unpack_outcome().map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
+        let line = &mut self.json_lines;
+        write_member(br#"{"id":"#, &result.program_id, line);
+        write_member(br#","status":"#, &outcome.status, line);
+        line.extend_from_slice(br#","aborted":false,"value":"#);
+        write_document(outcome.value.as_deref().unwrap_or(meshvm_document::NIL), line)?;
+        write_member(br#","error":"#, &outcome.error, line);
+        write_member(br#","gas_used":"#, &outcome.usage.gas_used, line);
+        write_member(br#","hop_count":"#, &outcome.usage.hop_count, line);
+        write_member(br#","write_count":"#, &outcome.usage.write_count, line);
+        if !outcome.output.is_empty() {
+            write_member(br#","output":"#, &outcome.output, line);
+        }
+        line.extend_from_slice(b"}\n");
+        self.programs.push(FinishedProgram { program_id: result.program_id, outcome, latency });
+        Ok(())
+    }
+}
+
+/// Parses the `status` of a result, such as `gas_exhausted`.
+pub fn parse_status(name: &str) -> Result<Status> {
+    serde_json::from_value(name.into()).map_err(|error| ClientError::InvalidArgument(format!("status: {error}")))
+}
+
+/// Appends the JSON text `prefix`, then `value` as JSON.
+pub(crate) fn write_member(prefix: &[u8], value: &(impl Serialize + ?Sized), output: &mut Vec<u8>) {
+    output.extend_from_slice(prefix);
+    serde_json::to_writer(output, value).expect("the value has only string keys");
+}
+
+/// Appends a document that came from the cluster as JSON.
+pub(crate) fn write_document(document: &[u8], output: &mut Vec<u8>) -> Result<()> {
+    meshvm_document::write_json(document, output).map_err(|error| ClientError::InvalidResponse(error.to_string()))
+}
+
+impl Client {
+    /// Returns the results of `job` on `shard` from `first_index`; empty if none arrives within 250 ms.
+    pub async fn read_results(&self, shard: ShardId, job: JobNumber, first_index: u64) -> Result<Vec<ProgramResult>> {
+        match self.send_request(shard, ShardRequest::ReadResults { job, first_index }).await? {
+            Response::Results(results) => Ok(results),
+            _ => Err(ClientError::unexpected_response("results")),
+        }
+    }
+
+    /// Like `read_results`, but first lets results accumulate while the job has many (`unfinished_count`) to come, so
+    /// that a large job does not cost one request per result and the last results are not delayed.
+    pub(crate) async fn read_results_paced(
+        &self,
+        shard: ShardId,
+        job: JobNumber,
+        first_index: u64,
+        unfinished_count: u64,
+    ) -> Result<Vec<ProgramResult>> {
+        let poll_count = (unfinished_count / RESULTS_PER_POLL).min(self.map().data_shard_count().into());
+        let delay = (POLL_COST * poll_count as u32).min(POLL_DELAY_MAX);
+        // The timer's resolution is 1 ms.
+        if first_index > 0 && delay >= Duration::from_millis(1) {
+            tokio::time::sleep(delay).await;
+        }
+        self.read_results(shard, job, first_index).await
+    }
+}

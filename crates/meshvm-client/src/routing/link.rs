@@ -1,0 +1,74 @@
+//! A connection to one node that is opened on demand and replaced when it fails.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use meshvm_protocol::{NodeStatus, Request, Response};
+use meshvm_transport::{Connection, Credentials, TransportError};
+use tokio::time::{Instant, timeout};
+
+/// The minimum time between two probes of a node, however many requests wait for one.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Concurrent requests share one connection attempt and its outcome.
+type PendingConnection = Shared<BoxFuture<'static, Result<Connection, TransportError>>>;
+
+pub(super) struct Link {
+    address: String,
+    credentials: Option<Credentials>,
+    connection: Mutex<Option<PendingConnection>>,
+    last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
+}
+
+impl Link {
+    pub(super) fn new(address: &str, credentials: &Option<Credentials>) -> Self {
+        let (connection, last_probe) = Default::default();
+        Self { address: address.trim().to_owned(), credentials: credentials.clone(), connection, last_probe }
+    }
+
+    /// Waits for the response without a timeout. The error describes why the connection failed.
+    pub(super) async fn send(&self, request: &Request) -> Result<Response, String> {
+        let connection = self.get_connection().await.map_err(|error| error.to_string())?;
+        connection.call(request.clone()).await.map_err(|error| error.to_string())
+    }
+
+    pub(super) async fn send_within(&self, request: &Request, time_limit: Duration) -> Result<Response, String> {
+        let response = timeout(time_limit, self.send(request)).await;
+        response.unwrap_or_else(|_| Err(format!("no response within {time_limit:.1?}")))
+    }
+
+    /// Returns a recent status of the node, or `None` if it does not answer.
+    pub(super) async fn probe_status(&self) -> Option<Arc<NodeStatus>> {
+        let mut last_probe = self.last_probe.lock().await;
+        if let Some((answered_at, status)) = &*last_probe
+            && answered_at.elapsed() < PROBE_INTERVAL
+        {
+            return status.clone();
+        }
+        let status = match self.send_within(&Request::GetNodeStatus, PROBE_TIMEOUT).await {
+            Ok(Response::NodeStatus(status)) => Some(Arc::new(status)),
+            _ => None,
+        };
+        *last_probe = Some((Instant::now(), status.clone()));
+        status
+    }
+
+    /// Makes the next request open a new connection. Requests in flight keep the old one.
+    pub(super) fn disconnect(&self) {
+        *self.connection.lock().unwrap() = None;
+    }
+
+    fn get_connection(&self) -> PendingConnection {
+        let mut slot = self.connection.lock().unwrap();
+        let has_failed = |outcome: &Result<Connection, _>| outcome.as_ref().map_or(true, Connection::is_closed);
+        slot.take_if(|pending| pending.peek().is_some_and(has_failed));
+        let connect = || {
+            let (address, credentials) = (self.address.clone(), self.credentials.clone());
+            async move { Connection::connect(&address, credentials.as_ref()).await }.boxed().shared()
+        };
+        slot.get_or_insert_with(connect).clone()
+    }
+}

@@ -1,0 +1,267 @@
+//! Sends each request to the leader of its shard, and repeats it until a leader answers.
+
+mod link;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::{select_all, select_ok};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshvm_protocol::{
+    ClusterMap, NodeId, NodeStatus, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest,
+};
+use meshvm_transport::Credentials;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::link::{Link, PROBE_INTERVAL};
+use crate::{ClientError, Result};
+
+/// How long a request is outstanding before the other replicas are asked whether they lead.
+const PROBE_DELAY: Duration = Duration::from_millis(150);
+/// The same for `ReadResults`, which a healthy leader holds for up to 250 ms.
+const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(350);
+/// How often a node with an outstanding request is probed, which exposes a connection lost in a reboot.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the first attempt waits for a leader that has no successor. Doubles with each expiry.
+const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// The delay between the first requests to consecutive seed addresses.
+const SEED_STAGGER: Duration = Duration::from_millis(50);
+/// The number of concurrent requests of an operation on every shard.
+const BROADCAST_CONCURRENCY: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// `None` for a loopback cluster.
+    pub credentials: Option<Credentials>,
+    /// How long `connect` waits for any address to answer.
+    pub connect_timeout: Duration,
+    /// How long one request is repeated before the operation fails.
+    pub request_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { credentials: None, connect_timeout: Duration::from_secs(5), request_timeout: Duration::from_secs(120) }
+    }
+}
+
+/// A handle to a cluster. Clones share connections and the leader cache.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    map: ClusterMap,
+    nodes: BTreeMap<NodeId, NodeLinks>,
+    /// Indexed by shard id.
+    routes: Vec<Route>,
+    request_timeout: Duration,
+    last_warning_at: Mutex<Option<Instant>>,
+}
+
+/// Catalog requests and probes have their own connection, so that they never wait behind launches or records.
+struct NodeLinks {
+    control: Link,
+    data: Link,
+}
+
+#[derive(Default)]
+struct Route {
+    /// The presumed leader, as an index into the shard's replicas.
+    replica_index: AtomicU32,
+    /// The highest epoch that a probe has reported.
+    epoch: AtomicU64,
+}
+
+/// Why an attempt must be repeated.
+struct Retry {
+    cause: String,
+    next_node: Option<NodeId>,
+    delay: Option<Duration>,
+}
+
+/// Asks the node at `address` for its status, without retries and within `options.connect_timeout`.
+pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result<NodeStatus> {
+    let link = Link::new(address, &options.credentials);
+    match link.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
+        Ok(Response::NodeStatus(status)) => Ok(status),
+        Ok(Response::Error(error)) => Err(error.into()),
+        Ok(_) => Err(ClientError::unexpected_response("a node status")),
+        Err(cause) => Err(ClientError::Unreachable { causes: format!("{address}: {cause}") }),
+    }
+}
+
+impl Client {
+    /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
+    pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
+        if addresses.is_empty() {
+            return Err(ClientError::InvalidArgument("no cluster address was given".to_owned()));
+        }
+        let causes = Mutex::new(Vec::new());
+        let queries = addresses.iter().zip(0..).map(|(address, index)| {
+            let (link, causes) = (Link::new(address, &options.credentials), &causes);
+            Box::pin(async move {
+                if index > 0 {
+                    sleep(SEED_STAGGER * index.min(10)).await;
+                }
+                let cause = match link.send_within(&Request::GetClusterMap, options.connect_timeout).await {
+                    Ok(Response::ClusterMap(map)) => return Ok(map),
+                    Ok(Response::Error(error)) => error.to_string(),
+                    Ok(_) => "the response is not a cluster map".to_owned(),
+                    Err(cause) => cause,
+                };
+                causes.lock().unwrap().push(format!("{address}: {cause}"));
+                Err(())
+            })
+        });
+        let map = select_ok(queries).await.map(|(map, _)| map);
+        let map = map.map_err(|()| ClientError::Unreachable { causes: causes.lock().unwrap().join("; ") })?;
+
+        let nodes = map.members.iter().map(|(&node, member)| {
+            let create_link = || Link::new(&member.address, &options.credentials);
+            (node, NodeLinks { control: create_link(), data: create_link() })
+        });
+        Ok(Self(Arc::new(Shared {
+            nodes: nodes.collect(),
+            routes: map.all_shards().map(|_| Route::default()).collect(),
+            map,
+            request_timeout: options.request_timeout,
+            last_warning_at: Mutex::default(),
+        })))
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.0.map
+    }
+
+    /// Sends `request` to the leader of `shard`. Never returns `Response::Error`, `NotLeader` or `Busy`.
+    pub async fn send_request(&self, shard: ShardId, request: ShardRequest) -> Result<Response> {
+        let route = self.0.routes.get(shard.0 as usize);
+        let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
+        let replicas = self.map().get_replicas(shard);
+        let request = Request::Shard(shard, request);
+        let started_at = Instant::now();
+        let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
+        let mut causes = BTreeMap::new();
+        let mut failure_count = 0;
+        loop {
+            let replica_index = route.replica_index.load(Relaxed);
+            let node = replicas[replica_index as usize];
+            let time_limit = attempt_timeout.min(self.0.request_timeout.saturating_sub(started_at.elapsed()));
+            let retry = match timeout(time_limit, self.attempt_request(shard, node, &request)).await {
+                Ok(Ok(Response::Error(error))) => return Err(error.into()),
+                Ok(Ok(response)) => return Ok(response),
+                Ok(Err(retry)) => retry,
+                Err(_) => {
+                    attempt_timeout *= 2;
+                    self.get_link(shard, node).disconnect();
+                    Retry { cause: "no response".to_owned(), next_node: None, delay: None }
+                }
+            };
+            causes.insert(node, retry.cause);
+            let next_index = replicas.iter().position(|&replica| Some(replica) == retry.next_node);
+            let next_index = next_index.unwrap_or((replica_index as usize + 1) % replicas.len());
+            // If a concurrent request has already moved the route, its choice stands.
+            let _ = route.replica_index.compare_exchange(replica_index, next_index as u32, Relaxed, Relaxed);
+
+            failure_count += 1;
+            let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
+            let delay = retry.delay.unwrap_or(backoff);
+            if started_at.elapsed() + delay >= self.0.request_timeout {
+                let causes = self.describe_causes(&causes);
+                return Err(ClientError::ShardUnavailable { shard, timeout: self.0.request_timeout, causes });
+            }
+            if started_at.elapsed() >= WARNING_INTERVAL && self.is_warning_due() {
+                tracing::warn!("waiting for shard {shard}: {}", self.describe_causes(&causes));
+            }
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+        }
+    }
+
+    /// Sends `request` to each of `shards` and returns the responses in any order.
+    pub(crate) async fn broadcast_request(
+        &self,
+        shards: Vec<ShardId>,
+        request: ShardRequest,
+    ) -> Result<Vec<(ShardId, Response)>> {
+        let requests = stream::iter(shards).map(|shard| {
+            let request = request.clone();
+            async move { Ok((shard, self.send_request(shard, request).await?)) }
+        });
+        requests.buffer_unordered(BROADCAST_CONCURRENCY).try_collect().await
+    }
+
+    /// Waits for the response of `node`, however slow, unless another replica takes over the shard.
+    async fn attempt_request(&self, shard: ShardId, node: NodeId, request: &Request) -> Result<Response, Retry> {
+        let is_long_poll = matches!(request, Request::Shard(_, ShardRequest::ReadResults { .. }));
+        let successor = async {
+            sleep(if is_long_poll { LONG_POLL_PROBE_DELAY } else { PROBE_DELAY }).await;
+            let others = self.map().get_replicas(shard).iter().filter(|&&replica| replica != node);
+            select_all(others.map(|&replica| Box::pin(self.wait_until_leader(shard, replica)))).await.0
+        };
+        let link = self.get_link(shard, node);
+        let keepalive = async {
+            loop {
+                sleep(KEEPALIVE_INTERVAL).await;
+                link.probe_status().await;
+            }
+        };
+        let response = tokio::select! {
+            biased;
+            response = link.send(request) => response.map_err(|cause| Retry { cause, next_node: None, delay: None })?,
+            leader = successor => {
+                return Err(Retry { cause: "no response".to_owned(), next_node: Some(leader), delay: None });
+            }
+            () = keepalive => unreachable!("the keepalive loop does not end"),
+        };
+        match response {
+            Response::Error(RequestError::NotLeader { leader, .. }) => {
+                let cause = if leader.is_some() { "not the leader" } else { "knows no leader" }.to_owned();
+                Err(Retry { cause, next_node: leader, delay: None })
+            }
+            Response::Error(RequestError::Busy { reason, retry_after_ms }) => {
+                let delay = Duration::from_millis(retry_after_ms.max(1).into());
+                Err(Retry { cause: reason, next_node: Some(node), delay: Some(delay) })
+            }
+            response => Ok(response),
+        }
+    }
+
+    /// Returns `node` once it reports that it leads `shard` in the latest known epoch.
+    async fn wait_until_leader(&self, shard: ShardId, node: NodeId) -> NodeId {
+        loop {
+            let status = self.0.nodes[&node].control.probe_status().await;
+            if let Some(replica) = status.iter().flat_map(|status| &status.replicas).find(|r| r.shard == shard) {
+                let known_epoch = self.0.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
+                if replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch {
+                    return node;
+                }
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    fn get_link(&self, shard: ShardId, node: NodeId) -> &Link {
+        let links = &self.0.nodes[&node];
+        if shard == ShardId::METADATA { &links.control } else { &links.data }
+    }
+
+    fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
+        let describe = |(node, cause)| format!("node {node} ({}): {cause}", self.map().members[node].address);
+        causes.iter().map(describe).collect::<Vec<_>>().join("; ")
+    }
+
+    fn is_warning_due(&self) -> bool {
+        let mut last_warning_at = self.0.last_warning_at.lock().unwrap();
+        let is_due = last_warning_at.is_none_or(|instant| instant.elapsed() >= WARNING_INTERVAL);
+        if is_due {
+            *last_warning_at = Some(Instant::now());
+        }
+        is_due
+    }
+}

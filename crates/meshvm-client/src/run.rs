@@ -1,0 +1,205 @@
+//! Running a job: one program for each input, and one result for each program.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use meshvm_protocol::{JobDefinition, JobEvent, JobRecord, Launch};
+use serde::Serialize;
+use tokio::sync::mpsc;
+use twox_hash::XxHash3_128;
+
+use crate::batching::{ShardQueues, group_by_shard};
+use crate::catalog::generate_job_id;
+use crate::launcher::{RunState, run_shard};
+use crate::{Client, Inputs, Result, ResultBatch, ResultCounts, TaskStream};
+
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// Without an id, an identical job that was interrupted is resumed; otherwise a new job is created.
+    pub job_id: Option<String>,
+    /// Ends the run when every launch is acknowledged, without reading results.
+    pub is_detached: bool,
+    /// The maximum number of launches per second.
+    pub rate: Option<NonZeroU32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunProgress {
+    pub acknowledged_count: u64,
+    pub result_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RunSummary {
+    pub job_id: String,
+    pub program_count: u64,
+    /// The programs that the cluster did not have before. A launch repeated after a failover may be missing.
+    pub new_count: u64,
+    #[serde(flatten)]
+    pub counts: ResultCounts,
+    pub elapsed_seconds: f64,
+    /// From sending a launch to receiving its result; `None` without results.
+    pub latency_p50_ms: Option<f64>,
+    pub latency_p99_ms: Option<f64>,
+}
+
+/// A job in progress. Dropping it stops this client's work and leaves the job resumable.
+pub struct JobRun {
+    pub job: JobRecord,
+    /// Whether an interrupted job was recognized by its fingerprint.
+    pub is_resumed: bool,
+    pub program_count: u64,
+    state: Arc<RunState>,
+    batches: TaskStream<ResultBatch>,
+    /// Yields no item and ends only in an error.
+    heartbeats: TaskStream<()>,
+    counts: ResultCounts,
+    latencies: Vec<Duration>,
+    started_at: Instant,
+}
+
+impl Client {
+    /// Creates or resumes the job and launches its programs in the background.
+    pub async fn start_run(&self, definition: JobDefinition, inputs: Inputs, options: RunOptions) -> Result<JobRun> {
+        let started_at = Instant::now();
+        let (job, is_resumed) = if let Some(job_id) = &options.job_id {
+            (self.create_job(job_id, definition.clone(), None).await?, false)
+        } else {
+            let fingerprint = compute_fingerprint(&definition, &inputs);
+            match self.find_interrupted_job(fingerprint).await? {
+                Some(job) => (job, true),
+                None => (self.create_job(&generate_job_id(), definition.clone(), Some(fingerprint)).await?, false),
+            }
+        };
+        let state = Arc::new(RunState {
+            client: self.clone(),
+            job: job.number,
+            definition,
+            acknowledged_count: Default::default(),
+            new_count: Default::default(),
+            received_count: Default::default(),
+        });
+        let program_count = inputs.len();
+
+        let (sender, mut batches) = TaskStream::new();
+        batches.spawn(launch_inputs(state.clone(), inputs, options.rate, (!options.is_detached).then_some(sender)));
+        let (launched_state, job_id) = (state.clone(), job.name.clone());
+        batches.spawn(async move {
+            let _ = launched_state.acknowledged_count.subscribe().wait_for(|&count| count == program_count).await;
+            launched_state.client.update_job(&job_id, JobEvent::Launched { program_count }).await.map(drop)
+        });
+        let (_, mut heartbeats) = TaskStream::new();
+        let (client, job_id) = (self.clone(), job.name.clone());
+        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id).await) });
+
+        let (counts, latencies) = Default::default();
+        Ok(JobRun { job, is_resumed, program_count, state, batches, heartbeats, counts, latencies, started_at })
+    }
+}
+
+impl JobRun {
+    /// Waits for more results; `None` when all launches are acknowledged and all results returned. Cancel-safe.
+    pub async fn next_batch(&mut self) -> Result<Option<ResultBatch>> {
+        let batch = tokio::select! {
+            biased;
+            batch = self.batches.next() => batch?,
+            Err(error) = self.heartbeats.next() => return Err(error),
+        };
+        if let Some(batch) = &batch {
+            self.counts.add_batch(batch);
+            self.latencies.extend(batch.programs.iter().filter_map(|program| program.latency));
+        }
+        Ok(batch)
+    }
+
+    pub fn get_progress(&self) -> RunProgress {
+        RunProgress {
+            acknowledged_count: *self.state.acknowledged_count.borrow(),
+            result_count: self.counts.result_count,
+        }
+    }
+
+    /// Waits for the end of the run, discarding unread results, and releases the job, so that an identical run starts
+    /// a new one. Call it once the results are stored.
+    pub async fn finish(mut self) -> Result<RunSummary> {
+        while self.next_batch().await?.is_some() {}
+        self.state.client.update_job(&self.job.name, JobEvent::Released).await?;
+        let mut get_percentile_ms = |percent: usize| {
+            let index = (self.latencies.len() * percent).div_ceil(100).checked_sub(1)?;
+            Some(self.latencies.select_nth_unstable(index).1.as_secs_f64() * 1e3)
+        };
+        Ok(RunSummary {
+            latency_p50_ms: get_percentile_ms(50),
+            latency_p99_ms: get_percentile_ms(99),
+            job_id: self.job.name,
+            program_count: self.program_count,
+            new_count: self.state.new_count.load(Relaxed),
+            counts: self.counts,
+            elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
+        })
+    }
+}
+
+fn compute_fingerprint(definition: &JobDefinition, inputs: &Inputs) -> u128 {
+    let mut hasher = XxHash3_128::new();
+    hasher.write(&inputs.hash().to_le_bytes());
+    hasher.write(&definition.budget.gas.to_le_bytes());
+    hasher.write(&definition.budget.hops.to_le_bytes());
+    hasher.write(&definition.module);
+    hasher.finish_128()
+}
+
+async fn launch_inputs(
+    state: Arc<RunState>,
+    inputs: Inputs,
+    rate: Option<NonZeroU32>,
+    output: Option<mpsc::Sender<ResultBatch>>,
+) -> Result<()> {
+    let mut queues = ShardQueues::new(|shard, queue| run_shard(state.clone(), shard, queue, output.clone()));
+    let mut throttle = rate.map(Throttle::new);
+    let mut chunks = inputs.into_launches();
+    while let Some(launches) = chunks.next().await? {
+        let mut launches = launches.into_iter();
+        while launches.len() > 0 {
+            let admitted_count = match &mut throttle {
+                Some(throttle) => throttle.admit_launches(launches.len()).await,
+                None => launches.len(),
+            };
+            let locate_launch = |launch: Launch| {
+                let byte_count = size_of::<Launch>() + launch.program_id.len() + launch.packed_input.len();
+                (state.client.map().locate_program(state.job, &launch.program_id), byte_count, launch)
+            };
+            for group in group_by_shard(launches.by_ref().take(admitted_count).map(locate_launch).collect()) {
+                queues.push_group(group).await?;
+            }
+        }
+    }
+    queues.finish().await
+}
+
+/// Spaces launches evenly. Time lost in a stall is not made up by a burst.
+struct Throttle {
+    interval: Duration,
+    next_launch_at: Instant,
+}
+
+impl Throttle {
+    const BURST_DURATION_MAX: Duration = Duration::from_millis(20);
+
+    fn new(rate: NonZeroU32) -> Self {
+        let interval = (Duration::from_secs(1) / rate.get()).max(Duration::from_nanos(1));
+        Self { interval, next_launch_at: Instant::now() }
+    }
+
+    /// Waits until a launch is due, and returns how many are, up to `count_max`.
+    async fn admit_launches(&mut self, count_max: usize) -> usize {
+        tokio::time::sleep_until(self.next_launch_at.into()).await;
+        let lateness = self.next_launch_at.elapsed();
+        let credit = lateness.min(Self::BURST_DURATION_MAX);
+        let count = count_max.min(1 + credit.div_duration_f64(self.interval) as usize);
+        self.next_launch_at += lateness - credit + self.interval * count as u32;
+        count
+    }
+}

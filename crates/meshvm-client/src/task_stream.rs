@@ -1,0 +1,49 @@
+//! The output of a group of background tasks.
+
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::Result;
+
+/// The number of items that wait for a slow consumer before the producers stop.
+const CAPACITY: usize = 16;
+
+/// Items produced by background tasks, which are aborted when the stream is dropped.
+pub struct TaskStream<T> {
+    receiver: mpsc::Receiver<T>,
+    tasks: JoinSet<Result<()>>,
+}
+
+impl<T> TaskStream<T> {
+    /// The stream ends when every clone of the sender is dropped and every task has succeeded.
+    pub(crate) fn new() -> (mpsc::Sender<T>, Self) {
+        let (sender, receiver) = mpsc::channel(CAPACITY);
+        (sender, Self { receiver, tasks: JoinSet::new() })
+    }
+
+    pub(crate) fn spawn(&mut self, task: impl Future<Output = Result<()>> + Send + 'static) {
+        self.tasks.spawn(task);
+    }
+
+    /// Returns the next item, `None` at the end, or the error of the first task that fails. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Option<T>> {
+        loop {
+            tokio::select! {
+                biased;
+                Some(item) = self.receiver.recv() => return Ok(Some(item)),
+                Some(outcome) = self.tasks.join_next() => propagate_panic(outcome)?,
+                else => return Ok(None),
+            }
+        }
+    }
+}
+
+/// Returns the output of a task that nothing aborts while it is awaited.
+pub(crate) fn propagate_panic<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+/// Runs the blocking `function` outside the runtime's workers.
+pub(crate) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+    propagate_panic(tokio::task::spawn_blocking(function).await)
+}

@@ -1,0 +1,172 @@
+//! `meshvm job`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use meshvm_client::{Client, JobListing, JobStatus, ResultCounts};
+use meshvm_protocol::Status;
+use serde::Serialize;
+
+use super::block_on;
+use crate::data_output::{DataOutput, create_progress_bar};
+use crate::exit_code;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "\
+Examples:
+  meshvm job list
+  meshvm job results nightly-0108 --output results.jsonl
+  meshvm job results nightly-0108 --status failed,gas_exhausted";
+
+/// Lists, inspects, cancels and deletes jobs, and reads their results
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Lists the jobs that are not deleted, oldest first
+    List,
+    /// Counts the programs of a job by state
+    Status { id: String },
+    /// Waits for the results of a job and writes each once; exits with 1 if a program did not complete
+    Results {
+        id: String,
+        /// [default: standard output]
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
+        /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled
+        #[arg(long, value_delimiter = ',', value_parser = meshvm_client::parse_status)]
+        status: Vec<Status>,
+    },
+    /// Ends each unfinished program of a job at its next stop; writes already made stay
+    Cancel { id: String },
+    /// Cancels a job and removes its inputs and results; its id cannot be used again
+    Delete {
+        id: String,
+        /// Do not ask for confirmation on a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+    block_on(async {
+        let client = options.connect().await?;
+        match arguments.command {
+            Command::List => options.print_report(&ListReport { jobs: client.list_jobs().await? })?,
+            Command::Status { id } => options.print_report(&StatusReport(client.get_job_status(&id).await?))?,
+            Command::Results { id, output, status } => return write_results(&client, &id, output, &status).await,
+            Command::Cancel { id } => options.print_report(&StatusReport(client.cancel_job(&id).await?))?,
+            Command::Delete { id, yes } => {
+                if !yes && std::io::stdin().is_terminal() {
+                    client.get_job(&id).await?;
+                    confirm_deletion(&id)?;
+                }
+                client.delete_job(&id).await?;
+                options.print_report(&DeleteReport { deleted: id })?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+async fn write_results(client: &Client, job_id: &str, path: Option<PathBuf>, statuses: &[Status]) -> Result<ExitCode> {
+    let mut results = client.open_results(job_id).await?;
+    let mut output = DataOutput::open(path.as_deref())?;
+    let progress_bar = create_progress_bar(Some(results.program_count), "finished");
+    while let Some(batch) = results.next_batch().await? {
+        output.write_block(&batch.select_lines(statuses), &progress_bar)?;
+        progress_bar.set_position(results.counts.result_count);
+    }
+    output.finish()?;
+    drop(progress_bar);
+    eprintln!("job {job_id}: {}", describe_results(&results.counts));
+    if !results.is_launch_complete {
+        eprintln!("warning: launching was interrupted, so programs may be missing; repeat `meshvm run` to resume it");
+    }
+    Ok(exit_code::from_success(results.is_launch_complete && results.counts.is_all_completed()))
+}
+
+fn confirm_deletion(job_id: &str) -> Result<()> {
+    eprint!("Cancel job {job_id} and delete its results permanently? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "job {job_id} was not deleted");
+    Ok(())
+}
+
+pub(super) fn describe_results(counts: &ResultCounts) -> String {
+    let mut text = describe_statuses(&counts.status_counts);
+    if !counts.is_all_completed() {
+        text += &format!("; {} ended early after writing", counts.partial_write_count);
+    }
+    text
+}
+
+fn describe_statuses(counts: &BTreeMap<Status, u64>) -> String {
+    let parts: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
+    if parts.is_empty() { "no results".to_owned() } else { parts.join(", ") }
+}
+
+/// Returns the name that a unit variant has in JSON.
+fn format_variant(variant: &impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
+}
+
+fn format_time(unix_ms: u64) -> String {
+    let timestamp = jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default();
+    format!("{timestamp:.0}")
+}
+
+#[derive(Serialize)]
+struct ListReport {
+    jobs: Vec<JobListing>,
+}
+
+impl fmt::Display for ListReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{:<20}  {:<9}  {:>10}  ID", "CREATED", "PHASE", "PROGRAMS")?;
+        self.jobs.iter().try_for_each(|job| {
+            let program_count = job.program_count.map_or("-".to_owned(), |count| count.to_string());
+            let (created_at, phase) = (format_time(job.created_at_ms), format_variant(&job.phase));
+            writeln!(formatter, "{created_at:<20}  {phase:<9}  {program_count:>10}  {}", job.id.escape_debug())
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct StatusReport(JobStatus);
+
+impl fmt::Display for StatusReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let status = &self.0;
+        let launch_note = if status.is_launch_complete { "" } else { " (launching is not complete)" };
+        writeln!(formatter, "job       {}", status.id)?;
+        writeln!(formatter, "phase     {}", format_variant(&status.phase))?;
+        writeln!(formatter, "created   {}", format_time(status.created_at_ms))?;
+        writeln!(formatter, "launched  {}{launch_note}", status.launched_count)?;
+        writeln!(formatter, "queued    {}", status.queued_count)?;
+        writeln!(formatter, "running   {}", status.running_count)?;
+        writeln!(formatter, "finished  {} ({})", status.finished_count, describe_statuses(&status.status_counts))
+    }
+}
+
+#[derive(Serialize)]
+struct DeleteReport {
+    deleted: String,
+}
+
+impl fmt::Display for DeleteReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "deleted job {}", self.deleted)
+    }
+}

@@ -1,0 +1,145 @@
+//! `meshvm run`.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, anyhow};
+use clap::{ArgGroup, Args};
+use meshvm_client::{ClientError, CsvOptions, Inputs, JobRun, RunOptions, RunSummary, Source};
+use meshvm_protocol::{Budget, JobDefinition, RequestError};
+
+use super::block_on;
+use super::check::compile_file;
+use super::job::describe_results;
+use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
+use crate::exit_code;
+use crate::file_arguments::FileArguments;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = r#"Examples:
+  meshvm run reconcile.py --inputs inputs.jsonl --output results.jsonl    # lines of {"id": "...", "input": ...}
+  meshvm run audit.py --input '{"manifest": "manifest/17"}'
+  meshvm run audit.py --inputs invoices.csv --id-column invoice --job-id nightly-0108 --detach
+
+After a crash, run the same command again: it launches only what is missing and writes every result once.
+Exit status: 0 if every program completed, 1 if some did not, 2 for any other error."#;
+
+/// Launches one program for each input and writes one result for each program
+#[derive(Args)]
+#[command(after_help = EXAMPLES, group = ArgGroup::new("source").required(true))]
+pub(crate) struct Arguments {
+    #[arg(value_name = "PROGRAM.py")]
+    program: PathBuf,
+    /// The inputs as JSON Lines or CSV; - is standard input
+    #[arg(long, group = "source", value_name = "FILE")]
+    inputs: Option<PathBuf>,
+    /// The input of a single program
+    #[arg(long, group = "source", value_name = "JSON", allow_negative_numbers = true)]
+    input: Option<String>,
+    /// The program id that goes with --input
+    #[arg(long, conflicts_with = "inputs", default_value = "0")]
+    id: String,
+    /// CSV: the column with the program id [default: id]
+    #[arg(long, value_name = "COLUMN")]
+    id_column: Option<String>,
+    /// Names the job [default: an identical job that was interrupted, else a new one]
+    #[arg(long, value_name = "ID")]
+    job_id: Option<String>,
+    /// The gas budget of each program
+    #[arg(long, value_name = "N", default_value_t = Budget::default().gas)]
+    gas: u64,
+    /// The hop budget of each program
+    #[arg(long, value_name = "N", default_value_t = Budget::default().hops)]
+    max_hops: u32,
+    /// Launch at most this many programs per second
+    #[arg(long, value_name = "N")]
+    rate: Option<NonZeroU32>,
+    /// Where to write the results [default: standard output]
+    #[arg(long, short, value_name = "FILE", conflicts_with = "detach")]
+    output: Option<PathBuf>,
+    /// Print the job id and return once every launch is acknowledged; see `meshvm job results`
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    file_arguments: FileArguments,
+}
+
+pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+    let module = compile_file(&arguments.program)?.into();
+    let definition = JobDefinition { module, budget: Budget { gas: arguments.gas, hops: arguments.max_hops } };
+    let run_options = RunOptions { job_id: arguments.job_id, is_detached: arguments.detach, rate: arguments.rate };
+    let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };
+    let file_options = arguments.file_arguments.into_options(columns);
+    let summary = block_on(async {
+        let read_inputs = async {
+            let inputs = match &arguments.inputs {
+                Some(path) => Inputs::read(Source::open(path)?, &file_options).await,
+                None => Inputs::from_json(arguments.input.map(|json| (arguments.id, json))),
+            };
+            inputs.map_err(|error| anyhow!("{error}\nNo program was launched."))
+        };
+        let (inputs, client) = tokio::try_join!(read_inputs, options.connect())?;
+        let output = DataOutput::open(arguments.output.as_deref())?;
+        for path in arguments.inputs.iter().chain([&arguments.program]) {
+            output.refuse_to_overwrite(path)?;
+        }
+        let mut run = client.start_run(definition, inputs, run_options).await?;
+        if run.is_resumed {
+            eprintln!("resuming job {}, which was interrupted", run.job.name);
+        }
+        if let Err(error) = write_results(&mut run, output, arguments.detach).await {
+            return Err(explain_interruption(error, &run));
+        }
+        Ok(run.finish().await?)
+    })?;
+    print_summary(&summary, arguments.detach, options)?;
+    Ok(exit_code::from_success(summary.counts.is_all_completed()))
+}
+
+async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bool) -> Result<()> {
+    let progress_bar = create_progress_bar(Some(run.program_count), if is_detached { "launched" } else { "finished" });
+    loop {
+        if let Ok(batch) = tokio::time::timeout(PROGRESS_INTERVAL, run.next_batch()).await {
+            let Some(batch) = batch? else { return output.finish() };
+            output.write_block(&batch.json_lines, &progress_bar)?;
+        }
+        let progress = run.get_progress();
+        if is_detached {
+            progress_bar.set_position(progress.acknowledged_count);
+        } else if !progress_bar.is_hidden() {
+            progress_bar.set_position(progress.result_count);
+            progress_bar.set_message(format!(", {} launched", progress.acknowledged_count));
+        }
+    }
+}
+
+/// Adds what was launched and how to continue.
+fn explain_interruption(error: anyhow::Error, run: &JobRun) -> anyhow::Error {
+    let advice = match error.downcast_ref() {
+        Some(ClientError::Refused(RequestError::JobDeleted)) => return error,
+        Some(ClientError::Refused(_) | ClientError::InvalidFile { .. }) => "see `meshvm job status`",
+        _ => "run the same command again to resume",
+    };
+    let (job_id, acknowledged_count) = (&run.job.name, run.get_progress().acknowledged_count);
+    error.context(format!(
+        "job {job_id} stopped with {acknowledged_count} of {} launches acknowledged ({advice})",
+        run.program_count
+    ))
+}
+
+/// A detached run has no other data, so its job id or its JSON summary goes to stdout.
+fn print_summary(summary: &RunSummary, is_detached: bool, options: &GlobalOptions) -> Result<()> {
+    let RunSummary { job_id, program_count, elapsed_seconds, .. } = summary;
+    let json = serde_json::to_string(summary)?;
+    if is_detached {
+        let line = format!("{}\n", if options.json { &json } else { job_id });
+        std::io::Write::write_all(&mut std::io::stdout(), line.as_bytes())?;
+        eprintln!("job {job_id}: {program_count} programs launched in {elapsed_seconds:.2} s");
+    } else if options.json {
+        eprintln!("{json}");
+    } else {
+        eprintln!("job {job_id} ({elapsed_seconds:.2} s): {}", describe_results(&summary.counts));
+    }
+    Ok(())
+}

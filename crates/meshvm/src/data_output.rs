@@ -1,0 +1,84 @@
+//! The destination of results and records, and the progress bar that shares a terminal with it.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use meshvm_client::TaskStream;
+
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Creates a bar that is drawn only if stderr is a terminal, and cleared when it is dropped.
+pub(crate) fn create_progress_bar(total: Option<u64>, unit: &str) -> ProgressBar {
+    let (bar, template) = match total {
+        Some(total) => (ProgressBar::new(total), "{elapsed_precise} {wide_bar} {human_pos}/{human_len}"),
+        None => (ProgressBar::no_length(), "{elapsed_precise} {human_pos}"),
+    };
+    let style = ProgressStyle::with_template(&format!("{template} {unit}{{msg}}")).expect("the template is valid");
+    bar.with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+/// An unbuffered file or stdout. An existing file keeps its contents until there is something to replace them with.
+pub(crate) struct DataOutput {
+    name: String,
+    file: File,
+    needs_truncation: bool,
+    is_terminal: bool,
+}
+
+impl DataOutput {
+    /// Opens `path`, or stdout if it is `None` or `-`.
+    pub(crate) fn open(path: Option<&Path>) -> Result<Self> {
+        let (name, file, needs_truncation) = match path.filter(|&path| path != Path::new("-")) {
+            Some(path) => {
+                let file = OpenOptions::new().write(true).create(true).truncate(false).open(path);
+                let file = file.with_context(|| format!("cannot write to {}", path.display()))?;
+                let is_regular = file.metadata()?.is_file();
+                (path.display().to_string(), file, is_regular)
+            }
+            None => ("standard output".to_owned(), io::stdout().as_fd().try_clone_to_owned()?.into(), false),
+        };
+        Ok(Self { name, is_terminal: file.is_terminal(), file, needs_truncation })
+    }
+
+    pub(crate) fn refuse_to_overwrite(&self, input_path: &Path) -> Result<()> {
+        let output = self.file.metadata()?;
+        let is_same =
+            input_path.metadata().is_ok_and(|input| (input.dev(), input.ino()) == (output.dev(), output.ino()));
+        ensure!(!(is_same && output.is_file()), "the output would overwrite {}", input_path.display());
+        Ok(())
+    }
+
+    pub(crate) fn write_block(&mut self, block: &[u8], progress_bar: &ProgressBar) -> Result<()> {
+        self.truncate_once()?;
+        let mut write = || self.file.write_all(block);
+        let outcome = if self.is_terminal { progress_bar.suspend(write) } else { write() };
+        outcome.with_context(|| format!("cannot write to {}", self.name))
+    }
+
+    /// Writes every block of JSON lines in `blocks`.
+    pub(crate) async fn write_records(mut self, mut blocks: TaskStream<Vec<u8>>) -> Result<()> {
+        let progress_bar = create_progress_bar(None, "records");
+        while let Some(block) = blocks.next().await? {
+            self.write_block(&block, &progress_bar)?;
+            progress_bar.inc(block.iter().filter(|&&byte| byte == b'\n').count() as u64);
+        }
+        self.finish()
+    }
+
+    pub(crate) fn finish(mut self) -> Result<()> {
+        self.truncate_once()
+    }
+
+    fn truncate_once(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.needs_truncation) {
+            self.file.set_len(0).with_context(|| format!("cannot truncate {}", self.name))?;
+        }
+        Ok(())
+    }
+}
