@@ -1,0 +1,43 @@
+//! A model of the custody protocol, small enough to search exhaustively.
+//!
+//! One program makes a few stops on three shards, and the counter that it reads at each stop selects the next shard.
+//! A shard is an atomic replicated log with an epoch: Raft and disks are left to `meshvm-sim`. A leader holds at most
+//! one uncommitted stop, and after an election the former leader keeps its stop as a zombie and tries to commit it.
+//! The network loses, duplicates and reorders messages any number of times, and holds a bounded number at once.
+
+mod properties;
+mod reachability;
+mod state;
+mod transitions;
+
+pub use properties::{
+    EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
+};
+pub use reachability::find_stuck_state;
+pub use state::{Action, Cluster};
+
+/// The bounds of the search, and the mechanism to leave out.
+#[derive(Clone, Copy, Debug)]
+pub struct CustodyModel {
+    pub stop_count: usize,
+    /// The total number of elections, ghost evictions and cancellations.
+    pub fault_count_max: u8,
+    /// The number of messages in flight at once.
+    pub network_capacity: usize,
+    pub defect: Option<Defect>,
+}
+
+/// A change to the protocol that the search must refute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// A shard does not remember which sequence numbers it has consumed.
+    NoDeduplication,
+    /// A shard applies a stop that began in an earlier epoch.
+    NoEpochCheck,
+    /// A leader offers the next transfer as soon as it has executed a stop.
+    OfferBeforeCommit,
+    /// A shard collects a link once the next shard has custody.
+    EarlyLinkCollection,
+    /// A new leader does not probe the transfers of earlier epochs.
+    NoRevival,
+}

@@ -1,0 +1,69 @@
+//! The safety properties, and the situations that the search must reach for them to mean something.
+
+use stateright::Property;
+
+use crate::CustodyModel;
+use crate::state::{Cluster, Delta, Payload, Transfer};
+
+pub const EACH_STOP_COMMITS_ONCE: &str = "each stop commits once";
+pub const RESULT_IS_REPORTED_ONCE: &str = "the result is reported once and reflects every committed stop";
+pub const STATE_MATCHES_UNINTERRUPTED_RUN: &str = "each stop continues the committed state and reads current data";
+pub const GHOSTS_ARE_REBUILDABLE: &str = "the chain of every unconsumed transfer is complete";
+
+pub(crate) fn list_properties() -> Vec<Property<CustodyModel>> {
+    vec![
+        Property::always(EACH_STOP_COMMITS_ONCE, |_, cluster: &Cluster| {
+            cluster.history.iter().enumerate().all(|(hop_index, (state, ..))| state.len() >= hop_index)
+        }),
+        Property::always(
+            RESULT_IS_REPORTED_ONCE,
+            |model: &CustodyModel, cluster: &Cluster| match &cluster.results[..] {
+                [] => true,
+                [result] => {
+                    result.state_hash == list_committed_deltas(cluster)
+                        && (result.payload == Payload::Completed) == (cluster.history.len() == model.stop_count)
+                }
+                _ => false,
+            },
+        ),
+        Property::always(STATE_MATCHES_UNINTERRUPTED_RUN, |_, cluster: &Cluster| {
+            let deltas = list_committed_deltas(cluster);
+            let mut stops = cluster.history.iter().enumerate();
+            stops.all(|(index, (state, delta, counter))| *state == deltas[..index] && delta.counter_read == *counter)
+        }),
+        Property::always(GHOSTS_ARE_REBUILDABLE, |_, cluster: &Cluster| {
+            let mut transfers = cluster.shards.iter().flat_map(|shard| &shard.replicated.outbox);
+            transfers.all(|transfer| is_rebuildable_or_consumed(cluster, transfer))
+        }),
+        Property::sometimes("a program is cancelled after a write", |_, cluster: &Cluster| {
+            cluster.results.iter().any(|result| result.payload == Payload::Cancelled && !result.state_hash.is_empty())
+        }),
+        Property::sometimes("a zombie and its successor read different data", |_, cluster: &Cluster| {
+            cluster.shards.iter().any(|shard| match (&shard.zombie, &shard.leader.uncommitted) {
+                (Some(zombie), Some(successor)) => {
+                    zombie.inbound == successor.inbound && zombie.delta != successor.delta
+                }
+                _ => false,
+            })
+        }),
+        Property::sometimes("collection overtakes a rebuild", |_, cluster: &Cluster| {
+            let mut rebuilds = cluster.shards.iter().filter_map(|shard| shard.leader.rebuild.as_ref());
+            rebuilds.any(|(transfer, _)| !has_complete_chain(cluster, transfer))
+        }),
+    ]
+}
+
+fn list_committed_deltas(cluster: &Cluster) -> Vec<Delta> {
+    cluster.history.iter().map(|&(_, delta, _)| delta).collect()
+}
+
+fn has_complete_chain(cluster: &Cluster, transfer: &Transfer) -> bool {
+    let mut links = transfer.state_hash.iter().copied().enumerate();
+    links.all(|link| cluster.shards[usize::from(link.1.shard)].replicated.links.contains(&link))
+}
+
+fn is_rebuildable_or_consumed(cluster: &Cluster, transfer: &Transfer) -> bool {
+    transfer.payload != Payload::Hop
+        || cluster.shards[usize::from(transfer.id.destination)].replicated.consumed.contains(&transfer.id)
+        || has_complete_chain(cluster, transfer)
+}
