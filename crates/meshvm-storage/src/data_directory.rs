@@ -1,0 +1,171 @@
+//! A node's data directory: its lock, its identity, and the removal of damaged files.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{IoContext, create_directory, is_corruption, report_corruption, sync_directory};
+
+const LOCK_FILE: &str = "lock";
+const METADATA_FILE: &str = "node.json";
+const LOG_DIRECTORY: &str = "wal";
+const STORE_DIRECTORY: &str = "store";
+/// [`is_locked`] holds the lock for an instant, and a killed process holds it until the kernel has closed its files.
+const LOCK_ATTEMPT_COUNT: u32 = 50;
+const LOCK_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(20);
+
+/// The content of `node.json`. In every format version, it is a JSON object with the field `format_version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeMetadata {
+    pub format_version: u32,
+    pub node: NodeId,
+    pub map: ClusterMap,
+}
+
+#[derive(Deserialize)]
+struct FormatHeader {
+    format_version: u32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirectoryError {
+    #[error("the data directory {0} is in use by a running node")]
+    Locked(PathBuf),
+    #[error("the data directory {path} has format version {actual}, but this release supports version {expected}")]
+    UnknownVersion { path: PathBuf, actual: u32, expected: u32 },
+    #[error("the data directory {path} belongs to cluster {actual}, not to cluster {expected}")]
+    ForeignCluster { path: PathBuf, actual: ClusterId, expected: ClusterId },
+    #[error("the data directory {path} belongs to node {actual}, not to node {expected}")]
+    ForeignNode { path: PathBuf, actual: NodeId, expected: NodeId },
+    #[error("the data directory {0} was created with another shard count or another placement of shards on nodes")]
+    PlacementChanged(PathBuf),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Holds the directory's lock until it is dropped.
+pub struct DataDirectory {
+    path: PathBuf,
+    metadata: NodeMetadata,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Locks `path`, and initializes it or checks that it belongs to `metadata`. Members' addresses may have changed.
+    pub fn open(path: &Path, metadata: NodeMetadata) -> Result<Self, DataDirectoryError> {
+        create_directory(path)?;
+        let directory = Self { path: path.to_owned(), metadata, _lock: acquire_lock(path)? };
+        match directory.check_metadata() {
+            Err(DataDirectoryError::Io(error)) if is_corruption(&error) => directory.quarantine(&error.to_string())?,
+            result => result?,
+        }
+        Ok(directory)
+    }
+
+    pub fn log_path(&self) -> PathBuf {
+        self.path.join(LOG_DIRECTORY)
+    }
+
+    pub fn store_path(&self) -> PathBuf {
+        self.path.join(STORE_DIRECTORY)
+    }
+
+    /// Moves all data to a new subdirectory `damaged-N`, which leaves the node empty. The log and the store must be
+    /// closed.
+    pub fn quarantine(&self, cause: &str) -> io::Result<()> {
+        let mut candidates = (1u64..).map(|index| self.path.join(format!("damaged-{index}")));
+        let destination = candidates.find(|candidate| !candidate.exists()).expect("the range is unbounded");
+        create_directory(&destination)?;
+        // The metadata goes first: after a crash in between, `open` finds data without it and moves the rest.
+        for name in [METADATA_FILE, LOG_DIRECTORY, STORE_DIRECTORY] {
+            let source = self.path.join(name);
+            if source.exists() {
+                fs::rename(&source, destination.join(name)).add_context("move", &source)?;
+                sync_directory(&destination)?;
+                sync_directory(&self.path)?;
+            }
+        }
+        tracing::error!("{cause}; moved the data to {}, and rebuilding from the other replicas", destination.display());
+        self.write_metadata()
+    }
+
+    fn check_metadata(&self) -> Result<(), DataDirectoryError> {
+        let (path, expected) = (self.path.clone(), &self.metadata);
+        if let Some(FormatHeader { format_version: actual }) = parse_metadata(&path)?
+            && actual != expected.format_version
+        {
+            return Err(DataDirectoryError::UnknownVersion { path, actual, expected: expected.format_version });
+        }
+        let Some(stored) = read_metadata(&path)? else {
+            if self.log_path().exists() || self.store_path().exists() {
+                return Err(report_corruption(format!("{} has data but no {METADATA_FILE}", path.display())).into());
+            }
+            return Ok(self.write_metadata()?);
+        };
+        if stored.map.cluster_id != expected.map.cluster_id {
+            let (actual, expected) = (stored.map.cluster_id, expected.map.cluster_id);
+            return Err(DataDirectoryError::ForeignCluster { path, actual, expected });
+        }
+        if stored.node != expected.node {
+            return Err(DataDirectoryError::ForeignNode { path, actual: stored.node, expected: expected.node });
+        }
+        let mut shards = stored.map.all_shards().chain(expected.map.all_shards());
+        if shards.any(|shard| stored.map.get_replicas(shard) != expected.map.get_replicas(shard)) {
+            return Err(DataDirectoryError::PlacementChanged(path));
+        }
+        if stored != *expected {
+            self.write_metadata()?;
+        }
+        Ok(())
+    }
+
+    fn write_metadata(&self) -> io::Result<()> {
+        let path = self.path.join(METADATA_FILE);
+        let temporary_path = path.with_extension("tmp");
+        let replace_file = || {
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(&serde_json::to_vec(&self.metadata)?)?;
+            file.sync_all()?;
+            fs::rename(&temporary_path, &path)
+        };
+        replace_file().add_context("write", &path)?;
+        sync_directory(&self.path)
+    }
+}
+
+/// Returns the identity stored in `directory`, or `None` if no node has used it.
+pub fn read_metadata(directory: &Path) -> io::Result<Option<NodeMetadata>> {
+    parse_metadata(directory)
+}
+
+fn parse_metadata<T: serde::de::DeserializeOwned>(directory: &Path) -> io::Result<Option<T>> {
+    let path = directory.join(METADATA_FILE);
+    match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        content => serde_json::from_slice(&content.add_context("read", &path)?)
+            .map(Some)
+            .map_err(|error| report_corruption(format!("{} is damaged: {error}", path.display()))),
+    }
+}
+
+/// Whether a running node uses `directory`.
+pub fn is_locked(directory: &Path) -> bool {
+    File::open(directory.join(LOCK_FILE))
+        .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+fn acquire_lock(directory: &Path) -> Result<File, DataDirectoryError> {
+    let path = directory.join(LOCK_FILE);
+    let file = File::options().create(true).append(true).open(&path).add_context("open", &path)?;
+    for _ in 0..LOCK_ATTEMPT_COUNT {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_INTERVAL),
+            Err(TryLockError::Error(error)) => Err(error).add_context("lock", &path)?,
+        }
+    }
+    Err(DataDirectoryError::Locked(directory.to_owned()))
+}

@@ -1,0 +1,15 @@
+//! The write-ahead log, the key-value store and the data directory of a meshvm node.
+//!
+//! The crate stores opaque bytes. Every error names its file, and damaged data is reported with the kind
+//! [`std::io::ErrorKind::InvalidData`]; see [`is_corruption`].
+
+mod data_directory;
+mod files;
+mod log;
+mod store;
+mod store_verification;
+
+pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, is_locked, read_metadata};
+pub use files::is_corruption;
+pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
+pub use store::{Store, StoreSnapshot, StoreTransaction};

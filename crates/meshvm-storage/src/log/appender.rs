@@ -1,0 +1,96 @@
+//! The caller's side of the log. It assigns positions and never blocks on the disk.
+
+use std::io;
+use std::mem;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+
+use super::writer::{Batch, LogStatistics, Writer};
+use super::{LogReader, PREFIX_BYTES, RECORD_BYTES_MAX};
+
+/// Dropping it waits until the submitted records are written.
+pub struct LogAppender {
+    reader: LogReader,
+    statistics: Arc<LogStatistics>,
+    batch: Batch,
+    end: u64,
+    batches: Option<mpsc::Sender<Batch>>,
+    writer_thread: Option<JoinHandle<()>>,
+    removal_threads: Vec<JoinHandle<()>>,
+}
+
+impl LogAppender {
+    pub(super) fn start(writer: Writer, report_sync: impl FnMut(io::Result<u64>) + Send + 'static) -> io::Result<Self> {
+        let (batches, receiver) = mpsc::channel();
+        let (reader, statistics, end) = (writer.reader.clone(), writer.statistics.clone(), writer.position);
+        let thread = thread::Builder::new().name("log".into()).spawn(move || writer.run(&receiver, report_sync))?;
+        let (batches, writer_thread) = (Some(batches), Some(thread));
+        Ok(Self {
+            reader,
+            statistics,
+            batch: Batch::default(),
+            end,
+            batches,
+            writer_thread,
+            removal_threads: Vec::new(),
+        })
+    }
+
+    /// Queues the record `header` followed by `payload`, and returns the position of the first byte of `header`.
+    /// The caller bounds the unsynced bytes.
+    pub fn append(&mut self, header: &[u8], payload: Bytes) -> u64 {
+        let length = PREFIX_BYTES + header.len() + payload.len();
+        assert!(length <= RECORD_BYTES_MAX, "a log record of {length} bytes exceeds {RECORD_BYTES_MAX} bytes");
+        self.batch.push(header, payload);
+        let position = self.end + PREFIX_BYTES as u64;
+        self.end += length as u64;
+        position
+    }
+
+    /// Hands the queued records to the writer thread.
+    pub fn submit(&mut self) {
+        if let Some(batches) = self.batches.as_ref().filter(|_| self.batch.length > 0) {
+            // The thread is gone only after it has reported an error.
+            let _ = batches.send(mem::take(&mut self.batch));
+        }
+    }
+
+    /// The position after the last appended record.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn reader(&self) -> &LogReader {
+        &self.reader
+    }
+
+    pub fn statistics(&self) -> &LogStatistics {
+        &self.statistics
+    }
+
+    /// Deletes, in the background, the segments that end at or before `position`, except the current one.
+    pub fn discard_before(&mut self, position: u64) {
+        let Some(first_kept) = self.reader.find_segment(position) else { return };
+        let segments = self.reader.detach_before(first_kept.start);
+        if segments.is_empty() {
+            return;
+        }
+        // A segment that stays behind costs only space, and is discarded again after the next start.
+        let warn = |error: io::Error| tracing::warn!("discarded log segments remain on disk: {error}");
+        let remove_segments = move || segments.iter().try_for_each(|segment| segment.remove()).unwrap_or_else(warn);
+        self.removal_threads.retain(|thread| !thread.is_finished());
+        self.removal_threads
+            .extend(thread::Builder::new().name("log-removal".into()).spawn(remove_segments).map_err(warn));
+    }
+}
+
+impl Drop for LogAppender {
+    fn drop(&mut self) {
+        self.batches = None;
+        for thread in self.removal_threads.drain(..).chain(self.writer_thread.take()) {
+            let _ = thread.join();
+        }
+    }
+}

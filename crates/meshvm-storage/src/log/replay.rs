@@ -1,0 +1,119 @@
+//! Reads the log at start, and cuts it at the first torn or corrupt record.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::segments::{LogReader, Segment};
+use super::writer::Writer;
+use super::{LogAppender, PREFIX_BYTES, RECORD_BYTES_MAX, compute_prefix};
+use crate::files::{IoContext, report_corruption, sync_directory};
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+pub struct LogReplay {
+    reader: LogReader,
+    cursor: SegmentCursor,
+    is_exhausted: bool,
+}
+
+struct SegmentCursor {
+    segment: Arc<Segment>,
+    input: BufReader<File>,
+    /// The position of the next record's prefix.
+    position: u64,
+    file_end: u64,
+}
+
+impl SegmentCursor {
+    fn open(segment: Arc<Segment>, position: u64) -> io::Result<Self> {
+        // After a process crash, records may be readable and yet exist only in the page cache.
+        segment.sync()?;
+        let mut file = File::open(&segment.path).add_context("open", &segment.path)?;
+        let file_end = segment.start + file.metadata().add_context("inspect", &segment.path)?.len();
+        file.seek(SeekFrom::Start(position - segment.start)).add_context("seek in", &segment.path)?;
+        Ok(Self { segment, input: BufReader::with_capacity(READ_BUFFER_BYTES, file), position, file_end })
+    }
+
+    fn read_record(&mut self) -> io::Result<Option<(u64, Bytes)>> {
+        let available_bytes = self.file_end.saturating_sub(self.position).min(RECORD_BYTES_MAX as u64) as usize;
+        let mut prefix = [0; PREFIX_BYTES];
+        if available_bytes < PREFIX_BYTES {
+            return Ok(None);
+        }
+        self.input.read_exact(&mut prefix)?;
+        let length = u64::from_le_bytes(prefix) as u32 as usize;
+        if (PREFIX_BYTES..=available_bytes).contains(&length) {
+            let mut content = vec![0; length - PREFIX_BYTES];
+            self.input.read_exact(&mut content)?;
+            if compute_prefix(self.position, &content, &[]) == prefix {
+                let content_position = self.position + PREFIX_BYTES as u64;
+                self.position += length as u64;
+                return Ok(Some((content_position, content.into())));
+            }
+        }
+        // Zeros are preallocated space.
+        if prefix != [0; PREFIX_BYTES] {
+            let (path, offset) = (self.segment.path.display(), self.position - self.segment.start);
+            tracing::warn!("the record at offset {offset} of {path} is torn or corrupt; cutting the log there");
+        }
+        Ok(None)
+    }
+}
+
+impl LogReplay {
+    /// Opens or creates the log in `directory`. `position` is 0 or an earlier value of [`LogAppender::end`].
+    pub fn open(directory: &Path, position: u64) -> io::Result<Self> {
+        let reader = LogReader::open(directory)?;
+        let segment = match reader.find_segment(position) {
+            Some(segment) => segment,
+            None if position == 0 && reader.find_segment(u64::MAX).is_none() => reader.create_segment(0)?,
+            None => {
+                let directory = directory.display();
+                return Err(report_corruption(format!(
+                    "the log segment with position {position} is not in {directory}"
+                )));
+            }
+        };
+        Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, is_exhausted: false })
+    }
+
+    /// Returns the position and the content of the next record, which is durable, or `None` after the last intact one.
+    pub fn read_record(&mut self) -> io::Result<Option<(u64, Bytes)>> {
+        if self.is_exhausted {
+            return Ok(None);
+        }
+        let position = self.cursor.position;
+        if let Some(segment) = self.reader.find_segment(position).filter(|next| next.start > self.cursor.segment.start)
+        {
+            self.cursor = SegmentCursor::open(segment, position)?;
+        }
+        let record = self.cursor.read_record().add_context("read", &self.cursor.segment.path)?;
+        self.is_exhausted = record.is_none();
+        Ok(record)
+    }
+
+    /// Removes everything after the last intact record, and starts the writer thread.
+    ///
+    /// That thread passes the end of each synced batch to `report_sync`. After an error it writes nothing more.
+    pub fn finish(
+        mut self,
+        segment_bytes: u64,
+        report_sync: impl FnMut(io::Result<u64>) + Send + 'static,
+    ) -> io::Result<LogAppender> {
+        while self.read_record()?.is_some() {}
+        let SegmentCursor { segment, position, .. } = self.cursor;
+        // An intact record behind the cut must not reappear once new records have filled the gap.
+        for later_segment in self.reader.detach_after(segment.start).iter().rev() {
+            tracing::warn!("removing {}, because the log ends at position {position}", later_segment.path.display());
+            later_segment.remove()?;
+        }
+        sync_directory(&self.reader.directory)?;
+        segment.file.set_len(position - segment.start).add_context("truncate", &segment.path)?;
+        segment.sync()?;
+        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes)?, report_sync)
+    }
+}

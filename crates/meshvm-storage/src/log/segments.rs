@@ -1,0 +1,103 @@
+//! The set of segment files, and positional reads from them.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
+
+use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+
+use crate::files::{IoContext, create_directory, report_corruption, sync_directory};
+
+const EXTENSION: &str = ".log";
+
+pub(super) struct Segment {
+    pub(super) start: u64,
+    pub(super) path: PathBuf,
+    pub(super) file: File,
+}
+
+impl Segment {
+    fn open(directory: &Path, start: u64) -> io::Result<Arc<Self>> {
+        let path = directory.join(format!("{start:020}{EXTENSION}"));
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        Ok(Arc::new(Self { start, file: file.add_context("open", &path)?, path }))
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().add_context("sync", &self.path)
+    }
+
+    pub(super) fn remove(&self) -> io::Result<()> {
+        fs::remove_file(&self.path).add_context("remove", &self.path)
+    }
+}
+
+/// Reads the log from any thread. Clones share the open files.
+#[derive(Clone)]
+pub struct LogReader {
+    pub(super) directory: Arc<Path>,
+    segments: Arc<RwLock<BTreeMap<u64, Arc<Segment>>>>,
+}
+
+impl LogReader {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        create_directory(directory)?;
+        let mut segments = BTreeMap::new();
+        for entry in fs::read_dir(directory).add_context("list", directory)? {
+            let name = entry.add_context("list", directory)?.file_name();
+            if let Some(start) = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok()) {
+                segments.insert(start, Segment::open(directory, start)?);
+            }
+        }
+        Ok(Self { directory: directory.into(), segments: Arc::new(RwLock::new(segments)) })
+    }
+
+    /// Reads a byte range within one synced record. The record's checksum is not verified.
+    pub fn read(&self, position: u64, length: usize) -> io::Result<Bytes> {
+        let segment = self.find_segment(position).ok_or_else(|| {
+            io::Error::new(io::ErrorKind::NotFound, format!("log position {position} was already discarded"))
+        })?;
+        let mut content = Vec::with_capacity(length);
+        while content.len() < length {
+            let offset = position - segment.start + content.len() as u64;
+            let read = || rustix::io::pread(&segment.file, spare_capacity(&mut content), offset);
+            if rustix::io::retry_on_intr(read).map_err(io::Error::from).add_context("read", &segment.path)? == 0 {
+                return Err(report_corruption(format!("{} ends at offset {offset}", segment.path.display())));
+            }
+        }
+        content.truncate(length);
+        Ok(content.into())
+    }
+
+    /// Returns the last segment that starts at or before `position`.
+    pub(super) fn find_segment(&self, position: u64) -> Option<Arc<Segment>> {
+        let segments = self.segments.read().unwrap_or_else(PoisonError::into_inner);
+        segments.range(..=position).next_back().map(|(_, segment)| segment.clone())
+    }
+
+    pub(super) fn create_segment(&self, start: u64) -> io::Result<Arc<Segment>> {
+        let segment = Segment::open(&self.directory, start)?;
+        // Without a file system journal, a directory entry that is durable before its inode is invalid.
+        segment.sync()?;
+        sync_directory(&self.directory)?;
+        self.lock_segments().insert(start, segment.clone());
+        Ok(segment)
+    }
+
+    /// Forgets and returns the segments that start before `start`.
+    pub(super) fn detach_before(&self, start: u64) -> Vec<Arc<Segment>> {
+        self.lock_segments().extract_if(..start, |_, _| true).map(|(_, segment)| segment).collect()
+    }
+
+    /// Forgets and returns the segments that start after `start`.
+    pub(super) fn detach_after(&self, start: u64) -> Vec<Arc<Segment>> {
+        self.lock_segments().split_off(&(start + 1)).into_values().collect()
+    }
+
+    fn lock_segments(&self) -> RwLockWriteGuard<'_, BTreeMap<u64, Arc<Segment>>> {
+        self.segments.write().unwrap_or_else(PoisonError::into_inner)
+    }
+}

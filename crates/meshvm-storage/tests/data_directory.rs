@@ -1,0 +1,49 @@
+//! A data directory serves one node of one cluster, and one process at a time.
+
+use std::fs;
+
+use meshvm_protocol::{ClusterId, ClusterMap, Member, NodeId};
+use meshvm_storage::{DataDirectory, NodeMetadata, is_locked, read_metadata};
+use tempfile::TempDir;
+
+fn build_metadata(cluster: u64, host: &str, shard_count: u32) -> NodeMetadata {
+    let members = (1..=3).map(|port| Member { address: format!("{host}:{port}"), failure_domain: port.to_string() });
+    let map = ClusterMap::new(ClusterId(cluster), members.collect(), Some(shard_count)).unwrap();
+    NodeMetadata { format_version: 1, node: NodeId(1), map }
+}
+
+#[test]
+fn other_identities_and_a_second_start_are_refused() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("cluster/node");
+    let assert_refused = |metadata, expected: &str| {
+        let message = DataDirectory::open(&path, metadata).err().unwrap().to_string();
+        assert!(message.contains(expected), "{message}");
+    };
+    let metadata = build_metadata(5, "a", 4);
+    let opened = DataDirectory::open(&path, metadata.clone()).unwrap();
+    assert!(is_locked(&path));
+    assert_refused(metadata.clone(), "in use");
+    drop(opened);
+    assert!(!is_locked(&path));
+    assert_refused(build_metadata(6, "a", 4), "cluster 5, not to cluster 6");
+    assert_refused(build_metadata(5, "a", 8), "shard count");
+    assert_refused(NodeMetadata { node: NodeId(2), ..metadata.clone() }, "node 1, not to node 2");
+    assert_refused(NodeMetadata { format_version: 2, ..metadata }, "format version 1");
+
+    DataDirectory::open(&path, build_metadata(5, "b", 4)).unwrap();
+    assert_eq!(read_metadata(&path).unwrap(), Some(build_metadata(5, "b", 4)));
+}
+
+#[test]
+fn data_without_readable_metadata_is_moved_aside() {
+    let directory = TempDir::new().unwrap();
+    let open = || DataDirectory::open(directory.path(), build_metadata(5, "a", 4)).unwrap();
+    let metadata_path = directory.path().join("node.json");
+    fs::create_dir(open().log_path()).unwrap();
+    fs::write(&metadata_path, "{").unwrap();
+    fs::create_dir(open().log_path()).unwrap();
+    fs::remove_file(&metadata_path).unwrap();
+    assert!(!open().log_path().exists());
+    assert!(["damaged-1/wal", "damaged-2/wal", "node.json"].iter().all(|name| directory.path().join(name).exists()));
+}
