@@ -7,11 +7,9 @@ use meshvm_protocol::{BATCH_BYTES, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use crate::Result;
 use crate::task_stream::propagate_panic;
+use crate::{Client, Result};
 
-/// Covers 1 GB/s of launches at a commit latency of 200 ms.
-const UNACKNOWLEDGED_BYTES_MAX: usize = 192 << 20;
 /// One batch is committing while the next one is in transit.
 pub(crate) const PIPELINE_DEPTH: usize = 2;
 
@@ -73,6 +71,7 @@ impl<T> BatchReceiver<T> {
 pub(crate) struct ShardQueues<T, F> {
     create_task: F,
     senders: HashMap<ShardId, mpsc::UnboundedSender<Batch<T>>>,
+    byte_count_max: u32,
     byte_budget: Arc<Semaphore>,
     tasks: JoinSet<Result<()>>,
 }
@@ -82,14 +81,15 @@ where
     F: FnMut(ShardId, BatchReceiver<T>) -> Task,
     Task: Future<Output = Result<()>> + Send + 'static,
 {
-    pub(crate) fn new(create_task: F) -> Self {
-        let byte_budget = Arc::new(Semaphore::new(UNACKNOWLEDGED_BYTES_MAX));
-        Self { create_task, senders: HashMap::new(), byte_budget, tasks: JoinSet::new() }
+    pub(crate) fn new(client: &Client, create_task: F) -> Self {
+        let byte_count_max = client.options().unacknowledged_bytes_max.max(1);
+        let byte_budget = Arc::new(Semaphore::new(byte_count_max as usize));
+        Self { create_task, byte_count_max, senders: HashMap::new(), byte_budget, tasks: JoinSet::new() }
     }
 
     /// Waits for room and queues `group`, or returns the error of a task that has failed.
     pub(crate) async fn push_group(&mut self, group: Group<T>) -> Result<()> {
-        let byte_count = group.byte_count.min(UNACKNOWLEDGED_BYTES_MAX) as u32;
+        let byte_count = group.byte_count.min(self.byte_count_max as usize) as u32;
         let permit = loop {
             tokio::select! {
                 biased;

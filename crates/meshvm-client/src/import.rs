@@ -61,8 +61,9 @@ impl Client {
         );
 
         let import_id = rand::random();
-        let mut queues =
-            ShardQueues::new(|shard, queue| import_shard(self.clone(), shard, import_id, queue, progress.clone()));
+        let mut queues = ShardQueues::new(self, |shard, queue| {
+            import_shard(self.clone(), shard, import_id, queue, progress.clone())
+        });
         let mut record_count = 0;
         let outcome = loop {
             match chunks.next().await {

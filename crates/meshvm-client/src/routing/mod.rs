@@ -41,11 +41,19 @@ pub struct ClientOptions {
     pub connect_timeout: Duration,
     /// How long one request is repeated before the operation fails.
     pub request_timeout: Duration,
+    /// The launches or records that one run or import holds in memory until they are acknowledged.
+    pub unacknowledged_bytes_max: u32,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { credentials: None, connect_timeout: Duration::from_secs(5), request_timeout: Duration::from_secs(120) }
+        Self {
+            credentials: None,
+            connect_timeout: Duration::from_secs(5),
+            request_timeout: Duration::from_secs(120),
+            // Covers 1 GB/s at a commit latency of 200 ms.
+            unacknowledged_bytes_max: 192 << 20,
+        }
     }
 }
 
@@ -58,7 +66,7 @@ struct Shared {
     nodes: BTreeMap<NodeId, NodeLinks>,
     /// Indexed by shard id.
     routes: Vec<Route>,
-    request_timeout: Duration,
+    options: ClientOptions,
     last_warning_at: Mutex<Option<Instant>>,
 }
 
@@ -128,13 +136,17 @@ impl Client {
             nodes: nodes.collect(),
             routes: map.all_shards().map(|_| Route::default()).collect(),
             map,
-            request_timeout: options.request_timeout,
+            options,
             last_warning_at: Mutex::default(),
         })))
     }
 
     pub fn map(&self) -> &ClusterMap {
         &self.0.map
+    }
+
+    pub fn options(&self) -> &ClientOptions {
+        &self.0.options
     }
 
     /// Sends `request` to the leader of `shard`. Never returns `Response::Error`, `NotLeader` or `Busy`.
@@ -150,7 +162,7 @@ impl Client {
         loop {
             let replica_index = route.replica_index.load(Relaxed);
             let node = replicas[replica_index as usize];
-            let time_limit = attempt_timeout.min(self.0.request_timeout.saturating_sub(started_at.elapsed()));
+            let time_limit = attempt_timeout.min(self.0.options.request_timeout.saturating_sub(started_at.elapsed()));
             let retry = match timeout(time_limit, self.attempt_request(shard, node, &request)).await {
                 Ok(Ok(Response::Error(error))) => return Err(error.into()),
                 Ok(Ok(response)) => return Ok(response),
@@ -170,9 +182,9 @@ impl Client {
             failure_count += 1;
             let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
             let delay = retry.delay.unwrap_or(backoff);
-            if started_at.elapsed() + delay >= self.0.request_timeout {
+            if started_at.elapsed() + delay >= self.0.options.request_timeout {
                 let causes = self.describe_causes(&causes);
-                return Err(ClientError::ShardUnavailable { shard, timeout: self.0.request_timeout, causes });
+                return Err(ClientError::ShardUnavailable { shard, timeout: self.0.options.request_timeout, causes });
             }
             if started_at.elapsed() >= WARNING_INTERVAL && self.is_warning_due() {
                 tracing::warn!("waiting for shard {shard}: {}", self.describe_causes(&causes));

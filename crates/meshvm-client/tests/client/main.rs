@@ -1,0 +1,7 @@
+//! Tests of the client against a mock cluster whose faults are scripted.
+
+mod csv_files;
+mod json_files;
+mod mock_cluster;
+mod routing;
+mod runs;

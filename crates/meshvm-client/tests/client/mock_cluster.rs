@@ -1,0 +1,243 @@
+//! Three loopback servers over one in-memory state. A program's result is its input.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use meshvm_client::{Client, ClientOptions, FileOptions, ImportProgress, Source, write_record_line};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobEvent, JobNumber, JobPhase, JobRecord, Member, NodeId,
+    NodeStatus, Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId,
+    ShardRequest, Status, unpack,
+};
+use meshvm_transport::{Accepted, CallId, ServerIdentity, TransportError, accept};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+
+#[derive(Default)]
+pub(crate) struct State {
+    /// The leader of every shard.
+    pub(crate) leader: Option<NodeId>,
+    pub(crate) epoch: u64,
+    /// This node reads requests and answers none.
+    pub(crate) paused_node: Option<NodeId>,
+    /// This node claims to lead in epoch 0.
+    pub(crate) stale_leader: Option<NodeId>,
+    /// Delays the responses to launches and imports.
+    pub(crate) commit_delay: Duration,
+    /// This many further shard requests get `Busy`.
+    pub(crate) busy_count: u32,
+    /// The launches that arrived at any node, with repeats.
+    pub(crate) received_launch_count: usize,
+    pub(crate) jobs: Vec<JobRecord>,
+    records: BTreeMap<(String, String), Record>,
+    next_batch_indexes: HashMap<(u128, ShardId), u64>,
+    input_hashes: HashMap<(JobNumber, String), [u8; 16]>,
+    results: HashMap<(JobNumber, ShardId), Vec<ProgramResult>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct MockCluster {
+    pub(crate) map: ClusterMap,
+    state: Arc<Mutex<State>>,
+}
+
+impl MockCluster {
+    pub(crate) async fn start() -> Self {
+        let mut listeners = Vec::new();
+        for _ in 0..3 {
+            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+        }
+        let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
+        let members = addresses.map(|address| Member { address, failure_domain: String::new() }).collect();
+        let state = Arc::new(Mutex::new(State { leader: Some(NodeId(1)), epoch: 1, ..State::default() }));
+        let cluster = Self { map: ClusterMap::new(ClusterId(1), members, Some(5)).unwrap(), state };
+        for (listener, node) in listeners.into_iter().zip((1..).map(NodeId)) {
+            let cluster = cluster.clone();
+            tokio::spawn(async move {
+                while let Ok((socket, _)) = listener.accept().await {
+                    tokio::spawn(cluster.clone().serve_connection(socket, node));
+                }
+            });
+        }
+        cluster
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub(crate) fn get_addresses(&self) -> Vec<String> {
+        self.map.members.values().map(|member| member.address.clone()).collect()
+    }
+
+    pub(crate) async fn connect(&self) -> Client {
+        Client::connect(&self.get_addresses(), ClientOptions::default()).await.unwrap()
+    }
+
+    async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
+        let identity = ServerIdentity { cluster_id: ClusterId(1), node, credentials: None };
+        let Accepted::Frames(_, mut reader, mut writer) = accept(socket, &identity).await? else { return Ok(()) };
+        let (sender, mut responses) = mpsc::unbounded_channel();
+        loop {
+            tokio::select! {
+                Some(response) = responses.recv() => writer.send::<(CallId, Response)>(&response).await?,
+                call = reader.read::<(CallId, Request)>() => {
+                    let (id, request) = call?;
+                    if let Some((delay, response)) = self.lock_state().answer_request(&self.map, node, request) {
+                        let sender = sender.clone();
+                        tokio::spawn(async move {
+                            tokio::time::sleep(delay).await;
+                            sender.send((id, response)).ok();
+                        });
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl State {
+    fn answer_request(&mut self, map: &ClusterMap, node: NodeId, request: Request) -> Option<(Duration, Response)> {
+        let mut delay = Duration::ZERO;
+        if let Request::Shard(_, ShardRequest::Launch { launches, .. }) = &request {
+            self.received_launch_count += launches.len();
+        }
+        let response = match request {
+            _ if self.paused_node == Some(node) => return None,
+            Request::GetClusterMap => Response::ClusterMap(map.clone()),
+            Request::GetNodeStatus => Response::NodeStatus(self.get_status(map, node)),
+            Request::Shard(shard, _) if self.leader != Some(node) => {
+                Response::Error(RequestError::NotLeader { shard, leader: self.leader })
+            }
+            Request::Shard(..) if self.busy_count > 0 => {
+                self.busy_count -= 1;
+                create_busy_response()
+            }
+            Request::Shard(shard, request) => {
+                if matches!(request, ShardRequest::Launch { .. } | ShardRequest::Import { .. }) {
+                    delay = self.commit_delay;
+                }
+                self.apply_request(map, shard, request)
+            }
+        };
+        Some((delay, response))
+    }
+
+    fn get_status(&self, map: &ClusterMap, node: NodeId) -> NodeStatus {
+        let is_stale = self.stale_leader == Some(node);
+        let describe_replica = |shard| ReplicaStatus {
+            shard,
+            role: if is_stale || self.leader == Some(node) { ReplicaRole::Leader } else { ReplicaRole::Follower },
+            epoch: Epoch(if is_stale { 0 } else { self.epoch }),
+            leader: self.leader,
+            applied_index: 0,
+            stop_count: 0,
+            outbox_length: 0,
+            problem: None,
+        };
+        let replicas = map.all_shards().map(describe_replica).collect();
+        NodeStatus { node, replicas, counters: BTreeMap::new(), gauges: BTreeMap::new() }
+    }
+
+    fn apply_request(&mut self, map: &ClusterMap, shard: ShardId, request: ShardRequest) -> Response {
+        match request {
+            ShardRequest::CreateJob { name, fingerprint, created_at_ms, .. } => {
+                if !self.jobs.iter().any(|job| job.name == name) {
+                    self.jobs.push(JobRecord {
+                        name: name.clone(),
+                        number: JobNumber(self.jobs.len() as u64),
+                        phase: JobPhase::Open,
+                        definition_hash: 0,
+                        fingerprint,
+                        created_at_ms,
+                        program_count: None,
+                        is_released: false,
+                        heartbeat_count: 0,
+                    });
+                }
+                Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
+            }
+            ShardRequest::UpdateJob { name, event } => {
+                let job = self.jobs.iter_mut().find(|job| job.name == name).unwrap();
+                match event {
+                    JobEvent::Heartbeat => job.heartbeat_count += 1,
+                    JobEvent::Launched { program_count } => job.program_count = Some(program_count),
+                    JobEvent::Released => job.is_released = true,
+                    JobEvent::Advance(phase) => job.phase = phase,
+                }
+                Response::Job(job.clone())
+            }
+            ShardRequest::ListJobs { start_after, fingerprint } => {
+                let is_listed = |job: &&JobRecord| start_after.is_none() && job.fingerprint == fingerprint;
+                Response::Jobs(self.jobs.iter().filter(is_listed).filter(|job| !job.is_released).cloned().collect())
+            }
+            ShardRequest::Launch { job, launches, .. } => {
+                let mut new_count = 0;
+                for launch in launches {
+                    assert_eq!(map.locate_program(job, &launch.program_id), shard);
+                    let key = (job, launch.program_id.clone());
+                    match self.input_hashes.get(&key) {
+                        Some(&hash) if hash == launch.input_hash => continue,
+                        Some(_) => return Response::Error(RequestError::LaunchConflict(launch.program_id)),
+                        None => self.input_hashes.insert(key, launch.input_hash),
+                    };
+                    new_count += 1;
+                    let value = Some(unpack(&launch.packed_input, INPUT_BYTES_MAX).unwrap());
+                    let (usage, output) = Default::default();
+                    let outcome = Outcome { status: Status::Completed, value, error: None, usage, output };
+                    let packed_outcome = ProgramResult::pack_outcome(&outcome);
+                    let result = ProgramResult { program_id: launch.program_id, packed_outcome };
+                    self.results.entry((job, shard)).or_default().push(result);
+                }
+                Response::Launched { new_count }
+            }
+            ShardRequest::ReadResults { job, first_index } => {
+                let results = self.results.entry((job, shard)).or_default();
+                Response::Results(results.iter().skip(first_index as usize).take(50).cloned().collect())
+            }
+            ShardRequest::Import { import_id, batch_index, records } => {
+                let next_index = self.next_batch_indexes.entry((import_id, shard)).or_default();
+                if batch_index > *next_index {
+                    return create_busy_response();
+                }
+                if batch_index == *next_index {
+                    *next_index += 1;
+                    for record in records {
+                        assert_eq!(map.locate_partition(&record.partition), shard);
+                        self.records.insert((record.partition.clone(), record.key.clone()), record);
+                    }
+                }
+                Response::Done
+            }
+            request => Response::Error(RequestError::Invalid(format!("the mock does not serve {request:?}"))),
+        }
+    }
+
+    /// Returns the records as JSON lines, ordered by partition and key.
+    pub(crate) fn format_records(&self) -> String {
+        let mut lines = Vec::new();
+        self.records.values().for_each(|record| write_record_line(record, &mut lines).unwrap());
+        String::from_utf8(lines).unwrap()
+    }
+}
+
+fn create_busy_response() -> Response {
+    Response::Error(RequestError::Busy { reason: "the backlog is full".to_owned(), retry_after_ms: 1 })
+}
+
+/// Imports `content` as a file and as a stream, which must agree, and returns the stored records and the error.
+pub(crate) async fn import_bytes(content: &[u8], options: &FileOptions) -> (String, Option<String>) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, content).unwrap();
+    let name = file.path().display().to_string();
+    let stream = Source::from_reader(&name, std::io::Cursor::new(content.to_vec()));
+    let mut outcomes = Vec::new();
+    for source in [Source::open(file.path()).unwrap(), stream] {
+        let cluster = MockCluster::start().await;
+        let outcome = cluster.connect().await.import_records(source, options, &ImportProgress::default()).await;
+        outcomes.push((cluster.lock_state().format_records(), outcome.err().map(|error| error.to_string())));
+    }
+    assert!(outcomes[0] == outcomes[1], "the file and the stream differ: {:?}, {:?}", outcomes[0].1, outcomes[1].1);
+    outcomes.remove(0)
+}

@@ -1,0 +1,89 @@
+//! Leader discovery, retries and timeouts.
+
+use std::time::Duration;
+
+use meshvm_client::{Client, ClientError, ClientOptions};
+use meshvm_protocol::{JobNumber, Launch, NodeId};
+
+use crate::mock_cluster::MockCluster;
+use crate::runs::create_definition;
+
+async fn launch_program(client: &Client, program_id: &str) -> meshvm_client::Result<u64> {
+    let shard = client.map().locate_program(JobNumber(1), program_id);
+    let launches = vec![Launch::new(program_id.to_owned(), meshvm_document::NIL)];
+    client.launch_batch(shard, JobNumber(1), create_definition(), launches).await
+}
+
+async fn connect_with_timeout(cluster: &MockCluster, request_timeout: Duration) -> Client {
+    Client::connect(&cluster.get_addresses(), ClientOptions { request_timeout, ..Default::default() }).await.unwrap()
+}
+
+#[tokio::test]
+async fn request_follows_redirects_and_waits_out_busy() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    for leader in 1..=3 {
+        cluster.lock_state().leader = Some(NodeId(leader));
+        cluster.lock_state().busy_count = 5;
+        assert_eq!(launch_program(&client, &leader.to_string()).await.unwrap(), 1);
+        assert_eq!(cluster.lock_state().busy_count, 0);
+    }
+}
+
+#[tokio::test]
+async fn paused_leader_is_abandoned_before_the_attempt_times_out() {
+    let cluster = MockCluster::start().await;
+    // Shorter than the attempt timeout, so only a probe can find the new leader.
+    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    launch_program(&client, "a").await.unwrap();
+    {
+        let mut state = cluster.lock_state();
+        (state.paused_node, state.leader, state.epoch) = (Some(NodeId(1)), Some(NodeId(3)), 2);
+        state.received_launch_count = 0;
+    }
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+    assert_eq!(cluster.lock_state().received_launch_count, 2);
+}
+
+#[tokio::test]
+async fn slow_leader_gets_the_launch_once() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().commit_delay = Duration::from_millis(1200);
+    cluster.lock_state().received_launch_count = 0;
+    launch_program(&client, "a").await.unwrap();
+    assert_eq!(cluster.lock_state().received_launch_count, 1);
+}
+
+#[tokio::test]
+async fn stale_leader_does_not_keep_interrupting_a_slow_request() {
+    let cluster = MockCluster::start().await;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(9)).await;
+    cluster.lock_state().stale_leader = Some(NodeId(2));
+    cluster.lock_state().commit_delay = Duration::from_millis(600);
+    launch_program(&client, "a").await.unwrap();
+    assert!(cluster.lock_state().received_launch_count <= 4);
+}
+
+#[tokio::test]
+async fn shard_without_a_leader_fails_with_its_nodes() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().leader = None;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(1)).await;
+    let message = launch_program(&client, "a").await.unwrap_err().to_string();
+    assert!(message.starts_with(&format!("shard {} ", cluster.map.locate_program(JobNumber(1), "a"))), "{message}");
+    assert!(cluster.get_addresses().iter().all(|address| message.contains(address)), "{message}");
+}
+
+#[tokio::test]
+async fn connect_needs_only_one_address_that_answers() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().paused_node = Some(NodeId(1));
+    assert_eq!(cluster.connect().await.map(), &cluster.map);
+
+    let options = ClientOptions { connect_timeout: Duration::from_millis(100), ..Default::default() };
+    let addresses = &cluster.get_addresses()[..1];
+    let outcome = Client::connect(addresses, options).await;
+    assert!(matches!(outcome, Err(ClientError::Unreachable { causes }) if causes.contains(&addresses[0])));
+}

@@ -1,0 +1,146 @@
+//! Runs: one result for each input, resumption, and refused inputs.
+
+use std::io::Cursor;
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use meshvm_client::{Client, ClientError, FileOptions, Inputs, JobRun, RunOptions, Source};
+use meshvm_protocol::{Budget, JobDefinition, JobEvent, JobPhase, RequestError};
+
+use crate::mock_cluster::MockCluster;
+
+pub(crate) fn create_definition() -> JobDefinition {
+    JobDefinition { module: "module".into(), budget: Budget::default() }
+}
+
+fn create_inputs(ids: Range<u32>) -> Inputs {
+    Inputs::from_json(ids.map(|id| (id.to_string(), id.to_string()))).unwrap()
+}
+
+async fn start_run(client: &Client, job_id: Option<&str>, inputs: Inputs) -> JobRun {
+    let options = RunOptions { job_id: job_id.map(str::to_owned), ..Default::default() };
+    client.start_run(create_definition(), inputs, options).await.unwrap()
+}
+
+/// Returns the sorted ids of the results, each of which must carry its id as its value.
+async fn collect_ids(run: &mut JobRun) -> Vec<u32> {
+    let mut ids = Vec::new();
+    while let Some(batch) = run.next_batch().await.unwrap() {
+        for line in str::from_utf8(&batch.json_lines).unwrap().lines() {
+            let result: serde_json::Value = serde_json::from_str(line).unwrap();
+            assert_eq!(result["id"], result["value"].to_string());
+            ids.push(result["value"].as_u64().unwrap() as u32);
+        }
+    }
+    ids.sort_unstable();
+    ids
+}
+
+async fn read_inputs(name: &str, text: String) -> meshvm_client::Result<Inputs> {
+    Inputs::read(Source::from_reader(name, Cursor::new(text)), &FileOptions::default()).await
+}
+
+#[tokio::test]
+async fn result_line_has_the_documented_fields() {
+    let client = MockCluster::start().await.connect().await;
+    let inputs = read_inputs("a.csv", "ID;grams\r\n007;12\r\n".to_owned()).await.unwrap();
+    let batch = start_run(&client, None, inputs).await.next_batch().await.unwrap().unwrap();
+    let expected = r#"{"id":"007","status":"completed","aborted":false,"value":{"ID":"007","grams":12},"error":null,"#;
+    let expected = format!("{expected}\"gas_used\":0,\"hop_count\":0,\"write_count\":0}}\n");
+    assert_eq!(String::from_utf8(batch.json_lines).unwrap(), expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_of_many_chunks_gets_each_result_once_when_results_precede_acknowledgements() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().commit_delay = Duration::from_millis(30);
+    let format_line =
+        |id: usize| format!("{{\"id\": {id}, \"input\": {id}, \"note\": \"{}\"}}\n", "x".repeat(id % 2000));
+    let inputs = read_inputs("a", (0..5000).map(format_line).collect()).await.unwrap();
+    let mut run = start_run(&cluster.connect().await, None, inputs).await;
+    assert_eq!(collect_ids(&mut run).await, Vec::from_iter(0..5000));
+    assert_eq!(run.finish().await.unwrap().new_count, 5000);
+    let job = cluster.lock_state().jobs[0].clone();
+    assert_eq!((job.program_count, job.is_released), (Some(5000), true));
+}
+
+#[tokio::test]
+async fn run_returns_only_the_results_of_its_own_inputs() {
+    let client = MockCluster::start().await.connect().await;
+    start_run(&client, Some("job"), create_inputs(0..600)).await.finish().await.unwrap();
+    let mut run = start_run(&client, Some("job"), create_inputs(500..700)).await;
+    assert_eq!(collect_ids(&mut run).await, Vec::from_iter(500..700));
+    assert_eq!(run.finish().await.unwrap().new_count, 100);
+}
+
+#[tokio::test]
+async fn conflicting_input_never_gets_the_earlier_result() {
+    let client = MockCluster::start().await.connect().await;
+    start_run(&client, Some("job"), create_inputs(0..1)).await.finish().await.unwrap();
+    let mut run = start_run(&client, Some("job"), Inputs::from_json([("0".to_owned(), "1")]).unwrap()).await;
+    assert!(matches!(run.next_batch().await, Err(ClientError::Refused(RequestError::LaunchConflict(_)))));
+}
+
+#[tokio::test]
+async fn only_an_identical_interrupted_job_is_resumed() {
+    let client = MockCluster::start().await.connect().await;
+    let interrupted_job = start_run(&client, None, create_inputs(0..20)).await.job;
+    assert!(!start_run(&client, None, create_inputs(0..21)).await.is_resumed);
+
+    let mut resumed = start_run(&client, None, create_inputs(0..20)).await;
+    assert_eq!((resumed.is_resumed, resumed.job.number), (true, interrupted_job.number));
+    let concurrent = start_run(&client, None, create_inputs(0..20)).await;
+    assert!(!concurrent.is_resumed);
+
+    assert_eq!(collect_ids(&mut resumed).await, Vec::from_iter(0..20));
+    resumed.finish().await.unwrap();
+    concurrent.finish().await.unwrap();
+    assert!(!start_run(&client, None, create_inputs(0..20)).await.is_resumed);
+}
+
+#[tokio::test]
+async fn run_ends_when_its_job_is_deleted() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().commit_delay = Duration::from_secs(3600);
+    let client = cluster.connect().await;
+    let mut run = start_run(&client, Some("job"), create_inputs(0..1)).await;
+    client.update_job("job", JobEvent::Advance(JobPhase::Deleting)).await.unwrap();
+    assert!(matches!(run.next_batch().await, Err(ClientError::Refused(RequestError::JobDeleted))));
+}
+
+#[tokio::test]
+async fn rate_spaces_the_launches() {
+    let client = MockCluster::start().await.connect().await;
+    let options = RunOptions { rate: NonZeroU32::new(200), is_detached: true, job_id: None };
+    let started_at = Instant::now();
+    let run = client.start_run(create_definition(), create_inputs(0..61), options).await.unwrap();
+    assert_eq!(run.finish().await.unwrap().new_count, 61);
+    assert!(started_at.elapsed() >= Duration::from_millis(300));
+}
+
+#[tokio::test]
+async fn empty_inputs_make_a_complete_job() {
+    let client = MockCluster::start().await.connect().await;
+    let run = start_run(&client, None, read_inputs("a", "\n".to_owned()).await.unwrap()).await;
+    assert_eq!(run.finish().await.unwrap().program_count, 0);
+}
+
+#[tokio::test]
+async fn duplicate_id_is_reported_with_both_lines() {
+    let text = "{\"id\": 7, \"input\": 1}\n\n{\"id\": \"7\", \"input\": 1}".to_owned();
+    let message = read_inputs("a", text).await.err().unwrap().to_string();
+    assert_eq!(message, "a, line 3: the id \"7\" is already used on line 1");
+}
+
+#[tokio::test]
+async fn file_that_changes_after_validation_is_refused() {
+    let cluster = MockCluster::start().await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, r#"{"id": 1, "input": 1}"#).unwrap();
+    let inputs = Inputs::read(Source::open(file.path()).unwrap(), &FileOptions::default()).await.unwrap();
+    std::fs::write(&file, r#"{"id": 1, "input": 2}"#).unwrap();
+    let mut run = start_run(&cluster.connect().await, None, inputs).await;
+    assert!(run.next_batch().await.unwrap_err().to_string().contains("the file changed"));
+    assert_eq!(cluster.lock_state().received_launch_count, 0);
+}
