@@ -1,6 +1,8 @@
 """The client against a local cluster. Needs the `meshvm` executable on PATH or in MESHVM_EXECUTABLE."""
 
 import json
+import re
+import runpy
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -52,7 +54,7 @@ def main(request):
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Client]:
+def address(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
     data_directory = tmp_path_factory.mktemp("cluster")
 
     def run_cluster_command(*arguments: str) -> bytes:
@@ -60,9 +62,14 @@ def client(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Client]:
 
     try:
         run_cluster_command("up", "--nodes=3")
-        yield Client(json.loads(run_cluster_command("status", "--json"))["nodes"][0]["address"])
+        yield json.loads(run_cluster_command("status", "--json"))["nodes"][0]["address"]
     finally:
         run_cluster_command("down")
+
+
+@pytest.fixture
+def client(address: str) -> Client:
+    return Client(address)
 
 
 def write_program(directory: Path, source: str) -> Path:
@@ -133,3 +140,14 @@ def test_in_memory_store_agrees_with_the_cluster(client: Client, tmp_path: Path)
 def test_compile_error_names_the_line(tmp_path: Path) -> None:
     with pytest.raises(MeshvmError, match=r"program\.py:2"):
         Client().check(write_program(tmp_path, "def main(request):\n    import os\n"))
+
+
+def test_examples_of_the_manual(address: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    manual = (Path(__file__).parents[2] / "docs" / "python.md").read_text()
+    for file_name, source in re.findall(r"```python\n# (\S+)\n(.*?)```", manual, re.DOTALL):
+        (tmp_path / file_name).write_text(source)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MESHVM_ADDRESS", address)
+    runpy.run_path("test_count_returns.py")["test_returns_are_counted"]()
+    runpy.run_path("launch.py")
+    assert Client().get_job("returns-monday").get_status()["status_counts"] == {"completed": 2}

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, TypedDict
 
-from meshvm._command import format_options, stream_lines
+from meshvm._command import MeshvmError, format_options, stream_lines
 from meshvm._result import Result
 
 FilePath = str | os.PathLike[str]
@@ -119,8 +119,8 @@ class Client:
         return Job(self, job_id)
 
     def list_jobs(self) -> list[dict[str, Any]]:
-        """Return the output of `meshvm job list --json`."""
-        jobs: list[dict[str, Any]] = json.loads(self._execute("job", "list", "--json"))
+        """Return the jobs that are not deleted, as `meshvm job list --json` describes them."""
+        jobs: list[dict[str, Any]] = json.loads(self._execute("job", "list", "--json"))["jobs"]
         return jobs
 
     def _execute(self, *arguments: str) -> bytes:
@@ -142,8 +142,17 @@ class Job:
     id: str
 
     def stream_results(self) -> Iterator[Result]:
-        """Wait for the job's results and yield each once, in no particular order. Every call starts from the first."""
-        return self.client._stream_results("job", "results", "--", self.id)
+        """Wait for the job's results and yield each once, in no particular order. Every call starts from the first.
+
+        If the launch was interrupted, this raises `MeshvmError` after the results of the launched programs.
+        """
+        result_count = 0
+        for result in self.client._stream_results("job", "results", "--", self.id):
+            result_count += 1
+            yield result
+        status = self.get_status()
+        if not status["is_launch_complete"] or status["launched_count"] != result_count:
+            raise MeshvmError(f"the launch of job {self.id!r} was interrupted: repeat it to run every program")
 
     def get_status(self) -> dict[str, Any]:
         """Return the output of `meshvm job status --json`."""
