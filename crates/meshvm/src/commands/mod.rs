@@ -1,5 +1,6 @@
 //! One module per command, each with its `Arguments` and an `execute` function.
 
+mod chaos;
 mod check;
 mod completions;
 mod export;
@@ -25,6 +26,7 @@ pub(crate) enum Command {
     Get(get::Arguments),
     Scan(scan::Arguments),
     Check(check::Arguments),
+    Chaos(chaos::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -38,6 +40,7 @@ impl Command {
             Self::Get(arguments) => get::execute(arguments, options),
             Self::Scan(arguments) => scan::execute(arguments, options),
             Self::Check(arguments) => check::execute(arguments, options),
+            Self::Chaos(arguments) => chaos::execute(arguments, options),
             Self::Completions(arguments) => completions::execute(arguments),
         }
     }

@@ -1,0 +1,166 @@
+//! Injects faults into a local cluster. Each fault is undone before the next begins, but only a loss of data waits
+//! for the cluster to recover, so the other faults also hit elections and recoveries.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use meshvm_harness::{LocalCluster, LocalNode};
+use meshvm_protocol::{NodeId, ShardId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde::Serialize;
+
+const FAULT_DURATION_MIN: Duration = Duration::from_millis(200);
+const FAULT_DURATION_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL one node, then restart it
+    Kill,
+    /// SIGSTOP one node for 200 ms to 2 s
+    Pause,
+    /// Cut one node off from all or some peers
+    Partition,
+    /// Drop only what one node sends, or only what it receives
+    OneWayPartition,
+    /// Kill one node while another is paused
+    KillAndPause,
+    /// Restart one node with an empty data directory
+    Wipe,
+    /// Restart one node with an old copy of its data directory
+    Rollback,
+    /// SIGKILL all nodes at once, then restart them
+    ClusterKill,
+    /// SIGKILL client commands and run them again
+    ClientKill,
+}
+
+/// A fault that is ready to be injected.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Fault {
+    pub kind: FaultKind,
+    pub node: NodeId,
+    pub duration: Duration,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = self.kind.to_possible_value().expect("no kind is skipped");
+        let target =
+            if self.kind == FaultKind::ClusterKill { "all nodes".into() } else { format!("node {}", self.node) };
+        write!(formatter, "{} of {target} for {} ms", kind.get_name(), self.duration.as_millis())
+    }
+}
+
+pub(crate) struct Injector<'a> {
+    pub cluster: &'a LocalCluster,
+    /// Holds the lists of blocked peers and the old copy of a data directory.
+    pub directory: &'a Path,
+    pub hot_shard: ShardId,
+    pub recovery_timeout: Duration,
+    pub rng: SmallRng,
+}
+
+/// Returns the argument of `node start` that makes partitions possible.
+pub(crate) fn format_node_argument(directory: &Path) -> String {
+    format!("--blocked-peers-file={}", get_blocked_peers_path(directory, "{id}").display())
+}
+
+fn get_blocked_peers_path(directory: &Path, node: impl fmt::Display) -> PathBuf {
+    directory.join(format!("blocked-peers-{node}"))
+}
+
+impl Injector<'_> {
+    /// Chooses the node, which is the hot shard's leader half of the time, and does what must precede the load.
+    pub(crate) fn prepare_fault(&mut self, kind: FaultKind) -> Result<Fault> {
+        let random_node = self.cluster.nodes().choose(&mut self.rng).expect("a cluster has nodes").id;
+        let shards = self.cluster.monitor().get_health().map(|health| health.shards).unwrap_or_default();
+        let hot_leader = shards.iter().find(|shard| shard.id == self.hot_shard).and_then(|shard| shard.leader);
+        let node = if self.rng.random() { hot_leader.unwrap_or(random_node) } else { random_node };
+        if kind == FaultKind::Rollback {
+            self.cluster.get_node(node).kill()?;
+            copy_directory(&self.cluster.get_node(node).data_directory, &self.directory.join("old-copy"))?;
+            self.cluster.start_node(node)?;
+        }
+        if matches!(kind, FaultKind::Wipe | FaultKind::Rollback) {
+            // A second loss of data before the first is repaired exceeds what three replicas cover.
+            self.cluster.wait_until_healthy(self.recovery_timeout)?;
+        }
+        Ok(Fault { kind, node, duration: self.rng.random_range(FAULT_DURATION_MIN..=FAULT_DURATION_MAX) })
+    }
+
+    /// Injects `fault` and undoes it after its duration.
+    pub(crate) fn inject_fault(&mut self, Fault { kind, node, duration }: Fault) -> Result<()> {
+        let cluster = self.cluster;
+        let victim = cluster.get_node(node);
+        let peers = || cluster.nodes().iter().filter(|peer| peer.id != node);
+        match kind {
+            FaultKind::Kill => self.restart_nodes([victim], duration),
+            FaultKind::Pause => pause_during(victim, || self.restart_nodes([], duration)),
+            FaultKind::KillAndPause => {
+                let second_victim = peers().choose(&mut self.rng).expect("a node has peers");
+                pause_during(victim, || self.restart_nodes([second_victim], duration))
+            }
+            FaultKind::Partition | FaultKind::OneWayPartition => {
+                let is_partial = self.rng.random_ratio(1, 3);
+                let cut_peers: Vec<_> = peers().filter(|_| !is_partial || self.rng.random()).collect();
+                let outbound = cut_peers.iter().map(|peer| (node, peer.id));
+                let inbound = cut_peers.iter().map(|peer| (peer.id, node));
+                let links: Vec<_> = match kind {
+                    FaultKind::Partition => outbound.chain(inbound).collect(),
+                    _ if self.rng.random() => outbound.collect(),
+                    _ => inbound.collect(),
+                };
+                self.block_links(&links)?;
+                thread::sleep(duration);
+                self.block_links(&[])
+            }
+            FaultKind::Wipe | FaultKind::Rollback => {
+                victim.wipe()?;
+                if kind == FaultKind::Rollback {
+                    fs_err::rename(self.directory.join("old-copy"), &victim.data_directory)?;
+                }
+                self.restart_nodes([victim], duration)
+            }
+            FaultKind::ClusterKill => {
+                cluster.kill()?;
+                self.restart_nodes(cluster.nodes(), duration)
+            }
+            FaultKind::ClientKill => unreachable!("clients kill their own commands"),
+        }
+    }
+
+    fn restart_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a LocalNode> + Copy, delay: Duration) -> Result<()> {
+        nodes.into_iter().try_for_each(LocalNode::kill)?;
+        thread::sleep(delay);
+        nodes.into_iter().try_for_each(|node| self.cluster.start_node(node.id).map(drop))
+    }
+
+    /// Makes the nodes drop the messages of exactly these (sender, receiver) pairs.
+    fn block_links(&self, links: &[(NodeId, NodeId)]) -> Result<()> {
+        for node in self.cluster.nodes() {
+            let receivers = links.iter().filter(|(sender, _)| *sender == node.id);
+            let content: String = receivers.map(|(_, receiver)| format!("{receiver}\n")).collect();
+            fs_err::write(get_blocked_peers_path(self.directory, node.id), content)?;
+        }
+        Ok(())
+    }
+}
+
+fn pause_during(node: &LocalNode, action: impl FnOnce() -> Result<()>) -> Result<()> {
+    node.pause()?;
+    action().and(node.resume())
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let status = Command::new("cp").arg("-R").arg(source).arg(destination).status()?;
+    ensure!(status.success(), "cannot copy {} to {}: cp ended with {status}", source.display(), destination.display());
+    Ok(())
+}

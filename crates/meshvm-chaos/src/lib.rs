@@ -1,0 +1,156 @@
+//! Checks meshvm's promises from outside. It runs the `meshvm` executable as a user would while nodes fail, records
+//! what the clients sent and received, and checks that history against each promise.
+//!
+//! It knows nothing of the protocol. The only code that the checkers share with a node is the compiler and the VM,
+//! which define the uninterrupted run.
+
+mod checks;
+mod clients;
+mod counters;
+mod faults;
+mod history;
+mod load;
+mod reference;
+mod report;
+mod workload;
+
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use meshvm_harness::{ClusterOptions, LocalCluster, Monitor, TemporaryScope};
+use meshvm_transport::Credentials;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+pub use crate::checks::{Promise, Verdict};
+use crate::clients::Clients;
+use crate::counters::sample_counters_during;
+pub use crate::faults::FaultKind;
+use crate::faults::Injector;
+use crate::history::History;
+pub use crate::report::Report;
+use crate::workload::Workload;
+
+pub enum Target {
+    /// A temporary cluster on this machine, into which the run injects faults.
+    Local { node_count: usize },
+    /// A running cluster, whose node faults come from outside. The run leaves its jobs and records there.
+    Existing { addresses: Vec<String>, credentials: Option<PathBuf> },
+}
+
+pub struct ChaosOptions {
+    /// The absolute path of `meshvm`.
+    pub executable: PathBuf,
+    pub target: Target,
+    /// Determines the inputs and the sequence of faults, but not the timing of real processes.
+    pub seed: u64,
+    pub program_count: usize,
+    pub round_count: usize,
+    pub faults: Vec<FaultKind>,
+    /// How long the cluster may take to recover, and to deliver all results and records after the last round.
+    pub timeout: Duration,
+    /// Where to save the logs and the history. Without it, a run that fails saves them to a temporary directory.
+    pub log_directory: Option<PathBuf>,
+    pub print_progress: fn(&str),
+}
+
+/// Runs the load and the checks. A broken promise is part of the report; an error means that no check took place.
+pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
+    let run_id = format!("chaos-{:08x}", rand::random::<u32>());
+    let workload = Workload::generate(&run_id, options.seed, options.program_count, options.round_count)?;
+    let scope = TemporaryScope::new()?;
+    let (cluster, addresses, credentials) = match &options.target {
+        &Target::Local { node_count } => {
+            let node_arguments = vec![faults::format_node_argument(scope.directory())];
+            let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(node_count) };
+            let cluster = LocalCluster::start_temporary(&options.executable, &scope, cluster_options)?;
+            let addresses = cluster.nodes().iter().map(|node| node.address.clone()).collect();
+            (Some(cluster), addresses, None)
+        }
+        Target::Existing { addresses, credentials } => {
+            (None, addresses.clone(), credentials.as_ref().map(fs_err::canonicalize).transpose()?)
+        }
+    };
+    let monitor =
+        Monitor::new(addresses.clone(), credentials.as_deref().map(Credentials::load_for_client).transpose()?)?;
+    let clients = Clients {
+        workload: &workload,
+        executable: options.executable.clone(),
+        addresses,
+        credentials,
+        scope: &scope,
+        is_killing_enabled: options.faults.contains(&FaultKind::ClientKill),
+        started_at: Instant::now(),
+        deadline: Default::default(),
+        history: Default::default(),
+    };
+    let mut report = record_history(options, &clients, cluster.as_ref(), &monitor)?;
+
+    (options.print_progress)("checking the history");
+    let history = clients.lock_history();
+    report.summarize_history(&workload, &history);
+    report.verdicts = checks::check_history(&workload, &history)?;
+    report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
+    report.log_directory = options.log_directory.clone();
+    if !report.passed && report.log_directory.is_none() {
+        report.log_directory = Some(tempfile::Builder::new().prefix("meshvm-chaos-").tempdir()?.keep());
+    }
+    if let Some(directory) = &report.log_directory {
+        let node_logs = cluster.iter().flat_map(LocalCluster::nodes).map(|node| node.log_path.clone());
+        save_logs(directory, node_logs.chain([clients.get_log_path()]), &workload, &history)?;
+    }
+    Ok(report)
+}
+
+fn record_history(
+    options: &ChaosOptions,
+    clients: &Clients<'_>,
+    cluster: Option<&LocalCluster>,
+    monitor: &Monitor,
+) -> Result<Report> {
+    let map = monitor.get_cluster_map()?;
+    let mut report = Report {
+        seed: options.seed,
+        node_count: map.members.len(),
+        program_count: options.program_count,
+        job_count: clients.workload.jobs.len(),
+        ..Report::default()
+    };
+    clients.prepare(options.timeout)?;
+    let injector = cluster.map(|cluster| Injector {
+        cluster,
+        directory: clients.scope.directory(),
+        hot_shard: map.locate_partition(&clients.workload.format_partition(0)),
+        recovery_timeout: options.timeout,
+        rng: SmallRng::seed_from_u64(options.seed.rotate_left(32) ^ 1),
+    });
+    report.counters =
+        sample_counters_during(monitor, &map, || load::run_load(clients, injector, options, &mut report))?;
+
+    (options.print_progress)("reading all results and records");
+    load::read_all_results(clients)?;
+    let final_records = clients.export_records()?;
+    clients.lock_history().final_records = final_records;
+    if let Some(cluster) = cluster {
+        let remaining_time = clients.deadline.wait().saturating_duration_since(Instant::now());
+        report.problems.extend(cluster.wait_until_healthy(remaining_time).err().map(|error| format!("{error:#}")));
+    }
+    Ok(report)
+}
+
+fn save_logs(
+    directory: &Path,
+    log_paths: impl Iterator<Item = PathBuf>,
+    workload: &Workload,
+    history: &History,
+) -> Result<()> {
+    fs_err::create_dir_all(directory)?;
+    for path in log_paths {
+        fs_err::copy(&path, directory.join(path.file_name().expect("a log is a file")))?;
+    }
+    let mut file = BufWriter::new(fs_err::File::create(directory.join("history.json"))?);
+    serde_json::to_writer(&mut file, &(workload, history))?;
+    Ok(file.flush()?)
+}

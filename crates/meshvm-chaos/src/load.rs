@@ -1,0 +1,155 @@
+//! The course of a run: rounds of launches with one fault each, then the final reads.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use meshvm_harness::{LocalCluster, wait_until};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::clients::Clients;
+use crate::faults::{FaultKind, Injector};
+use crate::history::{FaultRun, Operation};
+use crate::{ChaosOptions, Report};
+
+/// The jobs of a round start at even intervals within this time. A long fault extends the round.
+const ROUND_DURATION: Duration = Duration::from_secs(2);
+/// The random delay between the burst's launch and the fault.
+const FAULT_DELAY_MAX: Duration = Duration::from_millis(50);
+const HEAD_READER_COUNT: usize = 2;
+const RESULT_READER_COUNT: usize = 8;
+
+type JobThread<'scope> = ScopedJoinHandle<'scope, Result<()>>;
+
+/// Runs the whole workload, with faults if there is an `injector`, until every job has finished or timed out.
+pub(crate) fn run_load(
+    clients: &Clients<'_>,
+    injector: Option<Injector<'_>>,
+    options: &ChaosOptions,
+    report: &mut Report,
+) -> Result<()> {
+    let mut rng = SmallRng::seed_from_u64(!options.seed);
+    let is_finished = AtomicBool::new(false);
+    let launch_flags: Vec<_> = clients.workload.jobs.iter().map(|_| AtomicBool::new(false)).collect();
+    thread::scope(|scope| {
+        let readers: Vec<_> = (0..HEAD_READER_COUNT)
+            .map(|_| (SmallRng::from_rng(&mut rng), &is_finished))
+            .map(|(rng, is_finished)| scope.spawn(move || clients.read_heads(rng, is_finished)))
+            .collect();
+        let started_at = Instant::now();
+        let jobs = Rounds { clients, options, launch_flags: &launch_flags, injector, rng, report }.run(scope);
+        let rounds_ended_at = Instant::now();
+        clients.deadline.get_or_init(|| rounds_ended_at + options.timeout);
+        let outcome = join_threads(jobs);
+        report.load_seconds = started_at.elapsed().as_secs_f64();
+        report.drain_seconds = rounds_ended_at.elapsed().as_secs_f64();
+        is_finished.store(true, Ordering::Relaxed);
+        outcome.and(join_threads(readers))
+    })
+}
+
+/// Reads every job's results once more, so that a result that a later fault lost or changed is noticed.
+pub(crate) fn read_all_results(clients: &Clients<'_>) -> Result<()> {
+    let next_index = AtomicUsize::new(0);
+    let read_results = || {
+        std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed))
+            .take_while(|&job_index| job_index < clients.workload.jobs.len())
+            .try_for_each(|job_index| clients.retry_operation(job_index, Operation::RereadResults, None).map(drop))
+    };
+    thread::scope(|scope| join_threads((0..RESULT_READER_COUNT).map(|_| scope.spawn(read_results)).collect()))
+}
+
+/// Reports and restarts the nodes that exited by themselves.
+fn restart_exited_nodes(cluster: &LocalCluster, problems: &mut Vec<String>) -> Result<()> {
+    for node in cluster.nodes() {
+        if node.get_pid()?.is_none() {
+            problems.push(format!("node {} exited by itself:\n{}", node.id, node.read_log_tail()));
+            cluster.start_node(node.id)?;
+        }
+    }
+    Ok(())
+}
+
+/// Waits for all threads, and returns the first error.
+fn join_threads(threads: Vec<JobThread<'_>>) -> Result<()> {
+    let outcomes: Vec<_> = threads.into_iter().map(|thread| thread.join().expect("no thread panics")).collect();
+    outcomes.into_iter().collect()
+}
+
+struct Rounds<'a, 'b> {
+    clients: &'a Clients<'a>,
+    options: &'b ChaosOptions,
+    /// Per job; see [`Clients::run_job`].
+    launch_flags: &'a [AtomicBool],
+    injector: Option<Injector<'b>>,
+    rng: SmallRng,
+    report: &'b mut Report,
+}
+
+impl<'a> Rounds<'a, '_> {
+    fn run<'scope>(mut self, scope: &'scope Scope<'scope, 'a>) -> Vec<JobThread<'scope>> {
+        let mut threads = Vec::new();
+        let mut pending_kinds = Vec::new();
+        for round_index in 0..self.options.round_count {
+            // Every kind of fault occurs once before any occurs again.
+            if pending_kinds.is_empty() {
+                pending_kinds.extend(self.options.faults.iter().filter(|&&kind| kind != FaultKind::ClientKill));
+                pending_kinds.shuffle(&mut self.rng);
+            }
+            let kind = pending_kinds.pop();
+            if let Err(error) = self.run_round(scope, round_index, kind, &mut threads) {
+                self.report.problems.push(format!("round {}: {error:#}", round_index + 1));
+                // The remaining load runs without faults, which could now exceed what the promises cover.
+                self.injector = None;
+            }
+        }
+        threads
+    }
+
+    fn run_round<'scope>(
+        &mut self,
+        scope: &'scope Scope<'scope, 'a>,
+        round_index: usize,
+        kind: Option<FaultKind>,
+        threads: &mut Vec<JobThread<'scope>>,
+    ) -> Result<()> {
+        let Self { clients, launch_flags, .. } = *self;
+        let fault = self.injector.as_mut().zip(kind).map(|(injector, kind)| {
+            restart_exited_nodes(injector.cluster, &mut self.report.problems)?;
+            injector.prepare_fault(kind)
+        });
+
+        let started_at = Instant::now();
+        let jobs = &clients.workload.jobs;
+        let job_indices: Vec<_> = (0..jobs.len()).filter(|&index| jobs[index].round_index == round_index).collect();
+        for (position, &job_index) in job_indices.iter().enumerate() {
+            let delay = ROUND_DURATION.mul_f64(position as f64 / job_indices.len() as f64);
+            let rng = SmallRng::from_rng(&mut self.rng);
+            threads.push(scope.spawn(move || {
+                thread::sleep(delay);
+                clients.run_job(job_index, rng, &launch_flags[job_index])
+            }));
+        }
+
+        let title = format!("round {} of {}", round_index + 1, self.options.round_count);
+        if let Some((fault, injector)) = fault.transpose()?.zip(self.injector.as_mut()) {
+            let is_launched = || Ok(job_indices.first().is_none_or(|&job| launch_flags[job].load(Ordering::Relaxed)));
+            // If the cluster is still recovering from the last fault, this one hits the recovery.
+            let _ = wait_until("the burst is launched", ROUND_DURATION, is_launched);
+            thread::sleep(self.rng.random_range(Duration::ZERO..FAULT_DELAY_MAX));
+            (self.options.print_progress)(&format!("{title}: {fault}"));
+            restart_exited_nodes(injector.cluster, &mut self.report.problems)?;
+            let started_at = clients.started_at.elapsed();
+            injector.inject_fault(fault)?;
+            let run = FaultRun { fault, started_at, ended_at: clients.started_at.elapsed() };
+            clients.lock_history().faults.push(run);
+        } else {
+            (self.options.print_progress)(&title);
+        }
+        thread::sleep(ROUND_DURATION.saturating_sub(started_at.elapsed()));
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! The outcome of a run.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use meshvm_vm::Status;
+use serde::Serialize;
+
+use crate::checks::{Promise, Verdict};
+use crate::faults::FaultKind;
+use crate::history::History;
+use crate::workload::Workload;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// Whether there is no violation and no problem.
+    pub passed: bool,
+    pub seed: u64,
+    pub node_count: usize,
+    pub program_count: usize,
+    pub job_count: usize,
+    /// From the first launch to the last result.
+    pub load_seconds: f64,
+    /// From the end of the last round to the last result.
+    pub drain_seconds: f64,
+    pub status_counts: BTreeMap<Status, u64>,
+    pub fault_counts: BTreeMap<FaultKind, usize>,
+    /// For each node fault, the most programs that were launched and without a result while it lasted.
+    pub in_flight_counts: Vec<usize>,
+    /// Client commands that ended with an error and were run again.
+    pub client_error_count: usize,
+    /// The nodes' counters, summed. Those that start with `fenced_` count rejections of stale epochs.
+    pub counters: BTreeMap<String, u64>,
+    pub verdicts: Vec<Verdict>,
+    /// Nodes that exited by themselves or did not recover.
+    pub problems: Vec<String>,
+    /// Where the logs and the history were saved.
+    pub log_directory: Option<PathBuf>,
+}
+
+impl Report {
+    /// Fills in the fields that derive from `history`.
+    pub(crate) fn summarize_history(&mut self, workload: &Workload, history: &History) {
+        // Launches add programs, and first results remove them.
+        let mut changes: Vec<(Duration, isize)> = Vec::new();
+        for (job, launch_time) in workload.jobs.iter().zip(history.find_launch_times(workload)) {
+            changes.push((launch_time, job.programs.len() as isize));
+        }
+        for result in history.find_first_results(workload).into_iter().flatten() {
+            changes.push((result.received_at, -1));
+            *self.status_counts.entry(result.line.status).or_default() += 1;
+        }
+        changes.sort();
+        for fault in &history.faults {
+            *self.fault_counts.entry(fault.fault.kind).or_default() += 1;
+            let (mut count, mut count_max) = (0, 0);
+            for &(time, change) in changes.iter().take_while(|(time, _)| *time <= fault.ended_at) {
+                count += change;
+                count_max = if time <= fault.started_at { count } else { count_max.max(count) };
+            }
+            self.in_flight_counts.push(count_max as usize);
+        }
+        let failed_commands = || history.commands.iter().filter(|command| !command.is_successful());
+        let killed_count = failed_commands().filter(|command| command.exit_code.is_none()).count();
+        self.fault_counts.extend((killed_count > 0).then_some((FaultKind::ClientKill, killed_count)));
+        self.client_error_count = failed_commands().count() - killed_count;
+    }
+}
+
+fn describe_promise(promise: Promise) -> &'static str {
+    match promise {
+        Promise::NoProgramLost => "No acknowledged program is lost",
+        Promise::WritesAppliedOnce => "Each write is applied exactly once",
+        Promise::OneCorrectResult => "One result, as in an uninterrupted run",
+        Promise::FreshReads => "Own and committed writes are visible",
+        Promise::BudgetsEnforced => "Gas and hop budgets hold",
+    }
+}
+
+/// Formats `name count` pairs, with each name as it appears in JSON.
+fn format_counts<N: Serialize, C: fmt::Display>(counts: impl IntoIterator<Item = (N, C)>) -> String {
+    let format_count = |(name, count)| format!("{} {count}", serde_json::json!(name).as_str().unwrap_or_default());
+    let parts: Vec<_> = counts.into_iter().map(format_count).collect();
+    if parts.is_empty() { "none".into() } else { parts.join(", ") }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, node_count, program_count, job_count, load_seconds, drain_seconds, .. } = self;
+        writeln!(formatter, "Load      {program_count} programs in {job_count} jobs, {node_count} nodes, seed {seed}")?;
+        writeln!(formatter, "Time      {load_seconds:.1} s, of which {drain_seconds:.1} s after the last round")?;
+        writeln!(formatter, "Results   {}", format_counts(&self.status_counts))?;
+        writeln!(formatter, "Faults    {}", format_counts(&self.fault_counts))?;
+        if let Some((min, max)) = self.in_flight_counts.iter().min().zip(self.in_flight_counts.iter().max()) {
+            writeln!(formatter, "          with {min} to {max} programs in flight")?;
+        }
+        let fencing_counters = self.counters.iter().filter(|(name, _)| name.starts_with("fenced_"));
+        writeln!(formatter, "Fencing   {}", format_counts(fencing_counters))?;
+        writeln!(formatter, "Clients   {} commands ended with an error and were repeated\n", self.client_error_count)?;
+        for Verdict { promise, evidence, violation_count, violations } in &self.verdicts {
+            let label = if *violation_count == 0 { "PASS" } else { "FAIL" };
+            writeln!(formatter, "{label}  {:40}{evidence}", describe_promise(*promise))?;
+            violations.iter().try_for_each(|violation| writeln!(formatter, "        {violation}"))?;
+            if *violation_count > violations.len() as u64 {
+                writeln!(formatter, "        {violation_count} violations in all")?;
+            }
+        }
+        self.problems.iter().try_for_each(|problem| writeln!(formatter, "FAIL  {problem}"))?;
+        if let Some(directory) = &self.log_directory {
+            writeln!(formatter, "\nThe logs and the history are in {}", directory.display())?;
+        }
+        Ok(())
+    }
+}
