@@ -7,7 +7,7 @@ use meshvm_protocol::{BATCH_BYTES, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use crate::task_stream::propagate_panic;
+use crate::task_stream::unwrap_task;
 use crate::{Client, Result};
 
 /// One batch is committing while the next one is in transit.
@@ -93,7 +93,7 @@ where
         let permit = loop {
             tokio::select! {
                 biased;
-                Some(outcome) = self.tasks.join_next() => propagate_panic(outcome)?,
+                Some(outcome) = self.tasks.join_next() => unwrap_task(outcome)?,
                 permit = self.byte_budget.clone().acquire_many_owned(byte_count) => {
                     break permit.expect("the semaphore is never closed");
                 }
@@ -113,7 +113,7 @@ where
     pub(crate) async fn finish(mut self) -> Result<()> {
         self.senders.clear();
         while let Some(outcome) = self.tasks.join_next().await {
-            propagate_panic(outcome)?;
+            unwrap_task(outcome)?;
         }
         Ok(())
     }

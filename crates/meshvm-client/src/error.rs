@@ -26,6 +26,8 @@ pub enum ClientError {
     InvalidFile { file_name: String, message: String },
     #[error("cannot read {file_name}: {cause}")]
     Read { file_name: String, cause: io::Error },
+    #[error("the async runtime was shut down")]
+    RuntimeShutdown,
     /// The import stopped at an invalid row. Exactly the `record_count` rows before it were stored.
     #[error(
         "{cause}\nThe {record_count} records before it were imported, and none after it. \

@@ -34,7 +34,7 @@ mod task_stream;
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};
 pub use export::write_record_line;
-pub use files::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, Source};
+pub use files::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, Source, parse_column_type};
 pub use import::{ImportProgress, ImportSummary};
 pub use inputs::Inputs;
 pub use job_control::JobStatus;

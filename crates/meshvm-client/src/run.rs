@@ -85,11 +85,7 @@ impl Client {
 
         let (sender, mut batches) = TaskStream::new();
         batches.spawn(launch_inputs(state.clone(), inputs, options.rate, (!options.is_detached).then_some(sender)));
-        let (launched_state, job_id) = (state.clone(), job.name.clone());
-        batches.spawn(async move {
-            let _ = launched_state.acknowledged_count.subscribe().wait_for(|&count| count == program_count).await;
-            launched_state.client.update_job(&job_id, JobEvent::Launched { program_count }).await.map(drop)
-        });
+        batches.spawn(record_program_count(state.clone(), job.clone(), program_count));
         let (_, mut heartbeats) = TaskStream::new();
         let (client, job_id) = (self.clone(), job.name.clone());
         heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id).await) });
@@ -149,6 +145,18 @@ fn compute_fingerprint(definition: &JobDefinition, inputs: &Inputs) -> u128 {
     hasher.write(&definition.budget.hops.to_le_bytes());
     hasher.write(&definition.module);
     hasher.finish_128()
+}
+
+/// Marks the launch as complete once all `input_count` launches are acknowledged.
+async fn record_program_count(state: Arc<RunState>, job: JobRecord, input_count: u64) -> Result<()> {
+    let _ = state.acknowledged_count.subscribe().wait_for(|&count| count == input_count).await;
+    let mut program_count = input_count;
+    if job.program_count.is_some() {
+        // An earlier run may have launched other programs in this job.
+        let shards = state.client.get_progress_by_shard(job.number).await?;
+        program_count = shards.iter().map(|(_, progress)| progress.launched_count).sum();
+    }
+    state.client.update_job(&job.name, JobEvent::Launched { program_count }).await.map(drop)
 }
 
 async fn launch_inputs(

@@ -1,9 +1,9 @@
 //! The output of a group of background tasks.
 
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 
-use crate::Result;
+use crate::{ClientError, Result};
 
 /// The number of items that wait for a slow consumer before the producers stop.
 const CAPACITY: usize = 16;
@@ -31,19 +31,24 @@ impl<T> TaskStream<T> {
             tokio::select! {
                 biased;
                 Some(item) = self.receiver.recv() => return Ok(Some(item)),
-                Some(outcome) = self.tasks.join_next() => propagate_panic(outcome)?,
+                Some(outcome) = self.tasks.join_next() => unwrap_task(outcome)?,
                 else => return Ok(None),
             }
         }
     }
 }
 
-/// Returns the output of a task that nothing aborts while it is awaited.
-pub(crate) fn propagate_panic<T>(outcome: Result<T, tokio::task::JoinError>) -> T {
-    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+/// Returns the output of a task, or resumes its panic.
+pub(crate) fn unwrap_task<T>(outcome: Result<Result<T>, JoinError>) -> Result<T> {
+    outcome.map_err(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => ClientError::RuntimeShutdown,
+    })?
 }
 
 /// Runs the blocking `function` outside the runtime's workers.
-pub(crate) async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
-    propagate_panic(tokio::task::spawn_blocking(function).await)
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    unwrap_task(tokio::task::spawn_blocking(function).await)
 }

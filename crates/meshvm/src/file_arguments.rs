@@ -1,7 +1,7 @@
 //! The options that say how to read a file of records or inputs.
 
 use clap::{Args, ValueEnum};
-use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions};
+use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, parse_column_type};
 
 #[derive(Args)]
 #[command(next_help_heading = "File options")]
@@ -36,9 +36,4 @@ impl FileArguments {
         let csv = CsvOptions { column_types: self.column_type, decimal_separator: self.decimal_separator, ..columns };
         FileOptions { format, encoding: self.encoding, csv }
     }
-}
-
-fn parse_column_type(text: &str) -> Result<(String, ColumnType), String> {
-    let (column, column_type) = text.rsplit_once('=').ok_or("expected COLUMN=TYPE, such as postcode=str")?;
-    Ok((column.to_owned(), column_type.parse()?))
 }

@@ -32,6 +32,12 @@ impl FromStr for ColumnType {
     }
 }
 
+/// Parses `COLUMN=TYPE`.
+pub fn parse_column_type(text: &str) -> Result<(String, ColumnType), String> {
+    let (column, column_type) = text.rsplit_once('=').ok_or("expected COLUMN=TYPE, such as postcode=str")?;
+    Ok((column.to_owned(), column_type.parse()?))
+}
+
 impl fmt::Display for ColumnType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(TYPE_NAMES[*self as usize].1)

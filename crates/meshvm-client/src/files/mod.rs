@@ -17,7 +17,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use self::chunks::JsonLines;
 pub(crate) use self::chunks::JsonLinesFile;
-pub use self::csv_columns::{ColumnType, DecimalSeparator};
+pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::CsvConverter;
 pub(crate) use self::rows::{RowShape, check_length};
 use crate::task_stream::run_blocking;

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use meshvm_client::{Client, ClientOptions, FileOptions, ImportProgress, Source, write_record_line};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobEvent, JobNumber, JobPhase, JobRecord, Member, NodeId,
-    NodeStatus, Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId,
-    ShardRequest, Status, unpack,
+    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, Member,
+    NodeId, NodeStatus, Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response,
+    ShardId, ShardRequest, Status, unpack,
 };
 use meshvm_transport::{Accepted, CallId, ServerIdentity, TransportError, accept};
 use tokio::net::{TcpListener, TcpStream};
@@ -191,6 +191,10 @@ impl State {
                     self.results.entry((job, shard)).or_default().push(result);
                 }
                 Response::Launched { new_count }
+            }
+            ShardRequest::GetJobProgress { job } => {
+                let launched_count = self.results.get(&(job, shard)).map_or(0, Vec::len) as u64;
+                Response::JobProgress(JobProgress { launched_count, ..Default::default() })
             }
             ShardRequest::ReadResults { job, first_index } => {
                 let results = self.results.entry((job, shard)).or_default();

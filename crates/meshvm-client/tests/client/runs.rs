@@ -67,11 +67,13 @@ async fn file_of_many_chunks_gets_each_result_once_when_results_precede_acknowle
 
 #[tokio::test]
 async fn run_returns_only_the_results_of_its_own_inputs() {
-    let client = MockCluster::start().await.connect().await;
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
     start_run(&client, Some("job"), create_inputs(0..600)).await.finish().await.unwrap();
     let mut run = start_run(&client, Some("job"), create_inputs(500..700)).await;
     assert_eq!(collect_ids(&mut run).await, Vec::from_iter(500..700));
     assert_eq!(run.finish().await.unwrap().new_count, 100);
+    assert_eq!(cluster.lock_state().jobs[0].program_count, Some(700));
 }
 
 #[tokio::test]

@@ -1,0 +1,95 @@
+//! Errors as `{"error": {"code", "message", ...}}`.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
+use axum::http::header::WWW_AUTHENTICATE;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use meshvm_client::ClientError;
+use meshvm_compiler::CompileError;
+use meshvm_protocol::RequestError;
+use serde_json::{Value, json};
+
+pub(crate) struct ApiError {
+    status: StatusCode,
+    fields: Value,
+}
+
+impl ApiError {
+    pub(crate) fn new(status: StatusCode, code: &str, message: impl Display) -> Self {
+        Self { status, fields: json!({"code": code, "message": message.to_string()}) }
+    }
+
+    pub(crate) fn invalid(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    pub(crate) fn internal(message: impl Display) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message)
+    }
+
+    pub(crate) fn with_field(mut self, name: &str, value: impl Into<Value>) -> Self {
+        self.fields[name] = value.into();
+        self
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(json!({"error": self.fields}))).into_response();
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let message = error.to_string();
+        match error {
+            ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+            }
+            ClientError::Refused(RequestError::JobNotFound(_)) => {
+                Self::new(StatusCode::NOT_FOUND, "not_found", message)
+            }
+            ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
+            ClientError::Refused(RequestError::JobConflict(_) | RequestError::LaunchConflict(_)) => {
+                Self::new(StatusCode::CONFLICT, "conflict", message)
+            }
+            ClientError::InvalidResponse(_) | ClientError::RuntimeShutdown => Self::internal(message),
+            ClientError::InvalidLine { line_number, .. } => Self::invalid(message).with_field("line", line_number),
+            ClientError::PartialImport { record_count, cause } => {
+                Self::from(*cause).with_field("message", message).with_field("record_count", record_count)
+            }
+            ClientError::Refused(_)
+            | ClientError::InvalidArgument(_)
+            | ClientError::InvalidFile { .. }
+            | ClientError::Read { .. } => Self::invalid(message),
+        }
+    }
+}
+
+impl From<CompileError> for ApiError {
+    fn from(error: CompileError) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, "compile_error", error.message)
+            .with_field("line", error.line)
+            .with_field("column", error.column)
+            .with_field("help", error.help)
+    }
+}
+
+macro_rules! convert_rejections {
+    ($($rejection:ty),*) => {$(
+        impl From<$rejection> for ApiError {
+            fn from(rejection: $rejection) -> Self {
+                Self { status: rejection.status(), ..Self::invalid(rejection.body_text()) }
+            }
+        }
+    )*};
+}
+
+convert_rejections!(BytesRejection, PathRejection, QueryRejection);

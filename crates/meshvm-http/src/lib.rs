@@ -1,0 +1,121 @@
+//! The HTTP/JSON API. It is an ordinary client of the cluster, so any node serves any request.
+
+mod access;
+mod error;
+mod jobs;
+mod metrics;
+mod records;
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::Stream;
+use meshvm_client::{Client, ClientError, ClientOptions, Credentials, query_node_status};
+use meshvm_protocol::NodeStatus;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::task::JoinSet;
+use tower_http::timeout::RequestBodyTimeoutLayer;
+
+use crate::error::ApiError;
+
+const OPENAPI_DESCRIPTION: &str = include_str!("openapi.json");
+/// The limit of a JSON request body. Imports are streamed and have none.
+const JSON_BODY_BYTES_MAX: usize = 32 << 20;
+/// Together with the next two limits, this bounds the memory that uploads take from the node.
+const CONCURRENT_UPLOAD_COUNT_MAX: usize = 4;
+const UNACKNOWLEDGED_BYTES_MAX: u32 = 16 << 20;
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Keeps handlers off the threads that carry the node's own traffic. Started by the first request.
+static HANDLER_RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("http").enable_all().build()
+});
+
+struct Api {
+    node_address: String,
+    options: ClientOptions,
+    client: OnceCell<Client>,
+    uploads: Semaphore,
+}
+
+type ApiState = State<Arc<Api>>;
+
+impl Api {
+    async fn get_client(&self) -> Result<&Client, ClientError> {
+        let connect = || Client::connect(std::slice::from_ref(&self.node_address), self.options.clone());
+        self.client.get_or_try_init(connect).await
+    }
+
+    async fn get_node_status(&self) -> Result<NodeStatus, ClientError> {
+        query_node_status(&self.node_address, &self.options).await
+    }
+
+    async fn admit_upload(&self) -> SemaphorePermit<'_> {
+        self.uploads.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
+/// Creates the API of the node at `node_address`. With `credentials`, requests need their bearer token; without, they
+/// must be addressed to a loopback host. No thread or connection exists before the first request.
+pub fn create_router(node_address: String, credentials: Option<Credentials>) -> Router {
+    let options =
+        ClientOptions { credentials, unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX, ..Default::default() };
+    let uploads = Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX);
+    let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads });
+    Router::new()
+        .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
+        .route("/metrics", get(metrics::get_metrics))
+        .route("/v1/node", get(get_node))
+        .route("/v1/cluster", get(get_cluster))
+        .route("/v1/record", get(records::get_record))
+        .route("/v1/records", get(records::read_records).post(records::import_records))
+        .route("/v1/check", post(jobs::check_program))
+        .route("/v1/jobs", get(jobs::list_jobs).post(jobs::launch_job))
+        .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
+        .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
+        .route("/v1/jobs/{id}/results", get(jobs::read_results))
+        .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /openapi.json"))
+        .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
+        .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
+        .layer(middleware::from_fn(run_on_handler_runtime))
+        .layer(middleware::from_fn_with_state(api.clone(), access::check_access))
+        .with_state(api)
+}
+
+async fn run_on_handler_runtime(request: Request, next: Next) -> Result<Response, ApiError> {
+    let runtime = HANDLER_RUNTIME.as_ref().map_err(ApiError::internal)?;
+    // Dropping the set aborts the handler when the connection closes.
+    let mut handler = JoinSet::new();
+    handler.spawn_on(next.run(request), runtime.handle());
+    handler.join_next().await.expect("a handler was spawned").map_err(ApiError::internal)
+}
+
+async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
+    Ok(Json(api.get_node_status().await?))
+}
+
+async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+    let map = api.get_client().await?.map();
+    let nodes = map.members.iter();
+    let nodes: Vec<_> = nodes
+        .map(|(id, member)| json!({"id": id, "address": member.address, "failure_domain": member.failure_domain}))
+        .collect();
+    Ok(Json(
+        json!({"cluster_id": map.cluster_id.to_string(), "data_shard_count": map.data_shard_count(), "nodes": nodes}),
+    ))
+}
+
+/// An error after the first block aborts the chunked body, so that it cannot pass for a complete one.
+fn stream_json_lines(blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static) -> Response {
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(blocks)).into_response()
+}
