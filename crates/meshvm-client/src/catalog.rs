@@ -9,9 +9,9 @@ use tokio::time::sleep;
 
 use crate::{Client, ClientError, Result};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 pub(crate) const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A client is presumed dead after this many polls without a heartbeat. Counting polls rather than time excludes
+/// A client is presumed dead after this many polls without a sign of life. Counting polls rather than time excludes
 /// outages of the metadata shard, during which no heartbeat can arrive.
 pub(crate) const SILENT_POLL_COUNT: u32 = 15;
 
@@ -86,7 +86,10 @@ impl Client {
             }
             sleep(JOB_POLL_INTERVAL).await;
             let current = self.list_matching_jobs(Some(fingerprint)).await?;
-            candidates.retain(|candidate| current.contains(candidate));
+            // One heartbeat proves nothing: it may have been in flight when its client died.
+            candidates.retain(|first| {
+                current.iter().any(|job| job.number == first.number && job.heartbeat_count <= first.heartbeat_count + 1)
+            });
         }
         Ok(candidates.into_iter().next())
     }

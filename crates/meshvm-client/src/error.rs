@@ -30,7 +30,7 @@ pub enum ClientError {
     RuntimeShutdown,
     /// The import stopped at an invalid row. Exactly the `record_count` rows before it were stored.
     #[error(
-        "{cause}\nThe {record_count} records before it were imported, and none after it. \
+        "{cause}\nImported: the {record_count} records before this error, and none after it. \
          Correct the file and import it again."
     )]
     PartialImport { record_count: u64, cause: Box<ClientError> },

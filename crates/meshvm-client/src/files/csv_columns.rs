@@ -152,6 +152,15 @@ impl CellFormat {
     }
 }
 
+/// Returns the index of the first of `cells` that is not a number, if at least half of them are numbers.
+pub(super) fn find_non_numeric_outlier(cells: &[&str]) -> Option<usize> {
+    let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
+    let is_number = |cell: &str| separators.iter().any(|&separator| parse_number(cell, separator, true).is_some());
+    let number_count = cells.iter().filter(|cell| is_number(cell)).count();
+    let is_outlier = |cell: &&str| !is_number(cell) && !cell.bytes().all(|byte| byte.is_ascii_digit());
+    cells.iter().position(is_outlier).filter(|_| 2 * number_count >= cells.len())
+}
+
 fn parse_bool(cell: &str) -> Option<bool> {
     [true, false].into_iter().find(|&value| cell.eq_ignore_ascii_case(if value { "true" } else { "false" }))
 }

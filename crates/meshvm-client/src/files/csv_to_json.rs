@@ -3,7 +3,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::io::{self, BufReader, Chain, Cursor, Read};
 
-use super::csv_columns::CellFormat;
+use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier};
 use super::csv_rows::{CsvError, Row, RowReader};
 use super::{CsvOptions, RowShape, convert_read_error};
 use crate::results::write_member;
@@ -108,16 +108,7 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
             } else if is_name_column && declared_types[index].is_none() {
                 CellFormat::STR
             } else {
-                let rows: Vec<_> = self.sample.iter().flatten().filter(|row| !row.get_cell(index).is_empty()).collect();
-                let cells: Vec<_> = rows.iter().map(|row| row.get_cell(index)).collect();
-                CellFormat::infer(&cells, declared_types[index], options.decimal_separator, delimiter).map_err(|at| {
-                    let message = format!(
-                        "{:?} in the column {name:?} is ambiguous; pass --decimal-separator . or --decimal-separator , \
-                         for numbers, or --column-type '{name}=str' for text",
-                        cells[at]
-                    );
-                    CsvError::Row { line_number: rows[at].line_number, message }
-                })?
+                self.infer_format(index, &name, declared_types[index], options, delimiter)?
             };
             self.payload_columns.push(Column { index, name, is_unnamed, format });
         }
@@ -125,6 +116,38 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
         let types: Vec<_> = named_columns.map(|c| format!("{}={}", c.name, c.format.column_type)).collect();
         tracing::info!("column types of {}: {}", self.file_name, types.join(", "));
         Ok(())
+    }
+
+    fn infer_format(
+        &self,
+        index: usize,
+        name: &str,
+        declared_type: Option<ColumnType>,
+        options: &CsvOptions,
+        delimiter: u8,
+    ) -> Result<CellFormat, CsvError> {
+        let rows: Vec<_> = self.sample.iter().flatten().filter(|row| !row.get_cell(index).is_empty()).collect();
+        let cells: Vec<_> = rows.iter().map(|row| row.get_cell(index)).collect();
+        let format =
+            CellFormat::infer(&cells, declared_type, options.decimal_separator, delimiter).map_err(|row_index| {
+                let message = format!(
+                    "{:?} in the column {name:?} is ambiguous; pass --decimal-separator . or --decimal-separator , \
+                 for numbers, or --column-type '{name}=str' for text",
+                    truncate_text(cells[row_index])
+                );
+                CsvError::Row { line_number: rows[row_index].line_number, message }
+            })?;
+        if format == CellFormat::STR
+            && let Some(row_index) = find_non_numeric_outlier(&cells)
+        {
+            tracing::warn!(
+                "{}, line {}: {:?} is not a number, so every cell of the column {name:?} is read as text",
+                self.file_name,
+                rows[row_index].line_number,
+                truncate_text(cells[row_index])
+            );
+        }
+        Ok(format)
     }
 
     /// Replaces `line` with the next row, preceded by the line breaks that lead to it. Returns false at the end.

@@ -31,7 +31,7 @@ async fn exactly_the_rows_before_an_invalid_line_are_stored() {
     let (records, error) = import_bytes(text.as_bytes(), &FileOptions::default()).await;
     assert!(records == format_lines(0..5000));
     let error = error.unwrap();
-    assert!(error.contains("line 5002: invalid JSON") && error.contains("The 5000 records before it"), "{error}");
+    assert!(error.contains("line 5002: invalid JSON") && error.contains("the 5000 records before"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -102,6 +102,18 @@ async fn only_an_identical_interrupted_job_is_resumed() {
 }
 
 #[tokio::test]
+async fn last_heartbeat_of_a_dead_client_does_not_start_a_second_job() {
+    let client = MockCluster::start().await.connect().await;
+    let interrupted_job = start_run(&client, None, create_inputs(0..1)).await.job;
+    let send_late_heartbeat = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        client.update_job(&interrupted_job.name, JobEvent::Heartbeat).await.unwrap();
+    };
+    let (run, ()) = tokio::join!(start_run(&client, None, create_inputs(0..1)), send_late_heartbeat);
+    assert_eq!(run.job.number, interrupted_job.number);
+}
+
+#[tokio::test]
 async fn run_ends_when_its_job_is_deleted() {
     let cluster = MockCluster::start().await;
     cluster.lock_state().commit_delay = Duration::from_secs(3600);
