@@ -1,7 +1,8 @@
 //! The validated inputs of a job.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX};
 use twox_hash::XxHash3_128;
@@ -15,7 +16,8 @@ const INPUT_SHAPE: RowShape<1> =
 /// Inputs that are known to be well-formed and to have distinct ids.
 #[derive(Clone)]
 pub struct Inputs {
-    len: u64,
+    /// The programs to launch. `storage` may have others.
+    ids: Arc<HashSet<String>>,
     hash: u128,
     storage: Storage,
 }
@@ -54,7 +56,7 @@ impl Inputs {
             }
         }
         let storage = Storage::File { file, chunk_hashes };
-        Ok(Self { len: line_numbers.len() as u64, hash: hasher.finish_128(), storage })
+        Ok(Self { ids: Arc::new(line_numbers.into_keys().collect()), hash: hasher.finish_128(), storage })
     }
 
     /// Takes pairs of a program id and an input as JSON text.
@@ -71,26 +73,39 @@ impl Inputs {
     }
 
     pub fn from_launches(launches: Vec<Launch>) -> Result<Self> {
-        let mut ids = std::collections::HashSet::new();
+        let mut ids = HashSet::new();
         let mut hasher = XxHash3_128::new();
         for Launch { program_id, input_hash, .. } in &launches {
             check_length(INPUT_SHAPE.names[0], program_id.len()).map_err(ClientError::InvalidArgument)?;
-            if !ids.insert(program_id) {
+            if !ids.insert(program_id.clone()) {
                 return Err(ClientError::InvalidArgument(format!("the id {program_id:?} is used more than once")));
             }
             hasher.write(&(program_id.len() as u64).to_le_bytes());
             hasher.write(program_id.as_bytes());
             hasher.write(input_hash);
         }
-        Ok(Self { len: launches.len() as u64, hash: hasher.finish_128(), storage: Storage::Memory(launches) })
+        Ok(Self { ids: Arc::new(ids), hash: hasher.finish_128(), storage: Storage::Memory(launches) })
+    }
+
+    /// Keeps only the programs `ids`, all of which must be present.
+    pub fn select_programs(self, ids: BTreeSet<String>) -> Result<Self> {
+        let mut hasher = XxHash3_128::new();
+        hasher.write(&self.hash.to_le_bytes());
+        for id in &ids {
+            if !self.ids.contains(id) {
+                return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
+            }
+            hasher.write(&XxHash3_128::oneshot(id.as_bytes()).to_le_bytes());
+        }
+        Ok(Self { ids: Arc::new(ids.into_iter().collect()), hash: hasher.finish_128(), ..self })
     }
 
     pub fn len(&self) -> u64 {
-        self.len
+        self.ids.len() as u64
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.ids.is_empty()
     }
 
     pub(crate) fn hash(&self) -> u128 {
@@ -101,12 +116,15 @@ impl Inputs {
     pub(crate) fn into_launches(self) -> TaskStream<Vec<Launch>> {
         let (sender, mut stream) = TaskStream::new();
         match self.storage {
-            Storage::Memory(launches) => sender.try_send(launches).expect("a new channel has room"),
+            Storage::Memory(mut launches) => {
+                launches.retain(|launch| self.ids.contains(&launch.program_id));
+                sender.try_send(launches).expect("a new channel has room");
+            }
             Storage::File { file, chunk_hashes } => stream.spawn(async move {
                 let mut chunks = file.to_lines().parse_rows(
                     INPUT_SHAPE,
-                    |[id], input| Launch::new(id, input),
-                    |rows| rows.into_iter().map(|(_, launch)| launch).collect(),
+                    move |[id], input| self.ids.contains(&id).then(|| Launch::new(id, input)),
+                    |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
                 );
                 for expected_hash in chunk_hashes {
                     let Some(chunk) = chunks.next().await?.filter(|chunk| chunk.hash == expected_hash) else {

@@ -1,13 +1,14 @@
 //! `meshvm run`.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use meshvm_client::{ClientError, CsvOptions, Inputs, JobRun, RunOptions, RunSummary, Source};
-use meshvm_protocol::{Budget, JobDefinition, RequestError};
+use meshvm_client::{Client, ClientError, CsvOptions, Inputs, JobRun, RunOptions, RunSummary, Source};
+use meshvm_protocol::{Budget, JobDefinition, RequestError, Status};
 
 use super::block_on;
 use super::check::compile_file;
@@ -46,6 +47,9 @@ pub(crate) struct Arguments {
     /// Names the job [default: an identical job that was interrupted, else a new one]
     #[arg(long, value_name = "ID")]
     job_id: Option<String>,
+    /// Launch only the inputs whose programs did not complete in this job; their earlier writes stay
+    #[arg(long, value_name = "JOB_ID")]
+    retry_failed: Option<String>,
     /// The gas budget of each program
     #[arg(long, value_name = "N", default_value_t = Budget::default().gas)]
     gas: u64,
@@ -79,7 +83,11 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             };
             inputs.map_err(|error| anyhow!("{error}\nNo program was launched."))
         };
-        let (inputs, client) = tokio::try_join!(read_inputs, options.connect())?;
+        let (mut inputs, client) = tokio::try_join!(read_inputs, options.connect())?;
+        if let Some(earlier_job_id) = &arguments.retry_failed {
+            ensure!(run_options.job_id.as_ref() != Some(earlier_job_id), "--job-id must differ from --retry-failed");
+            inputs = inputs.select_programs(find_failed_programs(&client, earlier_job_id).await?)?;
+        }
         let output = DataOutput::open(arguments.output.as_deref())?;
         for path in arguments.inputs.iter().chain([&arguments.program]) {
             output.refuse_to_overwrite(path)?;
@@ -95,6 +103,19 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     })?;
     print_summary(&summary, arguments.detach, options)?;
     Ok(exit_code::from_success(summary.counts.is_all_completed()))
+}
+
+async fn find_failed_programs(client: &Client, job_id: &str) -> Result<BTreeSet<String>> {
+    let mut results = client.open_results(job_id).await?;
+    ensure!(results.is_launch_complete, "launching job {job_id} was interrupted; resume it before a retry");
+    let mut ids = BTreeSet::new();
+    while let Some(batch) = results.next_batch().await? {
+        let failed_programs = batch.programs.into_iter().filter(|program| program.outcome.status != Status::Completed);
+        ids.extend(failed_programs.map(|program| program.program_id));
+    }
+    let (failed_count, partial_write_count) = (ids.len(), results.counts.partial_write_count);
+    eprintln!("retrying {failed_count} programs of job {job_id}, of which {partial_write_count} had already written");
+    Ok(ids)
 }
 
 async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bool) -> Result<()> {
