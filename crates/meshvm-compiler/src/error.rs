@@ -34,7 +34,8 @@ impl CompileError {
         let end = start + word_length.max(excerpt[start..].chars().next().map_or(0, char::len_utf8));
 
         let title = format!("{file_name}:{}:{}: {}", self.line, self.column, self.message);
-        let snippet = Snippet::source(&excerpt).line_start(self.line as usize).annotation(Level::Error.span(start..end));
+        let snippet =
+            Snippet::source(&excerpt).line_start(self.line as usize).annotation(Level::Error.span(start..end));
         let footers = self.help.as_deref().map(|help| Level::Help.title(help));
         Renderer::plain().render(Level::Error.title(&title).snippet(snippet).footers(footers)).to_string()
     }

@@ -1,0 +1,77 @@
+//! Constant folding. An operation that would raise is not folded, so it raises at run time.
+
+use meshvm_vm::bytecode::{BinaryOperator, UnaryOperator};
+
+use crate::ir::{Constant, Item};
+
+/// Bounds a folded tuple or string, because `b = (a, a)` and `b = a + a` double the size with each line.
+const FOLDED_SIZE_MAX: usize = 4096;
+
+/// Returns `bool(constant)` if it is known without the VM.
+pub(crate) fn fold_truth(constant: &Constant) -> Option<bool> {
+    match constant {
+        Constant::None => Some(false),
+        Constant::Bool(value) => Some(*value),
+        Constant::Int(value) => Some(*value != 0),
+        Constant::Str(text) => Some(!text.is_empty()),
+        _ => None,
+    }
+}
+
+pub(crate) fn fold_unary(operator: UnaryOperator, operand: &Constant) -> Option<Constant> {
+    match (operator, operand) {
+        (UnaryOperator::Not, _) => fold_truth(operand).map(|truth| Constant::Bool(!truth)),
+        (UnaryOperator::Negate, Constant::Int(value)) => value.checked_neg().map(Constant::Int),
+        (UnaryOperator::Negate, Constant::Float(bits)) => Some(Constant::Float((-f64::from_bits(*bits)).to_bits())),
+        (UnaryOperator::Invert, Constant::Int(value)) => Some(Constant::Int(!value)),
+        _ => None,
+    }
+}
+
+pub(crate) fn fold_binary(operator: BinaryOperator, left: &Constant, right: &Constant) -> Option<Constant> {
+    match (left, right) {
+        (Constant::Int(left), Constant::Int(right)) => fold_ints(operator, *left, *right).map(Constant::Int),
+        (Constant::Str(left), Constant::Str(right))
+            if operator == BinaryOperator::Add && left.len() + right.len() <= FOLDED_SIZE_MAX =>
+        {
+            Some(Constant::Str(format!("{left}{right}").into()))
+        }
+        _ => None,
+    }
+}
+
+fn fold_ints(operator: BinaryOperator, left: i64, right: i64) -> Option<i64> {
+    match operator {
+        BinaryOperator::Add => left.checked_add(right),
+        BinaryOperator::Subtract => left.checked_sub(right),
+        BinaryOperator::Multiply => left.checked_mul(right),
+        // Euclidean and floor division agree for a positive divisor.
+        BinaryOperator::FloorDivide => (right > 0).then(|| left.div_euclid(right)),
+        BinaryOperator::Modulo => (right > 0).then(|| left.rem_euclid(right)),
+        BinaryOperator::Power => left.checked_pow(u32::try_from(right).ok()?),
+        BinaryOperator::ShiftLeft => left.checked_mul(2_i64.checked_pow(u32::try_from(right).ok()?)?),
+        BinaryOperator::ShiftRight => left.checked_shr(u32::try_from(right).ok()?),
+        BinaryOperator::And => Some(left & right),
+        BinaryOperator::Or => Some(left | right),
+        BinaryOperator::Xor => Some(left ^ right),
+        BinaryOperator::Divide => None,
+    }
+}
+
+/// Returns the tuple of `items` if all are constants.
+pub(crate) fn fold_tuple(items: &[Item]) -> Option<Constant> {
+    let mut node_count = 1;
+    let constants = items.iter().map(|item| {
+        let constant = item.as_single()?.as_constant()?;
+        node_count += count_nodes(constant);
+        (node_count <= FOLDED_SIZE_MAX).then(|| constant.clone())
+    });
+    constants.collect::<Option<_>>().map(Constant::Tuple)
+}
+
+fn count_nodes(constant: &Constant) -> usize {
+    match constant {
+        Constant::Tuple(items) => 1 + items.iter().map(count_nodes).sum::<usize>(),
+        _ => 1,
+    }
+}

@@ -1,0 +1,118 @@
+//! Calls, and the choice of those whose generator argument is inlined.
+
+use ruff_python_ast::{self as ast, Expr, ExprCall, ExprGenerator};
+use rustc_hash::FxHashSet;
+
+use super::Lowerer;
+use super::comprehension::Reduction;
+use super::scope::Symbol;
+use crate::ir::{Arguments, Constant, Expression, ExpressionKind, Item};
+use crate::source::{Refusal, Result};
+
+fn has_spread(arguments: &ast::Arguments) -> bool {
+    arguments.args.iter().any(Expr::is_starred_expr) || arguments.keywords.iter().any(|keyword| keyword.arg.is_none())
+}
+
+/// Whether evaluating `expression` neither has nor observes effects, so that its order does not matter.
+fn is_order_independent(expression: &Expr) -> bool {
+    match expression {
+        Expr::Lambda(lambda) => lambda.parameters.as_ref().is_none_or(|parameters| {
+            parameters.iter_non_variadic_params().all(|parameter| parameter.default.is_none())
+        }),
+        _ => expression.is_literal_expr(),
+    }
+}
+
+impl<'a> Lowerer<'a> {
+    pub(super) fn lower_call(&mut self, call: &'a ExprCall) -> Result<Expression> {
+        let line = self.find_line(call);
+        let arguments = &call.arguments;
+        let mut keyword_names = FxHashSet::default();
+        let mut keywords = arguments.keywords.iter().filter_map(|keyword| keyword.arg.as_ref());
+        if let Some(name) = keywords.find(|name| !keyword_names.insert(name.as_str())) {
+            return Err(Refusal::new(name, format!("keyword argument `{name}` is repeated")));
+        }
+        if has_spread(arguments) {
+            return Ok(self.lower_starred_call(call)?.at_line(line));
+        }
+
+        let mut materializes_first_argument = false;
+        match (self.resolve_path(&call.func)?, &*call.func) {
+            (Some(Symbol::Cast), _) if arguments.args.len() == 2 && arguments.keywords.is_empty() => {
+                self.check_annotation(&arguments.args[0])?;
+                return self.lower_expression(&arguments.args[1]);
+            }
+            (Some(Symbol::Constant(Constant::Builtin(name))), _) => {
+                if let Some((generator, reduction)) = self.find_reduction(&name, arguments)? {
+                    return self.lower_reduction(generator, reduction);
+                }
+                materializes_first_argument = matches!(&*name, "tuple" | "sorted");
+            }
+            (None, Expr::Attribute(method)) => {
+                let receiver = self.lower_boxed(&method.value)?;
+                let name = self.link_attribute(&method.attr)?;
+                let is_join = &*name == "join" && matches!(receiver.as_constant(), Some(Constant::Str(_)));
+                let arguments = self.lower_arguments(arguments, is_join)?;
+                return Ok(ExpressionKind::CallMethod(receiver, name, arguments).at_line(self.find_line(&method.attr)));
+            }
+            _ => {}
+        }
+        let callee = self.lower_boxed(&call.func)?;
+        Ok(ExpressionKind::Call(callee, self.lower_arguments(arguments, materializes_first_argument)?).at_line(line))
+    }
+
+    /// Recognizes a builtin that folds a generator expression into one value.
+    fn find_reduction(
+        &mut self,
+        name: &str,
+        arguments: &'a ast::Arguments,
+    ) -> Result<Option<(&'a ExprGenerator, Reduction)>> {
+        let [Expr::Generator(generator), others @ ..] = &*arguments.args else { return Ok(None) };
+        let reduction = match (name, others, &*arguments.keywords) {
+            ("list", [], []) => Reduction::List,
+            ("set", [], []) => Reduction::Set,
+            ("sum", [], []) => Reduction::Sum,
+            ("any", [], []) => Reduction::Search { stop_at: true },
+            ("all", [], []) => Reduction::Search { stop_at: false },
+            ("min" | "max", [], []) => Reduction::Extreme { is_max: name == "max", default: None },
+            ("min" | "max", [], [keyword])
+                if keyword.arg.as_deref() == Some("default") && is_order_independent(&keyword.value) =>
+            {
+                Reduction::Extreme { is_max: name == "max", default: Some(self.lower_expression(&keyword.value)?) }
+            }
+            ("next", [default], []) if is_order_independent(default) => {
+                Reduction::First(self.lower_expression(default)?)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some((generator, reduction)))
+    }
+
+    /// With `materializes_first`, the callee begins by copying its first argument into a list, so a list
+    /// comprehension can replace a generator expression there.
+    fn lower_arguments(&mut self, arguments: &'a ast::Arguments, materializes_first: bool) -> Result<Arguments> {
+        let keyword_values = arguments.keywords.iter().map(|keyword| &keyword.value);
+        let mut values = match &*arguments.args {
+            [Expr::Generator(generator)] if materializes_first && keyword_values.clone().all(is_order_independent) => {
+                vec![self.lower_reduction(generator, Reduction::List)?]
+            }
+            positional => self.lower_expressions(positional)?,
+        };
+        values.extend(self.lower_expressions(keyword_values)?);
+        let names = arguments.keywords.iter().filter_map(|keyword| keyword.arg.as_deref());
+        Ok(Arguments { values, keywords: names.map(|name| Constant::Str(name.into())).collect() })
+    }
+
+    fn lower_starred_call(&mut self, call: &'a ExprCall) -> Result<ExpressionKind> {
+        let callee = self.lower_boxed(&call.func)?;
+        let positional = self.lower_items(&call.arguments.args)?;
+        let keywords = call.arguments.keywords.iter().map(|keyword| {
+            let value = self.lower_expression(&keyword.value)?;
+            Ok(match &keyword.arg {
+                Some(name) => Item::Pair(Constant::Str(name.as_str().into()).at_line(value.line), value),
+                None => Item::Spread(value),
+            })
+        });
+        Ok(ExpressionKind::CallStarred { callee, positional, keywords: keywords.collect::<Result<_>>()? })
+    }
+}

@@ -1,0 +1,100 @@
+//! Refusals of unknown names, with the alternative that the author most likely needs.
+
+use ruff_python_ast::Identifier;
+use ruff_text_size::TextRange;
+
+use super::imports::list_modules;
+use crate::source::Refusal;
+
+const RECORD_HINT: &str = "use a dict or a tuple for a record, and functions for its behavior";
+const INPUT_HINT: &str = "programs have no I/O: pass data in the request, or read records with `get` and `scan`";
+
+/// The minimum Jaro-Winkler similarity of a suggested name.
+const SIMILARITY_MIN: f64 = 0.85;
+
+fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a str>) -> Option<String> {
+    candidates
+        .filter(|candidate| candidate.len().abs_diff(name.len()) <= 3 && candidate.len() <= 100)
+        .map(|candidate| (strsim::jaro_winkler(name, candidate), candidate))
+        .filter(|(similarity, _)| *similarity >= SIMILARITY_MIN)
+        .max_by(|left, right| left.0.total_cmp(&right.0))
+        .map(|(_, candidate)| format!("did you mean `{candidate}`?"))
+}
+
+pub(super) fn refuse_undefined_name<'a>(
+    name: &str,
+    range: TextRange,
+    visible_names: impl Iterator<Item = &'a str>,
+) -> Refusal {
+    let alternative = match name {
+        "open" | "input" | "breakpoint" | "help" => INPUT_HINT,
+        "eval" | "exec" | "compile" | "__import__" => "write the code as a function, and select functions with a dict",
+        "globals" | "locals" | "vars" | "dir" => "keep the values in a dict",
+        "getattr" | "setattr" | "hasattr" | "delattr" => "use a dict, or test the type with `isinstance`",
+        "object" | "super" | "property" | "staticmethod" | "classmethod" => RECORD_HINT,
+        "id" | "hash" => "its value differs between runs of CPython: use the value itself as a dict key",
+        "bytearray" | "memoryview" => "use `bytes` or a list of ints",
+        "frozenset" => "use a `set`, or `tuple(sorted(items))` as a dict key",
+        "complex" => "use a pair of floats",
+        "slice" => "write the slice in the subscript: `items[start:stop]`",
+        "exit" | "quit" => "return from `main`, or raise an exception",
+        "__name__" | "__file__" => "only a top-level `if __name__ == \"__main__\":` is accepted, and it is skipped",
+        _ => {
+            let help = if meshvm_vm::is_builtin(&format!("meshvm.{name}")) {
+                format!("add `from meshvm import {name}`")
+            } else if list_modules().contains(&name) {
+                format!("add `import {name}`")
+            } else {
+                suggest_name(name, visible_names.chain(meshvm_vm::builtin_names().map(|builtin| -> &str { builtin })))
+                    .unwrap_or_else(|| "define it, or use one of the builtins listed in docs/language.md".to_owned())
+            };
+            return Refusal::new(range, format!("name `{name}` is not defined")).with_help(help);
+        }
+    };
+    Refusal::unsupported(range, &format!("`{name}`"), alternative)
+}
+
+pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
+    Refusal::unsupported(
+        name,
+        &format!("the attribute `{name}`"),
+        match suggest_name(name, meshvm_vm::attribute_names()) {
+            Some(suggestion) => format!("{suggestion} For a field of a dict, write `record[\"{name}\"]`"),
+            None => format!("for a field of a dict, write `record[\"{name}\"]`"),
+        },
+    )
+}
+
+pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
+    let members = meshvm_vm::builtin_names().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
+    let alternative = format!("`{module}` has `{}`", members.collect::<Vec<_>>().join("`, `"));
+    Refusal::unsupported(name, &format!("`{module}.{name}`"), alternative)
+}
+
+pub(super) fn refuse_module(module: &str, range: TextRange) -> Refusal {
+    let alternative = match module.split('.').next().unwrap_or(module) {
+        "time" | "datetime" => "programs have no clock: pass the time in the request, as an int or an ISO 8601 string",
+        "random" | "secrets" | "uuid" => "programs have no randomness: pass random values in the request",
+        "os" | "sys" | "io" | "pathlib" | "socket" | "subprocess" | "urllib" | "http" | "requests" | "csv" => {
+            INPUT_HINT
+        }
+        "json" => "the request, the records and the result are converted from and to JSON automatically",
+        "collections" => "use a dict with `get` or `setdefault` for Counter and defaultdict, and a list for deque",
+        "itertools" | "functools" | "operator" => "use a loop, a comprehension or a lambda",
+        "decimal" | "fractions" => "keep amounts as ints of the smallest unit, such as cents",
+        "dataclasses" | "enum" => RECORD_HINT,
+        "re" => "use str methods such as `split`, `partition`, `startswith` and `isdigit`",
+        "logging" => "use `print`: its output is part of the program's result",
+        _ => &format!("a program is one file, which can import `{}`", list_modules().join("`, `")),
+    };
+    Refusal::unsupported(range, &format!("the module `{module}`"), alternative)
+}
+
+pub(super) fn refuse_class(range: TextRange) -> Refusal {
+    let alternative = format!("{RECORD_HINT}; only a top-level `class Name(Exception): pass` is accepted");
+    Refusal::unsupported(range, "`class`", alternative)
+}
+
+pub(super) fn refuse_async(range: TextRange) -> Refusal {
+    Refusal::unsupported(range, "asynchronous code", "remove `async` and `await`: `hop()` suspends any function")
+}

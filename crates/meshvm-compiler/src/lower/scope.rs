@@ -1,0 +1,153 @@
+//! Scopes and name resolution.
+
+use indexmap::IndexMap;
+use ruff_python_ast::Identifier;
+use ruff_text_size::{Ranged, TextRange};
+use rustc_hash::FxHashSet;
+
+use super::{Lowerer, hints};
+use crate::bindings::Bindings;
+use crate::ir::{Constant, FunctionId, Variable, VariableId};
+use crate::source::{Refusal, Result};
+
+/// What a name refers to.
+#[derive(Clone, PartialEq)]
+pub(super) enum Symbol {
+    Variable(VariableId),
+    /// A builtin, or a global that has one constant value whenever it can be read.
+    Constant(Constant),
+    Module(&'static str),
+    /// A name from `typing`, or a type alias.
+    Annotation,
+    /// `typing.cast`.
+    Cast,
+    /// `meshvm.atomic`.
+    Atomic,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ScopeKind {
+    Module,
+    Function,
+    Comprehension,
+}
+
+pub(super) struct Scope<'a> {
+    pub(super) kind: ScopeKind,
+    pub(super) symbols: IndexMap<&'a str, Symbol>,
+    /// The names resolved so far, which a later `global` or `nonlocal` must not declare.
+    used_names: FxHashSet<&'a str>,
+}
+
+impl Scope<'_> {
+    pub(super) fn new(kind: ScopeKind) -> Self {
+        Self { kind, symbols: IndexMap::new(), used_names: FxHashSet::default() }
+    }
+}
+
+impl<'a> Lowerer<'a> {
+    pub(super) fn get_scope(&mut self) -> &mut Scope<'a> {
+        self.scopes.last_mut().expect("the module's scope is never removed")
+    }
+
+    fn create_variable(&mut self, name: &str, owner: Option<FunctionId>) -> VariableId {
+        self.module.variables.push(Variable { name: name.to_owned(), owner, ..Variable::default() });
+        VariableId(self.module.variables.len() - 1)
+    }
+
+    pub(super) fn get_variable(&mut self, variable: VariableId) -> &mut Variable {
+        &mut self.module.variables[variable.0]
+    }
+
+    /// Creates a variable of the current function that no name refers to.
+    pub(super) fn create_temporary(&mut self, description: &str) -> VariableId {
+        let owner = self.get_context().id;
+        self.create_variable(description, Some(owner))
+    }
+
+    /// Creates a variable called `name` in the current scope.
+    pub(super) fn declare_variable(&mut self, name: &'a str) -> VariableId {
+        let owner = (self.get_scope().kind != ScopeKind::Module).then_some(self.get_context().id);
+        let variable = self.create_variable(name, owner);
+        self.get_scope().symbols.insert(name, Symbol::Variable(variable));
+        variable
+    }
+
+    /// Makes the `global` and `nonlocal` names of `bindings` refer to outer variables in the current scope, which
+    /// contains only the parameters so far.
+    pub(super) fn declare_outer_names(&mut self, bindings: &Bindings<'a>) -> Result<()> {
+        let mut declared = IndexMap::new();
+        for &name in &bindings.globals {
+            // An undefined global is refused where it is read.
+            let symbol = self.scopes[0].symbols.get(name.as_str()).cloned();
+            declared.insert(name.as_str(), (name, symbol.or_else(|| self.link_builtin(name).map(Symbol::Constant))));
+        }
+        for &name in &bindings.nonlocals {
+            if bindings.globals.iter().any(|global| global.id == name.id) {
+                return Err(Refusal::new(name, format!("name `{name}` is both nonlocal and global")));
+            }
+            let enclosing_scopes = &self.scopes[1..self.scopes.len() - 1];
+            match enclosing_scopes.iter().rev().find_map(|scope| scope.symbols.get(name.as_str())) {
+                Some(&Symbol::Variable(variable)) if self.module.variables[variable.0].owner.is_some() => {
+                    self.get_variable(variable).is_nonlocal = true;
+                    declared.insert(name.as_str(), (name, Some(Symbol::Variable(variable))));
+                }
+                _ => {
+                    return Err(Refusal::new(name, format!("no binding for nonlocal `{name}` found"))
+                        .with_help("assign it in an enclosing function, or use `global` for a module-level variable"));
+                }
+            }
+        }
+        for (name, (identifier, symbol)) in declared {
+            let symbol = symbol.ok_or_else(|| self.refuse_undefined_name(name, identifier.range))?;
+            if self.get_scope().symbols.insert(name, symbol).is_some() {
+                return Err(Refusal::new(identifier, format!("parameter `{name}` cannot be global or nonlocal")));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_declarations_precede_uses(&mut self, names: &[Identifier]) -> Result<()> {
+        match names.iter().find(|name| self.get_scope().used_names.contains(name.as_str())) {
+            Some(name) => Err(Refusal::new(name, format!("name `{name}` is used before its declaration"))
+                .with_help("move the declaration to the start of the function")),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns what `name` refers to in the program, ignoring builtins and without capturing it.
+    pub(super) fn find_symbol(&self, name: &str) -> Option<&Symbol> {
+        self.scopes.iter().rev().find_map(|scope| scope.symbols.get(name))
+    }
+
+    pub(super) fn resolve_name(&mut self, name: &'a str, range: TextRange) -> Result<Symbol> {
+        self.get_scope().used_names.insert(name);
+        let symbol = self.find_symbol(name).cloned().or_else(|| self.link_builtin(name).map(Symbol::Constant));
+        if let Some(Symbol::Variable(variable)) = symbol {
+            self.capture_variable(variable);
+        }
+        symbol.ok_or_else(|| self.refuse_undefined_name(name, range))
+    }
+
+    /// Returns the variable that an assignment to `name` changes.
+    pub(super) fn resolve_target(&mut self, name: &'a str, node: impl Ranged) -> Result<VariableId> {
+        match self.resolve_name(name, node.range())? {
+            Symbol::Variable(variable) => Ok(variable),
+            _ => Err(Refusal::unsupported(node, &format!("rebinding `{name}`"), "use another name")),
+        }
+    }
+
+    /// Adds `variable` to the captures of each function between its owner and the current one.
+    fn capture_variable(&mut self, variable: VariableId) {
+        let Some(owner) = self.module.variables[variable.0].owner else { return };
+        for context in self.contexts.iter().rev().take_while(|context| context.id != owner) {
+            self.module.functions[context.id.0].captures.insert(variable);
+            self.module.variables[variable.0].is_captured = true;
+        }
+    }
+
+    pub(super) fn refuse_undefined_name(&self, name: &str, range: TextRange) -> Refusal {
+        let visible_names = self.scopes.iter().rev().flat_map(|scope| scope.symbols.keys().copied());
+        hints::refuse_undefined_name(name, range, visible_names)
+    }
+}

@@ -1,0 +1,141 @@
+//! Parsing within limits of size and nesting.
+
+use ruff_python_ast::token::TokenKind;
+use ruff_python_ast::visitor::{self, Visitor};
+use ruff_python_ast::{Expr, Pattern, PythonVersion, Stmt, Suite};
+use ruff_python_parser::{Mode, ParseOptions, lexer};
+use ruff_text_size::{Ranged, TextSize};
+
+use crate::source::{Refusal, Result};
+
+/// The maximum length of a program, in UTF-8 bytes.
+pub const SOURCE_BYTES_MAX: usize = 512 << 10;
+/// The maximum depth of the syntax tree, statements and expressions together.
+pub const NESTING_DEPTH_MAX: usize = 400;
+/// Bounds the recursion of the parser, which needs several KiB of stack per level.
+const OPEN_TOKEN_COUNT_MAX: usize = 10 * NESTING_DEPTH_MAX;
+
+/// Returns a stack size that suffices to compile `source_bytes` of source.
+///
+/// The constant term covers the passes, which recurse to `NESTING_DEPTH_MAX`. The linear term covers dropping a tree
+/// that was refused, which can be as deep as the source is long. Untouched pages cost no memory.
+pub(crate) fn compute_stack_bytes(source_bytes: usize) -> usize {
+    (32 << 20) + 256 * source_bytes.min(SOURCE_BYTES_MAX)
+}
+
+pub(crate) fn check_source_size(source_bytes: usize) -> Result<()> {
+    if source_bytes > SOURCE_BYTES_MAX {
+        let message = format!("the program has {source_bytes} bytes, and the limit is {SOURCE_BYTES_MAX}");
+        return Err(Refusal::at_offset(TextSize::default(), message)
+            .with_help("import large tables as records, or pass them in the request"));
+    }
+    Ok(())
+}
+
+/// Parses `text` as Python 3.11. The result is at most `NESTING_DEPTH_MAX` deep.
+pub(crate) fn parse_program(text: &str) -> Result<Suite> {
+    if let Some(offset) = text.find('\0') {
+        return Err(Refusal::at_offset(TextSize::new(offset as u32), "the source contains a NUL character")
+            .with_help("save the file as UTF-8"));
+    }
+    if has_too_many_open_tokens(text) {
+        return Err(refuse_nesting(find_excess_token(text)));
+    }
+    let options = ParseOptions::from(Mode::Module).with_target_version(PythonVersion::PY311);
+    let parsed = ruff_python_parser::parse(text, options)
+        .map_err(|error| Refusal::new(error.location, format!("invalid syntax: {}", error.error)))?;
+    if let Some(error) = parsed.unsupported_syntax_errors().first() {
+        return Err(Refusal::new(error.range, error.to_string()).with_help("use the syntax of Python 3.11"));
+    }
+    let suite = parsed.try_into_module().expect("the mode is Module").into_suite();
+    let mut checker = DepthChecker::default();
+    checker.visit_body(&suite);
+    checker.excess_offset.map_or(Ok(suite), |offset| Err(refuse_nesting(offset)))
+}
+
+fn refuse_nesting(offset: TextSize) -> Refusal {
+    Refusal::at_offset(offset, format!("the code is nested more than {NESTING_DEPTH_MAX} levels deep"))
+        .with_help("assign parts of the expression to variables, or move inner blocks into functions")
+}
+
+/// Estimates the parser's recursion depth as the number of operators and brackets in unfinished list items.
+fn has_too_many_open_tokens(text: &str) -> bool {
+    let mut lexer = lexer::lex(text, Mode::Module);
+    let mut enclosing_counts = Vec::new();
+    // A comma returns `open_count` to `item_start_count`.
+    let (mut item_start_count, mut open_count) = (0, 0);
+    loop {
+        match lexer.next_token() {
+            TokenKind::EndOfFile => return false,
+            TokenKind::Lpar | TokenKind::Lsqb | TokenKind::Lbrace => {
+                enclosing_counts.push((item_start_count, open_count));
+                open_count += 1;
+                item_start_count = open_count;
+            }
+            TokenKind::Rpar | TokenKind::Rsqb | TokenKind::Rbrace => {
+                (item_start_count, open_count) = enclosing_counts.pop().unwrap_or_default();
+            }
+            // A comma between parameters does not end the lambda.
+            TokenKind::Lambda => {
+                item_start_count += 1;
+                open_count += 1;
+            }
+            TokenKind::Comma => open_count = item_start_count,
+            TokenKind::Newline | TokenKind::Semi if enclosing_counts.is_empty() => {
+                (item_start_count, open_count) = (0, 0);
+            }
+            kind if kind.is_operator() || kind.is_keyword() => open_count += 1,
+            _ => {}
+        }
+        if open_count > OPEN_TOKEN_COUNT_MAX {
+            return true;
+        }
+    }
+}
+
+/// Bisects for the shortest prefix of `text` with too many open tokens, because the lexer exposes no positions.
+fn find_excess_token(text: &str) -> TextSize {
+    let (mut accepted_length, mut refused_length) = (0, text.len());
+    while refused_length - accepted_length > 1 {
+        let length = usize::midpoint(accepted_length, refused_length);
+        if has_too_many_open_tokens(&text[..text.floor_char_boundary(length)]) {
+            refused_length = length;
+        } else {
+            accepted_length = length;
+        }
+    }
+    TextSize::new(accepted_length as u32)
+}
+
+#[derive(Default)]
+struct DepthChecker {
+    depth: usize,
+    excess_offset: Option<TextSize>,
+}
+
+impl DepthChecker {
+    fn descend(&mut self, node: impl Ranged, level_count: usize, walk: impl FnOnce(&mut Self)) {
+        if self.depth + level_count > NESTING_DEPTH_MAX {
+            self.excess_offset.get_or_insert(node.start());
+            return;
+        }
+        self.depth += level_count;
+        walk(self);
+        self.depth -= level_count;
+    }
+}
+
+impl<'a> Visitor<'a> for DepthChecker {
+    fn visit_stmt(&mut self, statement: &'a Stmt) {
+        self.descend(statement, 1, |checker| visitor::walk_stmt(checker, statement));
+    }
+
+    fn visit_expr(&mut self, expression: &'a Expr) {
+        // Each `for` clause of a comprehension becomes a nested loop.
+        let level_count = 1 + crate::bindings::get_clauses(expression).len();
+        self.descend(expression, level_count, |checker| visitor::walk_expr(checker, expression));
+    }
+
+    // `match` is refused later, so no pass enters a pattern.
+    fn visit_pattern(&mut self, _: &'a Pattern) {}
+}

@@ -1,0 +1,65 @@
+//! Runs programs under CPython 3.11 (`python3`, or `$PYTHON`) and under the VM, and compares the result or the
+//! exception type, the printed output, the hop count and the final records.
+//!
+//! Every file in `tests/cases` and `tests/programs` is picked up:
+//!
+//! - `NAME.py` with `main`: runs once per line `# request: JSON`, or once with `null`.
+//! - `NAME.py` without `main`: each `def test_...():` is a case, and the `repr` of its return value is compared.
+//! - `NAME.txt`: each line is an expression whose `repr` is compared. Lines that start with `import` or `from` apply
+//!   to all expressions; blank lines and lines that start with `#` are skipped.
+//!
+//! All cases start with the records of `records.jsonl`. Environment variables:
+//!
+//! - `CASE=text` runs only the cases whose name contains `text`.
+//! - `COMPARE_MESSAGES=1` also compares the messages of exceptions.
+//! - `SEEDS=first..end` selects the random programs.
+
+mod cases;
+mod reference;
+mod runner;
+
+use std::path::{Path, PathBuf};
+
+use cases::Case;
+
+/// The most mismatches that a failure prints.
+const REPORTED_COUNT_MAX: usize = 60;
+
+fn get_test_path(relative_path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(relative_path)
+}
+
+fn check_cases(mut cases: Vec<Case>) {
+    assert!(!cases.is_empty(), "no cases found");
+    if let Ok(filter) = std::env::var("CASE") {
+        cases.retain(|case| case.name.contains(&filter));
+    }
+    let mut mismatches = Vec::new();
+    for (case, expected) in cases.iter().zip(reference::run_cases(&cases)) {
+        let difference = match std::panic::catch_unwind(|| runner::run_case(case)) {
+            Ok(Ok(actual)) => expected.describe_difference(&actual),
+            Ok(Err(message)) => Some(message),
+            Err(_) => Some("panicked".to_owned()),
+        };
+        mismatches.extend(difference.map(|difference| format!("{}\n{difference}", case.name)));
+    }
+    let report = mismatches[..mismatches.len().min(REPORTED_COUNT_MAX)].join("\n\n");
+    assert!(mismatches.is_empty(), "{report}\n\n{} of {} cases differ", mismatches.len(), cases.len());
+    println!("{} cases agree", cases.len());
+}
+
+#[test]
+fn cases_match_cpython() {
+    check_cases(cases::load_directory(&get_test_path("cases")));
+}
+
+#[test]
+fn realistic_programs_match_cpython() {
+    check_cases(cases::load_directory(&get_test_path("programs")));
+}
+
+#[test]
+fn random_programs_match_cpython() {
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..300".to_owned());
+    check_cases(reference::generate_cases(&seeds));
+}

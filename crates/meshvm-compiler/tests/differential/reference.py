@@ -1,0 +1,65 @@
+"""Run the JSON list of cases on standard input under CPython, and print one observation per case."""
+
+import contextlib
+import io
+import json
+import runpy
+import sys
+import types
+from pathlib import Path
+from typing import Any
+
+DIRECTORY = Path(__file__).resolve().parent
+
+
+class Itinerary:
+    """Replaces the greenlet of check_run.py: a hop is a plain call that switches the partition."""
+
+    def __init__(self) -> None:
+        self.parent = self
+        self.partitions: list[str] = []
+
+    def switch(self, partition: str) -> None:
+        self.partitions.append(partition)
+
+    @property
+    def partition(self) -> str:
+        if not self.partitions:
+            raise RuntimeError("data access before the first hop")
+        return self.partitions[-1]
+
+
+def load_checker(itinerary: Itinerary) -> dict[str, Any]:
+    """Return the globals of check_run.py, which holds the reference semantics."""
+    greenlet = types.ModuleType("greenlet")
+    greenlet.__dict__.update(getcurrent=lambda: itinerary, greenlet=Itinerary)
+    sys.modules["greenlet"] = greenlet
+    return runpy.run_path(str(DIRECTORY.parents[3] / "workload" / "check_run.py"))
+
+
+def observe_case(case: dict[str, str], checker: dict[str, Any], itinerary: Itinerary) -> dict[str, Any]:
+    store = checker["load_store"](DIRECTORY / "records.jsonl")
+    sys.modules["meshvm"] = checker["build_reference_module"](store)
+    itinerary.partitions.clear()
+    code = compile(case["source"], case["name"], "exec", dont_inherit=True)
+    namespace: dict[str, Any] = {"__name__": "__program__"}
+    with contextlib.redirect_stdout(io.StringIO()) as output:
+        try:
+            exec(code, namespace)
+            result = {"value": json.dumps(namespace["main"](json.loads(case["request"])))}
+        except BaseException as error:
+            result = {"error_type": type(error).__name__, "error_message": str(error)}
+    return {**result, "output": output.getvalue(), "hop_count": len(itinerary.partitions), "records": store}
+
+
+def main() -> None:
+    if sys.version_info[:2] != (3, 11):
+        sys.exit(f"the reference is CPython 3.11, but this is {sys.version}; set PYTHON to a 3.11 interpreter")
+    itinerary = Itinerary()
+    checker = load_checker(itinerary)
+    for case in json.load(sys.stdin.buffer):
+        print(json.dumps(observe_case(case, checker, itinerary)))
+
+
+if __name__ == "__main__":
+    main()

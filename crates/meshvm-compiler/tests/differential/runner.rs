@@ -1,0 +1,111 @@
+//! Runs a case in the VM, over records in memory.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use meshvm_vm::{Budget, Host, Machine, Module, Outcome, RecordVisitor, Step};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::cases::Case;
+use crate::reference::Observation;
+
+/// Documents by partition and key.
+type Records = BTreeMap<String, BTreeMap<String, Vec<u8>>>;
+
+const BUDGET: Budget = Budget { gas: 500_000_000, hops: 100_000 };
+/// Small enough to interrupt most instructions of a case at some point.
+const SHORT_SLICE_GAS: u64 = 37;
+
+static INITIAL_RECORDS: LazyLock<Records> = LazyLock::new(|| {
+    #[derive(Deserialize)]
+    struct Row {
+        partition: String,
+        key: String,
+        value: Box<RawValue>,
+    }
+    let mut records = Records::new();
+    for line in include_str!("records.jsonl").lines() {
+        let row: Row = serde_json::from_str(line).unwrap();
+        records.entry(row.partition).or_default().insert(row.key, parse_document(row.value.get()));
+    }
+    records
+});
+
+fn parse_document(json: &str) -> Vec<u8> {
+    let mut document = Vec::new();
+    meshvm_document::encode_json(json.as_bytes(), &mut document).unwrap();
+    document
+}
+
+pub(crate) fn format_document(document: &[u8]) -> String {
+    let mut json = Vec::new();
+    meshvm_document::write_json(document, &mut json).unwrap();
+    String::from_utf8(json).unwrap()
+}
+
+struct Partition<'a>(&'a mut BTreeMap<String, Vec<u8>>);
+
+impl Host for Partition<'_> {
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        if let Some(value) = self.0.get(key) {
+            visit(value);
+        }
+    }
+
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+        let mut records = self.0.iter().filter(|(key, _)| key.starts_with(prefix) && Some(key.as_str()) > start_after);
+        let _ = records.try_for_each(|(key, value)| visit(key.as_bytes(), value));
+    }
+
+    fn put(&mut self, key: &str, value: &[u8]) {
+        self.0.insert(key.to_owned(), value.to_vec());
+    }
+
+    fn delete(&mut self, key: &str) {
+        self.0.remove(key);
+    }
+}
+
+/// Runs `module` to its end. Every stop resumes from the serialized state, on a new machine unless `reuses_machine`.
+fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machine: bool) -> (Outcome, Records) {
+    let mut records = INITIAL_RECORDS.clone();
+    let mut partition = String::new();
+    let mut machine = Machine::new();
+    machine.start(module, BUDGET, parse_document(request).into()).unwrap();
+    loop {
+        match machine.run(&mut Partition(records.entry(partition.clone()).or_default()), slice_gas) {
+            Step::Yielded => {}
+            Step::Hopped(state) => {
+                meshvm_vm::read_summary(&state.image).unwrap().partition.clone_into(&mut partition);
+                if !reuses_machine {
+                    machine = Machine::new();
+                }
+                machine.resume(module, BUDGET, &state).unwrap();
+            }
+            Step::Finished(outcome) => return (outcome, records),
+        }
+    }
+}
+
+pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
+    let bytes = meshvm_compiler::compile(&case.source).map_err(|error| error.render("case.py", &case.source))?;
+    let module = Arc::new(Module::load(&bytes).map_err(|error| error.to_string())?);
+    let run = run_module(&module, &case.request, u64::MAX, false);
+    let sliced_run = run_module(&module, &case.request, SHORT_SLICE_GAS, true);
+    if run != sliced_run {
+        return Err(format!("  in one slice:    {:?}\n  in short slices: {:?}", run.0, sliced_run.0));
+    }
+    let (outcome, records) = run;
+    let format_records = |records: BTreeMap<_, Vec<u8>>| {
+        records.into_iter().map(|(key, value)| (key, format_document(&value))).collect()
+    };
+    Ok(Observation {
+        value: outcome.value.as_deref().map(format_document),
+        error_type: outcome.error.as_ref().map(|error| error.type_name.clone()),
+        error_message: outcome.error.map(|error| error.message),
+        output: outcome.output,
+        hop_count: outcome.usage.hop_count,
+        records: records.into_iter().map(|(partition, records)| (partition, format_records(records))).collect(),
+    })
+}

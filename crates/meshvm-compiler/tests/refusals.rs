@@ -1,0 +1,235 @@
+//! What the compiler refuses, where it points, and which alternative it offers.
+
+use meshvm_compiler::{CompileError, NESTING_DEPTH_MAX, SOURCE_BYTES_MAX, compile};
+use meshvm_vm::Module;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+const MAIN: &str = "\ndef main(request):\n    return request\n";
+const RECONCILE: &str = include_str!("../../../workload/reconcile.py");
+
+/// Checks that `marked_source` is refused at its `§`, with `expected_text` in the message.
+#[track_caller]
+fn check_refusal(marked_source: &str, expected_text: &str) -> CompileError {
+    let (before, after) = marked_source.split_once('§').unwrap();
+    let error = compile(&format!("{before}{after}{MAIN}")).expect_err(marked_source);
+    let line_start = before.rsplit('\n').next().unwrap();
+    let expected_position = (before.matches('\n').count() + 1, line_start.chars().count() + 1);
+    assert_eq!((error.line as usize, error.column as usize), expected_position, "{marked_source}: {error}");
+    assert!(error.message.contains(expected_text), "{marked_source}: {error}");
+    error
+}
+
+#[track_caller]
+fn check_accepted(source: &str) {
+    let bytes = compile(source).unwrap_or_else(|error| panic!("{}", error.render("program.py", source)));
+    Module::load(&bytes).unwrap();
+}
+
+#[test]
+fn unsupported_python_is_refused_with_an_alternative() {
+    for (source, expected_message, expected_help) in [
+        ("class §Parcel:\n    pass", "`class`", "dict"),
+        ("class §Failure(Exception):\n    code = 1", "`class`", "dict"),
+        ("class §Parcels(list): pass", "`class`", "dict"),
+        ("def f():\n    class §Failure(Exception): pass", "`class`", "top-level"),
+        ("def f():\n    §yield 1", "`yield`", "generator expression"),
+        ("§with open('f') as file:\n    pass", "`with`", "`finally`"),
+        ("§async def f():\n    pass", "asynchronous", "hop()"),
+        ("def f(x):\n    return [y §async for y in x]", "asynchronous", "hop()"),
+        ("§match 1:\n    case 1:\n        pass", "`match`", "`elif`"),
+        ("§try:\n    pass\nexcept* ValueError:\n    pass", "`except*`", "`except`"),
+        ("import §os.path", "`os.path`", "no I/O"),
+        ("import math, §random", "`random`", "no randomness"),
+        ("from §time import time", "`time`", "no clock"),
+        ("def f():\n    import §numpy", "`numpy`", "`meshvm`"),
+        ("from .§sibling import f", "`.sibling`", "one file"),
+        ("from math import §*", "`import *`", "list the names"),
+        ("from meshvm import §fetch", "`meshvm.fetch`", "`scan`"),
+        ("import math\nmath.§square_root(2)", "`math.square_root`", "`sqrt`"),
+        ("import math\nx = §math", "module as a value", "members"),
+        ("import math\n§math = 1", "rebinding `math`", "another name"),
+        ("from typing import Any\nx = [§Any]", "outside an annotation", "isinstance"),
+        ("from meshvm import atomic\n@§atomic\ndef f(): pass", "`@atomic`", "remove"),
+        ("§open('f')", "`open`", "no I/O"),
+        ("§eval('1')", "`eval`", "function"),
+        ("§hop('a')", "`hop` is not defined", "from meshvm import hop"),
+        ("§math.pi", "`math` is not defined", "import math"),
+        ("def f(parcel):\n    return 'é' + §parcle", "`parcle` is not defined", "`parcel`"),
+        ("§enumarate([])", "`enumarate` is not defined", "`enumerate`"),
+        ("def f(x: §Parcel): pass", "`Parcel` is not defined", "define"),
+        ("def f(x: §print()): pass", "annotation", "quotes"),
+        ("§__sort_by_keys([], [], False)", "not defined", "define"),
+        ("[].§apend(1)", "`apend`", "`append`"),
+        ("{}.§tracking", "`tracking`", "[\"tracking\"]"),
+        ("x = {}\nx.§total = 1", "attribute", "[\"total\"]"),
+        ("x = §9223372036854775808", "64 bits", "9223372036854775807"),
+        ("x = §1j", "complex", "floats"),
+        ("x = §[] @ []", "`@`", "loops"),
+        ("x = §...", "`...`", "`None`"),
+        ("x = [][§1:2, 3]", "slice", "one dimension"),
+        ("x = §'\\ud800'", "surrogate", "\\U"),
+        ("x = 1\ny = §x is 1", "`is` with a literal", "`==`"),
+        ("def f():\n    §raise", "bare `raise`", "raise error"),
+        ("try:\n    pass\nfinally:\n    §raise", "bare `raise`", "raise error"),
+        ("§type Record = dict", "`type`", "3.11"),
+    ] {
+        let help = check_refusal(source, expected_message).help.unwrap_or_default();
+        assert!(help.contains(expected_help), "{source}: {help}");
+    }
+}
+
+#[test]
+fn invalid_python_is_refused() {
+    for (source, expected_message) in [
+        ("if 1§\n    pass", "invalid syntax"),
+        ("x = 1\n§    y = 2", "indentation"),
+        ("§f() = 3", "invalid syntax"),
+        ("x = '§\0'", "NUL"),
+        ("§return 1", "outside a function"),
+        ("for x in []:\n    def f():\n        §break", "outside a loop"),
+        ("for x in []:\n    pass\nelse:\n    §continue", "outside a loop"),
+        ("def f(a, §a): pass", "uplicate parameter"),
+        ("print(sep='', §sep='')", "sep"),
+        ("nonlocal §x", "top level"),
+        ("x = 1\ndef f():\n    nonlocal §x", "no binding"),
+        ("def f(x):\n    global §x\n    x = 1", "parameter"),
+        ("def f():\n    x = 1\n    global §x", "before its declaration"),
+        ("*a, §*b = []", "one starred"),
+        ("§*a = []", "starred"),
+        ("x = §*[]", "tarred"),
+        ("[(§x := 1) for x in []]", "comprehension variable"),
+        ("[x for x in (§y := [])]", "iterable"),
+        ("try:\n    pass\n§except:\n    pass\nexcept KeyError:\n    pass", "last"),
+    ] {
+        check_refusal(source, expected_message);
+    }
+}
+
+#[test]
+fn main_must_accept_one_argument() {
+    assert!(compile("").unwrap_err().message.contains("no function `main`"));
+    for parameters in ["", "a, b", "*, request", "a, *, b"] {
+        let error = compile(&format!("def main({parameters}): pass")).unwrap_err();
+        assert_eq!((error.line, error.column), (1, 5), "{error}");
+    }
+    for parameters in ["request, /", "a, b=1", "*arguments", "a=None, *, b=1"] {
+        check_accepted(&format!("def main({parameters}): pass"));
+    }
+}
+
+#[test]
+fn rendered_error_shows_the_source() {
+    let source = "\u{feff}def main(request):\r\n    return 'é' + reqest\r\n";
+    let expected = "\
+error: audit.py:2:18: name `reqest` is not defined
+  |
+2 |     return 'é' + reqest
+  |                  ^^^^^^
+  |
+  = help: did you mean `request`?";
+    assert_eq!(compile(source).unwrap_err().render("audit.py", source), expected);
+}
+
+#[test]
+fn byte_order_mark_and_line_endings_do_not_change_the_output() {
+    let expected = compile(RECONCILE).unwrap();
+    assert_eq!(compile(&format!("\u{feff}{}", RECONCILE.replace('\n', "\r\n"))).unwrap(), expected);
+    assert_eq!(compile(&RECONCILE.replace('\n', "\r")).unwrap(), expected);
+}
+
+/// Returns programs whose syntax tree is about `depth` deep.
+fn build_nested_programs(depth: usize) -> Vec<String> {
+    let shapes = [
+        ("[", "x", "]"),
+        ("(", "x", ",)"),
+        ("{1:", "x", "}"),
+        ("abs(", "x", ")"),
+        ("-", "x", ""),
+        ("not ", "x", ""),
+        ("", "x", "+x"),
+        ("", "x", "**x"),
+        ("", "x", ".args"),
+        ("", "x", "[0]"),
+        ("", "x", "()"),
+        ("lambda a,b:", "x", ""),
+        ("x if x else ", "x", ""),
+    ];
+    let expressions = shapes.map(|(open, core, close)| format!("{}{core}{}", open.repeat(depth), close.repeat(depth)));
+    let mut statements = expressions.map(|expression| format!(" return {expression}")).to_vec();
+    statements.push(format!(" return [x {}]", "for x in x ".repeat(depth)));
+    statements.push(format!(" {}x{} = x", "[".repeat(depth), "]".repeat(depth)));
+    let block_depth = depth.min(900);
+    let blocks: String = (1..block_depth).map(|level| format!("{}while x:\n", " ".repeat(level))).collect();
+    statements.push(format!("{blocks}{}pass", " ".repeat(block_depth)));
+    statements.iter().map(|statement| format!("def main(x):\n{statement}\n")).collect()
+}
+
+#[test]
+fn nesting_below_the_limit_is_accepted() {
+    build_nested_programs(NESTING_DEPTH_MAX - 5).iter().for_each(|source| check_accepted(source));
+}
+
+#[test]
+fn nesting_above_the_limit_is_refused_on_a_small_stack() {
+    let check_all = || {
+        for depth in [NESTING_DEPTH_MAX + 1, 3_000, 40_000, SOURCE_BYTES_MAX / 3 - 20, SOURCE_BYTES_MAX / 2 - 20] {
+            for source in build_nested_programs(depth).iter().filter(|source| source.len() <= SOURCE_BYTES_MAX) {
+                let error = compile(source).unwrap_err();
+                assert!(error.message.contains("nested") && error.line >= 2, "{}: {error}", &source[..40]);
+                assert!(error.render("program.py", source).len() < 1_000);
+            }
+        }
+    };
+    std::thread::Builder::new().stack_size(128 << 10).spawn(check_all).unwrap().join().unwrap();
+}
+
+#[test]
+fn long_flat_code_is_accepted() {
+    let repeat = |count: usize, build: fn(usize) -> String| (0..count).map(build).collect::<String>();
+    for body in [
+        format!(" return [{}]", repeat(20_000, |index| format!("x+{index},"))),
+        format!(" return {{{}}}", repeat(10_000, |index| format!("'k{index}':({index},x),"))),
+        format!(" if x: pass\n{}", repeat(5_000, |index| format!(" elif x=={index}: return 1\n"))),
+        format!(" return x{}", " and x".repeat(3_000)),
+    ] {
+        check_accepted(&format!("def main(x):\n{body}\n"));
+    }
+    let doubling_constants = repeat(200, |index| format!("c{} = (c{index}, c{index})\n", index + 1));
+    check_accepted(&format!("c0 = 1\n{doubling_constants}{MAIN}"));
+}
+
+#[test]
+fn size_limits_are_named() {
+    let padded_main = |length: usize| format!("{}{MAIN}", "#".repeat(length - MAIN.len()));
+    check_accepted(&padded_main(SOURCE_BYTES_MAX));
+    assert!(compile(&padded_main(SOURCE_BYTES_MAX + 1)).unwrap_err().message.contains("the limit is 524288"));
+
+    let numbers: String = (0..40_000).map(|index| format!("{index},")).collect();
+    check_refusal(&format!("§x = [{numbers}]"), "distinct constants");
+    check_refusal(&format!("def §f():\n    print({})", "1,".repeat(70_000)), "temporaries");
+}
+
+#[test]
+fn mutated_source_is_refused_or_loads() {
+    let sources = [RECONCILE, include_str!("cases/exceptions.py"), include_str!("cases/scopes.py")];
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut accepted_count = 0;
+    for _ in 0..3_000 {
+        let mut tokens: Vec<_> = sources.choose(&mut rng).unwrap().split_inclusive([' ', '\n', '(', ',']).collect();
+        for _ in 0..rng.random_range(1..3) {
+            let index = rng.random_range(0..tokens.len());
+            tokens[index] = tokens.choose(&mut rng).unwrap();
+        }
+        let source = tokens.concat();
+        match compile(&source) {
+            Ok(bytes) => {
+                Module::load(&bytes).unwrap_or_else(|error| panic!("{error}\n{source}"));
+                accepted_count += 1;
+            }
+            Err(error) => assert!(error.render("program.py", &source).contains(&error.message)),
+        }
+    }
+    assert!(accepted_count > 100, "only {accepted_count} mutations were valid");
+}
