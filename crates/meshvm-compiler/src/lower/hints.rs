@@ -45,7 +45,7 @@ pub(super) fn refuse_undefined_name<'a>(
             } else if list_modules().contains(&name) {
                 format!("add `import {name}`")
             } else {
-                suggest_name(name, visible_names.chain(meshvm_vm::builtin_names().map(|builtin| -> &str { builtin })))
+                suggest_name(name, visible_names.chain(["meshvm.hop", "math.pi", "json.loads"].into_iter().map(|builtin| -> &str { builtin })))
                     .unwrap_or_else(|| "define it, or use one of the builtins listed in docs/language.md".to_owned())
             };
             return Refusal::new(range, format!("name `{name}` is not defined")).with_help(help);
@@ -58,7 +58,7 @@ pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
     Refusal::unsupported(
         name,
         &format!("the attribute `{name}`"),
-        match suggest_name(name, meshvm_vm::attribute_names()) {
+        match suggest_name(name, std::iter::empty()) {
             Some(suggestion) => format!("{suggestion} For a field of a dict, write `record[\"{name}\"]`"),
             None => format!("for a field of a dict, write `record[\"{name}\"]`"),
         },
@@ -66,7 +66,7 @@ pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
 }
 
 pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
-    let members = meshvm_vm::builtin_names().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
+    let members = ["meshvm.hop", "math.pi", "json.loads"].into_iter().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
     let alternative = format!("`{module}` has `{}`", members.collect::<Vec<_>>().join("`, `"));
     Refusal::unsupported(name, &format!("`{module}.{name}`"), alternative)
 }

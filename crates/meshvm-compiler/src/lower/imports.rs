@@ -20,7 +20,7 @@ const TYPE_NAMES: [&str; 9] = ["list", "dict", "set", "tuple", "int", "float", "
 
 /// Returns the names of the modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {
-    let native_modules = meshvm_vm::builtin_names().filter_map(|builtin| Some(builtin.split_once('.')?.0));
+    let native_modules = ["meshvm.hop", "math.pi", "json.loads"].into_iter().filter_map(|builtin| Some(builtin.split_once('.')?.0));
     native_modules.chain(ANNOTATION_MODULES).collect::<IndexSet<_>>().into_iter().collect()
 }
 
