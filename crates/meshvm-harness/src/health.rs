@@ -11,12 +11,12 @@ const LISTED_SHARD_COUNT_MAX: usize = 20;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterHealth {
-    /// In hexadecimal.
-    pub cluster_id: String,
     /// Every shard has a leader and a quorum.
     pub is_available: bool,
     /// In addition, every node answers and every replica takes part in its shard.
     pub is_healthy: bool,
+    /// Not serialized, because `meshvm cluster status` adds fields to each node.
+    #[serde(skip)]
     pub nodes: Vec<NodeHealth>,
     pub shards: Vec<ShardHealth>,
 }
@@ -58,7 +58,6 @@ impl ClusterHealth {
             })
             .collect();
         Self {
-            cluster_id: format!("{:016x}", map.cluster_id.0),
             is_available: shards.iter().all(|shard| shard.leader.is_some()),
             is_healthy: shards.iter().all(ShardHealth::is_healthy) && nodes.iter().all(|node| node.error.is_none()),
             nodes,
@@ -127,6 +126,9 @@ impl fmt::Display for ClusterHealth {
             self.shards.iter().filter(|shard| shard.leader.is_some()).count(),
             self.shards.len(),
         )?;
+        if self.nodes.iter().all(|node| node.error.is_some()) {
+            return Ok(());
+        }
         let mut shards: Vec<_> = self.shards.iter().filter(|shard| !shard.is_healthy()).collect();
         shards.sort_by_key(|shard| shard.leader.is_some());
         for shard in shards.iter().take(LISTED_SHARD_COUNT_MAX) {

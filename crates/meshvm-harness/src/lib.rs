@@ -2,6 +2,7 @@
 //! workloads, and checks of their answers. Every function blocks, so call it outside an async runtime.
 
 mod cluster;
+mod files;
 mod health;
 mod machine;
 mod monitor;
@@ -10,8 +11,9 @@ mod scope;
 pub mod workload;
 
 pub use cluster::{ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, choose_node_count};
+pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
 pub use machine::Machine;
-pub use monitor::Monitor;
+pub use monitor::{Monitor, QUERY_TIMEOUT};
 pub use polling::wait_until;
 pub use scope::{TemporaryScope, clean_up_on_signal};

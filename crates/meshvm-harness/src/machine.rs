@@ -5,11 +5,15 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Machine {
     pub core_count: usize,
     pub available_memory_bytes: u64,
     pub free_disk_bytes: u64,
+    /// Whether the file system is a tmpfs, on which a sync does nothing.
+    pub is_disk_in_memory: bool,
 }
 
 impl Machine {
@@ -25,6 +29,7 @@ impl Machine {
             core_count: std::thread::available_parallelism()?.get(),
             available_memory_bytes: system.available_memory().min(container_memory_bytes),
             free_disk_bytes: file_system.f_bavail.saturating_mul(file_system.f_frsize),
+            is_disk_in_memory: rustix::fs::statfs(directory).is_ok_and(|status| status.f_type as u32 == TMPFS_MAGIC),
         })
     }
 }

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use crate::ClusterHealth;
 use crate::scope::lock;
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Keeps one connection to each node that it has queried.
 pub struct Monitor {

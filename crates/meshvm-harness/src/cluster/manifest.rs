@@ -1,6 +1,5 @@
 //! What a local cluster keeps outside its nodes' directories, so that it can restart a node that lost its data.
 
-use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -10,7 +9,7 @@ use meshvm_protocol::{ClusterId, ClusterMap, Member, REPLICA_COUNT};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::Machine;
+use crate::{Machine, replace_file};
 
 const MANIFEST_FILE: &str = "cluster.json";
 pub(super) const MEMBERS_FILE: &str = "members.txt";
@@ -53,7 +52,7 @@ impl ClusterManifest {
         options.credentials = options.credentials.map(fs_err::canonicalize).transpose()?;
         let addresses = find_free_addresses(options.node_count)?;
         let manifest = Self { cluster_name: format!("local-{:016x}", rand::random::<u64>()), addresses, options };
-        manifest.validate()?;
+        manifest.build_map()?;
         Ok(manifest)
     }
 
@@ -70,24 +69,20 @@ impl ClusterManifest {
         let path = directory.join(MANIFEST_FILE);
         let manifest = serde_json::from_slice(&fs_err::read(&path)?).map_err(anyhow::Error::from);
         manifest
-            .and_then(|manifest: Self| manifest.validate().map(|()| manifest))
+            .and_then(|manifest: Self| manifest.build_map().map(|_| manifest))
             .with_context(|| format!("{} is invalid", path.display()))
     }
 
     pub(super) fn store(&self, directory: &Path) -> Result<()> {
-        fs_err::create_dir_all(directory)?;
         replace_file(directory, MEMBERS_FILE, &self.addresses.join("\n"))?;
         replace_file(directory, MANIFEST_FILE, &serde_json::to_string_pretty(self)?)
     }
 
-    fn validate(&self) -> Result<()> {
+    /// Returns the nodes' map, except for its cluster id. All members are in one failure domain.
+    pub(super) fn build_map(&self) -> Result<ClusterMap> {
         let to_member = |address: &String| Member { address: address.clone(), failure_domain: String::new() };
-        ClusterMap::new(
-            ClusterId::default(),
-            self.addresses.iter().map(to_member).collect(),
-            self.options.shard_count,
-        )?;
-        Ok(())
+        let members = self.addresses.iter().map(to_member).collect();
+        Ok(ClusterMap::new(ClusterId::default(), members, self.options.shard_count)?)
     }
 }
 
@@ -101,13 +96,4 @@ fn find_free_addresses(address_count: usize) -> Result<Vec<String>> {
     let addresses: Vec<_> = free_addresses.take(address_count).collect();
     ensure!(addresses.len() == address_count, "only {} of {address_count} loopback ports are free", addresses.len());
     Ok(addresses)
-}
-
-/// Replaces the file atomically and durably.
-fn replace_file(directory: &Path, file_name: &str, content: &str) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    writeln!(file, "{content}")?;
-    file.as_file().sync_all()?;
-    file.persist(directory.join(file_name))?;
-    Ok(fs_err::File::open(directory)?.sync_all()?)
 }

@@ -11,14 +11,14 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{ClusterMap, NodeId};
 use meshvm_transport::Credentials;
 use rustix::process::Signal;
 
 use self::manifest::{ClusterManifest, MEMBERS_FILE};
 pub use self::manifest::{ClusterOptions, choose_node_count};
 pub use self::node::LocalNode;
-use crate::{Monitor, TemporaryScope, wait_until};
+use crate::{ClusterHealth, Monitor, QUERY_TIMEOUT, TemporaryScope, wait_until};
 
 /// How long a start may take, replay of the logs included.
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -29,6 +29,7 @@ pub struct LocalCluster {
     executable: PathBuf,
     directory: PathBuf,
     manifest: ClusterManifest,
+    map: ClusterMap,
     nodes: Vec<LocalNode>,
     monitor: Monitor,
     scope: Option<TemporaryScope>,
@@ -62,7 +63,15 @@ impl LocalCluster {
         let nodes = nodes.map(|(id, address)| LocalNode::new(&directory, NodeId(id), address.clone())).collect();
         let credentials = manifest.options.credentials.as_deref().map(Credentials::load_for_client).transpose()?;
         let monitor = Monitor::new(manifest.addresses.clone(), credentials)?;
-        Ok(Self { executable: executable.to_owned(), directory, manifest, nodes, monitor, scope: None })
+        Ok(Self {
+            executable: executable.to_owned(),
+            directory,
+            map: manifest.build_map()?,
+            manifest,
+            nodes,
+            monitor,
+            scope: None,
+        })
     }
 
     pub fn directory(&self) -> &Path {
@@ -87,6 +96,15 @@ impl LocalCluster {
     /// If the cluster has no node `id`.
     pub fn get_node(&self, id: NodeId) -> &LocalNode {
         &self.nodes[id.0 as usize - 1]
+    }
+
+    /// The members and the placement of shards. The cluster id is not set.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn get_health(&self) -> ClusterHealth {
+        ClusterHealth::assess(&self.map, self.monitor.get_node_statuses(&self.map, QUERY_TIMEOUT))
     }
 
     pub fn monitor(&self) -> &Monitor {
@@ -140,7 +158,7 @@ impl LocalCluster {
 
     /// Sends SIGKILL to all nodes at once, and waits for their exit.
     pub fn kill(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|node| node.send_signal(Signal::KILL).map(drop))?;
+        self.nodes.iter().try_for_each(LocalNode::send_kill)?;
         self.nodes.iter().try_for_each(LocalNode::kill)
     }
 
@@ -163,11 +181,7 @@ impl LocalCluster {
         let result = wait_until("the cluster is healthy", timeout, || {
             last_problem = None;
             self.visit_stopped_nodes(&mut handle_stopped)?;
-            last_problem = match self.monitor.get_health() {
-                Ok(health) if health.is_healthy => None,
-                Ok(health) => Some(health.to_string()),
-                Err(error) => Some(format!("{error:#}")),
-            };
+            last_problem = Some(self.get_health()).filter(|health| !health.is_healthy);
             Ok(last_problem.is_none())
         });
         match (result, last_problem) {

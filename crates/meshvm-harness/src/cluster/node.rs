@@ -55,9 +55,14 @@ impl LocalNode {
         }
     }
 
-    /// Sends SIGKILL, if the node is running, and waits for its exit.
+    /// Sends SIGKILL if the node is running.
+    pub fn send_kill(&self) -> Result<()> {
+        self.send_signal(Signal::KILL).map(drop)
+    }
+
+    /// Sends SIGKILL if the node is running, and waits for its exit.
     pub fn kill(&self) -> Result<()> {
-        self.send_signal(Signal::KILL)?;
+        self.send_kill()?;
         self.wait_for_exit(KILL_TIMEOUT)
     }
 
