@@ -1,11 +1,12 @@
 //! Finds the names that a block of code binds, declares and reads.
 
 use indexmap::IndexMap;
-
 use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{
-    Alias, Comprehension, ExceptHandler, Expr, ExprContext, Identifier, Pattern, Stmt, StmtImport, StmtImportFrom,
+    Alias, Comprehension, ExceptHandler, Expr, ExprContext, Identifier, Pattern, Stmt, StmtFunctionDef, StmtImport,
+    StmtImportFrom,
 };
+use rustc_hash::FxHashMap;
 
 /// Returns the `for` clauses of a comprehension or generator expression, and none for any other expression.
 pub(crate) fn get_clauses(expression: &Expr) -> &[Comprehension] {
@@ -27,6 +28,7 @@ pub(crate) fn get_bound_name(alias: &Alias) -> &str {
 /// The names of one function or module body, without those of nested scopes.
 #[derive(Default)]
 pub(crate) struct Bindings<'a> {
+    pub(crate) statements: Vec<&'a Stmt>,
     /// The number of assignments and deletions of each name, in the order of first appearance.
     pub(crate) binding_counts: IndexMap<&'a str, usize>,
     pub(crate) imports: Vec<&'a Stmt>,
@@ -39,7 +41,10 @@ pub(crate) struct Bindings<'a> {
 impl<'a> Bindings<'a> {
     pub(crate) fn of_statements(statements: impl IntoIterator<Item = &'a Stmt>) -> Self {
         let mut bindings = Self::default();
-        statements.into_iter().for_each(|statement| bindings.visit_stmt(statement));
+        for statement in statements {
+            bindings.statements.push(statement);
+            bindings.visit_stmt(statement);
+        }
         bindings
     }
 
@@ -99,6 +104,32 @@ impl<'a> Visitor<'a> for Bindings<'a> {
     fn visit_pattern(&mut self, _: &'a Pattern) {}
 }
 
+/// Returns, for each name, the index of the first of `statements` that may read it, directly or through calls.
+pub(crate) fn find_first_reads<'a>(statements: &[&'a Stmt]) -> FxHashMap<&'a str, usize> {
+    let mut first_reads = FxHashMap::default();
+    let mut names_by_unread_function: FxHashMap<&str, Vec<&str>> = FxHashMap::default();
+    for (index, statement) in statements.iter().enumerate() {
+        let mut pending_names = match statement {
+            Stmt::FunctionDef(function)
+                if function.decorator_list.is_empty() && !first_reads.contains_key(function.name.as_str()) =>
+            {
+                names_by_unread_function.entry(&function.name).or_default().extend(collect_statement_names(statement));
+                get_defaults(function).flat_map(collect_expression_names).collect()
+            }
+            _ => collect_statement_names(statement),
+        };
+        while let Some(name) = pending_names.pop() {
+            first_reads.entry(name).or_insert(index);
+            pending_names.extend(names_by_unread_function.remove(name).unwrap_or_default());
+        }
+    }
+    first_reads
+}
+
+pub(crate) fn get_defaults(function: &StmtFunctionDef) -> impl Iterator<Item = &Expr> {
+    function.parameters.iter_non_variadic_params().filter_map(|parameter| parameter.default())
+}
+
 /// Returns every name that `statement` reads outside annotations, in nested scopes too.
 pub(crate) fn collect_statement_names(statement: &Stmt) -> Vec<&str> {
     let mut collector = NameCollector::default();
@@ -107,7 +138,7 @@ pub(crate) fn collect_statement_names(statement: &Stmt) -> Vec<&str> {
 }
 
 /// Returns every name that `expression` reads, in nested scopes too.
-pub(crate) fn collect_expression_names(expression: &Expr) -> Vec<&str> {
+fn collect_expression_names(expression: &Expr) -> Vec<&str> {
     let mut collector = NameCollector::default();
     collector.visit_expr(expression);
     collector.names

@@ -48,6 +48,8 @@ fn unsupported_python_is_refused_with_an_alternative() {
         ("from math import §*", "`import *`", "list the names"),
         ("from meshvm import §fetch", "`meshvm.fetch`", "`scan`"),
         ("import math\nmath.§square_root(2)", "`math.square_root`", "`sqrt`"),
+        ("x = math.pi\nimport §math", "before its use", "start of the file"),
+        ("def f(x):\n    if x:\n        import §math\n    return math.pi", "before its use", "start of the file"),
         ("import math\nx = §math", "module as a value", "members"),
         ("import math\n§math = 1", "rebinding `math`", "another name"),
         ("from typing import Any\nx = [§Any]", "outside an annotation", "isinstance"),

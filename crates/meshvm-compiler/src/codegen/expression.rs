@@ -140,7 +140,7 @@ impl Generator<'_> {
                 // CPython raises `AttributeError` before it evaluates the arguments.
                 if !arguments.values.iter().all(|value| self.is_inert(value)) {
                     let destination = self.allocate_register();
-self.emit(Instruction::GetAttribute { destination, object: receiver, name });
+                    self.emit(Instruction::GetAttribute { destination, object: receiver, name });
                 }
                 let (arguments, keywords) = self.emit_arguments(arguments);
                 Instruction::CallMethod { destination, receiver, name, arguments, keywords }

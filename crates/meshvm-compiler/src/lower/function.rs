@@ -108,7 +108,7 @@ impl<'a> Lowerer<'a> {
             locals.push(variable);
         }
         self.declare_outer_names(bindings)?;
-        self.declare_imports(&bindings.imports)?;
+        self.declare_imports(bindings)?;
         for name in bindings.binding_counts.keys() {
             if !self.get_scope().symbols.contains_key(name) {
                 locals.push(self.declare_variable(name));

@@ -45,8 +45,12 @@ pub(super) fn refuse_undefined_name<'a>(
             } else if list_modules().contains(&name) {
                 format!("add `import {name}`")
             } else {
-                suggest_name(name, visible_names.chain(["meshvm.hop", "math.pi", "json.loads"].into_iter().map(|builtin| -> &str { builtin })))
-                    .unwrap_or_else(|| "define it, or use one of the builtins listed in docs/language.md".to_owned())
+                suggest_name(
+                    name,
+                    visible_names
+                        .chain(["meshvm.hop", "math.pi", "json.loads"].into_iter().map(|builtin| -> &str { builtin })),
+                )
+                .unwrap_or_else(|| "define it, or use one of the builtins listed in docs/language.md".to_owned())
             };
             return Refusal::new(range, format!("name `{name}` is not defined")).with_help(help);
         }
@@ -66,7 +70,9 @@ pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
 }
 
 pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
-    let members = ["meshvm.hop", "math.pi", "json.loads"].into_iter().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
+    let members = ["meshvm.hop", "math.pi", "json.loads"]
+        .into_iter()
+        .filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
     let alternative = format!("`{module}` has `{}`", members.collect::<Vec<_>>().join("`, `"));
     Refusal::unsupported(name, &format!("`{module}.{name}`"), alternative)
 }

@@ -1,5 +1,7 @@
 //! Imports and annotations. Modules and types exist only at compile time.
 
+use std::cell::LazyCell;
+
 use indexmap::IndexSet;
 use ruff_python_ast::helpers::any_over_expr;
 use ruff_python_ast::{Alias, Expr, Identifier, Operator, Stmt};
@@ -7,7 +9,7 @@ use ruff_text_size::Ranged;
 
 use super::scope::Symbol;
 use super::{Lowerer, hints};
-use crate::bindings::get_bound_name;
+use crate::bindings::{Bindings, find_first_reads, get_bound_name};
 use crate::ir::{Constant, Statement};
 use crate::source::{Refusal, Result};
 
@@ -20,7 +22,8 @@ const TYPE_NAMES: [&str; 9] = ["list", "dict", "set", "tuple", "int", "float", "
 
 /// Returns the names of the modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {
-    let native_modules = ["meshvm.hop", "math.pi", "json.loads"].into_iter().filter_map(|builtin| Some(builtin.split_once('.')?.0));
+    let native_modules =
+        ["meshvm.hop", "math.pi", "json.loads"].into_iter().filter_map(|builtin| Some(builtin.split_once('.')?.0));
     native_modules.chain(ANNOTATION_MODULES).collect::<IndexSet<_>>().into_iter().collect()
 }
 
@@ -66,17 +69,28 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    /// Binds the modules and types that `imports` name in the current scope. Imported values are ordinary
-    /// variables.
-    pub(super) fn declare_imports(&mut self, imports: &[&'a Stmt]) -> Result<()> {
-        for statement in imports {
+    /// Binds the modules and types that `bindings` imports in the current scope. Imported values are variables.
+    pub(super) fn declare_imports(&mut self, bindings: &Bindings<'a>) -> Result<()> {
+        let body = &bindings.statements;
+        let first_reads = LazyCell::new(|| find_first_reads(body));
+        for statement in &bindings.imports {
             for (alias, symbol) in self.resolve_import(statement)? {
                 let name = get_bound_name(alias);
-                if !matches!(symbol, Symbol::Constant(_))
-                    && self.get_scope().symbols.insert(name, symbol.clone()).is_some_and(|other| other != symbol)
-                {
+                let previous_symbol = self.get_scope().symbols.get(name);
+                if matches!(symbol, Symbol::Constant(_)) || previous_symbol == Some(&symbol) {
+                    continue;
+                }
+                if previous_symbol.is_some() {
                     return Err(Refusal::unsupported(alias, &format!("rebinding `{name}`"), "use another name"));
                 }
+                if let Symbol::Module(_) = symbol
+                    && let Some(&first_read) = first_reads.get(name)
+                    && !body[..first_read].iter().any(|earlier| std::ptr::eq(*earlier, *statement))
+                {
+                    let feature = "an import that may not run before its use";
+                    return Err(Refusal::unsupported(alias, feature, "move it to the start of the file"));
+                }
+                self.get_scope().symbols.insert(name, symbol);
             }
         }
         Ok(())

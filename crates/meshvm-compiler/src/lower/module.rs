@@ -2,13 +2,13 @@
 
 use indexmap::IndexMap;
 use ruff_python_ast::helpers::{any_over_expr, is_stub_body};
-use ruff_python_ast::{CmpOp, Expr, Stmt, StmtClassDef, StmtFunctionDef};
+use ruff_python_ast::{CmpOp, Expr, Stmt, StmtClassDef};
 use ruff_text_size::{Ranged, TextRange};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::scope::{Scope, ScopeKind, Symbol};
 use super::{Lowerer, hints};
-use crate::bindings::{Bindings, collect_expression_names, collect_statement_names, get_bound_name};
+use crate::bindings::{Bindings, collect_statement_names, find_first_reads, get_bound_name, get_clauses, get_defaults};
 use crate::ir::{Constant, Signature, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
@@ -34,32 +34,6 @@ fn count_global_assignments<'a>(bindings: &Bindings<'a>, counts: &mut IndexMap<&
         }
         count_global_assignments(&function_bindings, counts);
     }
-}
-
-/// Returns, for each name, the index of the first of `statements` that may read it, directly or through calls.
-fn find_first_reads<'a>(statements: &[&'a Stmt]) -> FxHashMap<&'a str, usize> {
-    let mut first_reads = FxHashMap::default();
-    let mut names_by_unread_function: FxHashMap<&str, Vec<&str>> = FxHashMap::default();
-    for (index, statement) in statements.iter().enumerate() {
-        let mut pending_names = match statement {
-            Stmt::FunctionDef(function)
-                if function.decorator_list.is_empty() && !first_reads.contains_key(function.name.as_str()) =>
-            {
-                names_by_unread_function.entry(&function.name).or_default().extend(collect_statement_names(statement));
-                get_defaults(function).flat_map(collect_expression_names).collect()
-            }
-            _ => collect_statement_names(statement),
-        };
-        while let Some(name) = pending_names.pop() {
-            first_reads.entry(name).or_insert(index);
-            pending_names.extend(names_by_unread_function.remove(name).unwrap_or_default());
-        }
-    }
-    first_reads
-}
-
-fn get_defaults(function: &StmtFunctionDef) -> impl Iterator<Item = &Expr> {
-    function.parameters.iter_non_variadic_params().filter_map(|parameter| parameter.default())
 }
 
 /// Returns the name and the value of `name = value` or `name: annotation = value`.
@@ -127,7 +101,7 @@ impl<'a> Lowerer<'a> {
         }
         let mut binding_counts = bindings.binding_counts.clone();
         count_global_assignments(&bindings, &mut binding_counts);
-        self.declare_imports(&bindings.imports)?;
+        self.declare_imports(&bindings)?;
         for name in binding_counts.keys() {
             if self.find_symbol(name).is_none() {
                 self.declare_variable(name);
@@ -169,8 +143,8 @@ impl<'a> Lowerer<'a> {
 
     /// Returns the value of `expression` if it folds. An invalid expression is refused when its statement is lowered.
     fn evaluate_constant(&mut self, expression: &'a Expr) -> Option<Constant> {
-        let creates_function = any_over_expr(expression, |part| part.is_lambda_expr() || part.is_generator_expr());
-        if creates_function { None } else { self.lower_expression(expression).ok()?.as_constant().cloned() }
+        let opens_scope = any_over_expr(expression, |part| part.is_lambda_expr() || !get_clauses(part).is_empty());
+        if opens_scope { None } else { self.lower_expression(expression).ok()?.as_constant().cloned() }
     }
 
     /// An unassigned global falls back to the builtin of the same name, as in `max = max(limits)`.

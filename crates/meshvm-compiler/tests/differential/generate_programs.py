@@ -94,7 +94,8 @@ TEMPLATES = {
         <int=> = <int> % 101 ; <int=> = <int=> = <int> % 101 ; <int=> += <int> % 9 ; <int=> ^= <int> % 64
         <str=> = <str> ; <list=> = <list> ; <dict=> = <dict> ; <int=>, <int=> = <int=>, <int> % 101
         <int=>, *<list=> = <iterable> ; (<int=>, <str=>), <int=> = (<int> % 9, <str>), <int> % 9
-        <int=>, <int=> = <list>[:2] ; <int=>, <list=>[<int=> % 2] = <int> % 9, <int> % 9 ; <list>[<int> % 2] += <int> % 9
+        <int=>, <int=> = <list>[:2] ; <int=>, <list=>[<int=> % 2] = <int> % 9, <int> % 9
+        <list>[<int> % 2] += <int> % 9
         <dict=>[<str>] = <int> % 101 ; <dict>[<str>] -= <int> % 9 ; <list=>.append(<int> % 101) ; del <list=>[5:]
         <list=>[<int>:<int>] = <iterable> ; <list=> += <iterable> ; <list=>.extend(<iterable>) ; del <dict=>[<str>]
         <list=>.sort(key=lambda <item>: <int@>) ; <dict=>.update((str(<item>), <int@>) for <item> in <iterable!>)
@@ -152,7 +153,9 @@ class Generator:
             kind, suffix = match.groups()
             if kind == "item":
                 return item
-            return self.rng.choice(VARIABLES[kind]) if suffix == "=" else self.generate_expression(kind, contexts[suffix])
+            return (
+                self.rng.choice(VARIABLES[kind]) if suffix == "=" else self.generate_expression(kind, contexts[suffix])
+            )
 
         return re.sub(r"<([a-z]+)([!@=]?)>", expand_placeholder, template)
 
@@ -175,7 +178,9 @@ class Generator:
         return self.expand_template(self.choose_template(kind), inner)
 
     def write_line(self, indent: int, template: str, context: Context) -> None:
-        self.lines.append("    " * indent + self.expand_template(template, replace(context, depth=self.rng.randint(0, 3))))
+        self.lines.append(
+            "    " * indent + self.expand_template(template, replace(context, depth=self.rng.randint(0, 3)))
+        )
 
     def write_block(self, indent: int, header: str, context: Context) -> None:
         self.write_line(indent, header, context)
@@ -234,7 +239,9 @@ class Generator:
         context = replace(context, is_in_loop=False, is_in_handler=False)
         self.write_line(indent, f"def {name}(i, u={'<list>' if context.is_nested else '[8, 9]'}):", context)
         self.write_line(indent + 1, "global counter", context)
-        self.write_line(indent + 1, "nonlocal j, k, s, d" if context.is_nested else "j, s, d = 2, 'a', {'a': 4}", context)
+        self.write_line(
+            indent + 1, "nonlocal j, k, s, d" if context.is_nested else "j, s, d = 2, 'a', {'a': 4}", context
+        )
         self.write_line(indent + 1, "i, t, v = i % 101, 'b', [5, 6, 7]", context)
         if not context.is_nested:
             self.write_line(indent + 1, "if i != 3: k = 6", context)

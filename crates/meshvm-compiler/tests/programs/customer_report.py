@@ -21,6 +21,6 @@ def main(request: dict[str, int]) -> list[str]:
     ranking = sorted(totals.items(), key=lambda entry: (-entry[1][1], entry[0].casefold()))[: request.get("top")]
     lines = [format_row(*(name.capitalize() for name, *_ in COLUMNS)), "-" * 42]
     for name, (count, grams) in ranking:
-        lines.append(format_row(name, count, "{:,.1f}".format(grams / 1000), format(grams / all_grams, ".0%")))
+        lines.append(format_row(name, count, f"{grams / 1000:,.1f}", format(grams / all_grams, ".0%")))
     print(*lines, sep="\n")
     return lines

@@ -33,7 +33,7 @@ def main(request: dict[str, Any]) -> list[int]:
     for parcel in parcels:
         grams = parcel["scanned_grams"]
         if not 0 < grams <= request["capacity_grams"]:
-            raise ValueError("%s weighs %.1f kg" % (parcel["tracking"], grams / 1000))
+            raise ValueError(f"{parcel['tracking']} weighs {grams / 1000:.1f} kg")
         truck = next((truck for truck in trucks if truck["grams"] + grams <= request["capacity_grams"]), None)
         if truck is None:
             trucks.append(truck := {"grams": 0, "parcels": []})

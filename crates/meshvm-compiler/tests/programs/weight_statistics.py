@@ -29,7 +29,7 @@ def summarize(values: list[int]) -> dict[str, Any]:
 def main(request: list[int]) -> dict[str, Any]:
     weights: dict[str, list[int]] = {}
     for index in request:
-        hop("manifest/%d" % index)
+        hop("manifest/" + str(index))
         for _, parcel in scan("parcel/"):
             weights.setdefault(parcel["service"], []).append(parcel["scanned_grams"])
     return {service: summarize(values) for service, values in sorted(weights.items())}
