@@ -1,39 +1,53 @@
 //! The text and number functions of the standard library.
-#![allow(unused_variables)]
+//!
+//! Every function gives the result of CPython 3.11 or raises its exception. Where CPython has a result that this
+//! library cannot reproduce, the error is `unsupported!`, which a program cannot catch.
 
-use crate::bytecode::Conversion;
-use crate::fault::{Result, unsupported};
+mod format;
+mod interim;
+mod number;
+mod text;
+
+pub(crate) use format::{format_field, format_percent, write_value};
+pub(crate) use number::apply_arithmetic;
+
+use crate::bytecode::Constant;
+use crate::fault::Result;
 use crate::heap::Heap;
 use crate::native::Native;
-use crate::value::Value;
 
-pub(crate) const NATIVES: &[&[Native]] = &[];
+pub(crate) const NATIVES: &[&[Native]] = &[
+    format::NATIVES,
+    number::builtins::NATIVES,
+    number::math::NATIVES,
+    number::methods::NATIVES,
+    text::case::NATIVES,
+    text::case::STR_NATIVES,
+    text::encoding::NATIVES,
+    text::padding::NATIVES,
+    text::search::NATIVES,
+    text::split::NATIVES,
+    text::translation::NATIVES,
+];
 
 /// A builtin that is not a function, such as `math.pi`.
-pub(crate) fn get_constant(name: &str) -> Option<crate::bytecode::Constant> {
-    None
+pub(crate) fn get_constant(name: &str) -> Option<Constant> {
+    match name.split_once('.')? {
+        ("math", name) => number::math::get_constant(name).map(Constant::Float),
+        _ => None,
+    }
 }
 
-/// Appends `str(value)` (also for `Conversion::None`), `repr(value)` or `ascii(value)` to `output`.
-pub(crate) fn write_value(heap: &mut Heap, value: Value, conversion: Conversion, output: &mut String) -> Result<()> {
-    Err(unsupported!("str() is not implemented"))
-}
+impl Heap {
+    /// Checks the size of, and pays for, `added_bytes` more in a buffer of `current_bytes` outside the heap.
+    fn reserve_buffer(&self, current_bytes: usize, added_bytes: usize) -> Result<()> {
+        self.check_size(current_bytes.saturating_add(added_bytes))?;
+        self.charge(2 + added_bytes / 4)
+    }
 
-/// One f-string field.
-pub(crate) fn format_field(heap: &mut Heap, value: Value, conversion: Conversion, specification: Value) -> Result<Value> {
-    Err(unsupported!("format() is not implemented"))
-}
-
-/// `template % arguments` for a str or bytes.
-pub(crate) fn format_percent(heap: &mut Heap, template: Value, arguments: Value) -> Result<Value> {
-    Err(unsupported!("% is not implemented"))
-}
-
-/// `left operator right` for two numbers. The VM handles `&`, `|` and `^` of two bools.
-pub(crate) fn apply_arithmetic(
-    operator: crate::bytecode::BinaryOperator,
-    left: crate::objects::Number,
-    right: crate::objects::Number,
-) -> Result<crate::objects::Number> {
-    Err(unsupported!("arithmetic is not implemented"))
+    fn append_to_buffer(&self, output: &mut String, text: &str) -> Result<()> {
+        self.reserve_buffer(output.len(), text.len())?;
+        output.push_str(text);
+        Ok(())
+    }
 }

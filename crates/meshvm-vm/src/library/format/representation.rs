@@ -1,0 +1,197 @@
+//! `str`, `repr` and `ascii` of every value.
+
+use super::float;
+use crate::bytecode::Conversion;
+use crate::fault::{Result, exception, unsupported};
+use crate::heap::Heap;
+use crate::library::text::unicode;
+use crate::limits::NESTING_MAX;
+use crate::objects::{ExceptionClass, Number};
+use crate::value::{Kind, Value};
+
+/// Appends `str(value)` (also for `Conversion::None`), `repr(value)` or `ascii(value)` to `output`.
+pub(crate) fn write_value(heap: &mut Heap, value: Value, conversion: Conversion, output: &mut String) -> Result<()> {
+    let mut writer = Writer { heap, output, is_ascii: conversion == Conversion::Ascii, ancestors: Vec::new() };
+    match conversion {
+        Conversion::None | Conversion::Str => writer.write_str(value),
+        Conversion::Repr | Conversion::Ascii => writer.write_repr(value),
+    }
+}
+
+/// `repr(value)`, for an error message.
+pub(crate) fn format_value_repr(heap: &mut Heap, value: Value) -> Result<String> {
+    let mut output = String::new();
+    write_value(heap, value, Conversion::Repr, &mut output).map(|()| output)
+}
+
+/// The `\x`, `\u` or `\U` escape of `character`.
+pub(crate) fn format_escape(character: char) -> String {
+    match u32::from(character) {
+        code @ ..0x100 => format!("\\x{code:02x}"),
+        code @ ..0x1_0000 => format!("\\u{code:04x}"),
+        code => format!("\\U{code:08x}"),
+    }
+}
+
+struct Writer<'a> {
+    heap: &'a mut Heap,
+    output: &'a mut String,
+    is_ascii: bool,
+    /// The containers that are being written, outermost first.
+    ancestors: Vec<Value>,
+}
+
+impl Writer<'_> {
+    fn write(&mut self, text: &str) -> Result<()> {
+        self.heap.append_to_buffer(self.output, text)
+    }
+
+    /// Calls `write` with `container` as the innermost ancestor.
+    fn nest(&mut self, container: Value, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        if self.ancestors.len() >= NESTING_MAX {
+            return Err(exception!(
+                RecursionError,
+                "maximum recursion depth exceeded while getting the repr of an object"
+            ));
+        }
+        self.heap.charge(16 + self.ancestors.len() / 4)?;
+        self.ancestors.push(container);
+        write(self)?;
+        self.ancestors.pop();
+        Ok(())
+    }
+
+    fn write_str(&mut self, value: Value) -> Result<()> {
+        match value.kind() {
+            Kind::Str => self.heap.append_to_buffer(self.output, self.heap.get_str(value)?),
+            Kind::Exception => self.nest(value, |writer| writer.write_exception_message(value)),
+            _ => self.write_repr(value),
+        }
+    }
+
+    fn write_exception_message(&mut self, exception: Value) -> Result<()> {
+        let (class, arguments) = self.heap.get_exception_parts(exception)?;
+        let is_instance = |ancestor: ExceptionClass| self.heap.is_subclass(class, ancestor.to_value());
+        match *self.heap.read(arguments.to_block())? {
+            [] => Ok(()),
+            [key] if is_instance(ExceptionClass::KeyError)? => self.write_repr(key),
+            [message] => self.write_str(message),
+            [number, message] if is_instance(ExceptionClass::OSError)? => {
+                self.write("[Errno ")?;
+                self.write_str(number)?;
+                self.write("] ")?;
+                self.write_str(message)
+            }
+            _ if is_instance(ExceptionClass::OSError)? => Err(unsupported!("an OSError takes at most two arguments")),
+            _ => self.write_repr(arguments),
+        }
+    }
+
+    fn write_repr(&mut self, value: Value) -> Result<()> {
+        match value.kind() {
+            Kind::List | Kind::Tuple | Kind::Dict | Kind::Set | Kind::FrozenSet => {}
+            Kind::DictKeys | Kind::DictValues | Kind::DictItems | Kind::Exception => {}
+            _ => return self.write_scalar(value),
+        }
+        if !value.has_tag(Kind::Exception) && self.ancestors.contains(&value) {
+            return self.write(match value.kind() {
+                Kind::List => "[...]",
+                Kind::Tuple => "(...)",
+                Kind::Dict => "{...}",
+                _ => "...",
+            });
+        }
+        self.nest(value, |writer| writer.write_container(value))
+    }
+
+    fn write_container(&mut self, value: Value) -> Result<()> {
+        let items = match value.kind() {
+            Kind::Dict => self.heap.collect_entries(value)?.into_iter().flat_map(<[Value; 2]>::from).collect(),
+            Kind::Exception => self.heap.collect_items(self.heap.get_exception_parts(value)?.1)?,
+            _ => self.heap.collect_items(value)?,
+        };
+        let (is_named, opening, closing) = match (value.kind(), items.len()) {
+            (Kind::List, _) => (false, "[", "]"),
+            (Kind::Tuple, 1) => (false, "(", ",)"),
+            (Kind::Tuple, _) => (false, "(", ")"),
+            (Kind::Dict, _) | (Kind::Set, 1..) => (false, "{", "}"),
+            (Kind::FrozenSet, 1..) => (true, "({", "})"),
+            (Kind::Set | Kind::FrozenSet | Kind::Exception, _) => (true, "(", ")"),
+            _ => (true, "([", "])"),
+        };
+        if is_named {
+            let name = self.heap.get_type_name(value);
+            self.heap.append_to_buffer(self.output, name.rsplit('.').next().unwrap_or(name))?;
+        }
+        self.write(opening)?;
+        for (index, item) in items.into_iter().enumerate() {
+            if index > 0 {
+                self.write(if value.has_tag(Kind::Dict) && index % 2 == 1 { ": " } else { ", " })?;
+            }
+            self.write_repr(item)?;
+        }
+        self.write(closing)
+    }
+
+    /// Not inlined, to keep the stack frames of the recursion small.
+    #[inline(never)]
+    fn write_scalar(&mut self, value: Value) -> Result<()> {
+        self.heap.charge(8)?;
+        let text = match (value.kind(), self.heap.get_number(value)) {
+            (Kind::None, _) => return self.write("None"),
+            (Kind::Bool, _) => return self.write(if value == Value::TRUE { "True" } else { "False" }),
+            (Kind::Str | Kind::Bytes, _) => return self.write_quoted(value),
+            (_, Some(Number::Int(int))) => return self.write(itoa::Buffer::new().format(int)),
+            (_, Some(Number::Float(float))) => float::format_repr(float),
+            (Kind::Range, _) => match self.heap.get_range(value)? {
+                range if range.step == 1 => format!("range({}, {})", range.start, range.stop),
+                range => format!("range({}, {}, {})", range.start, range.stop, range.step),
+            },
+            _ => match self.heap.get_name_of_type(value) {
+                Some(name) if value.has_tag(Kind::ExceptionClass) && ExceptionClass::from_name(name).is_none() => {
+                    format!("<class '__main__.{name}'>")
+                }
+                Some(name) => format!("<class '{name}'>"),
+                // CPython's text for the remaining types contains a memory address.
+                None => format!("<{} object>", self.heap.get_type_name(value)),
+            },
+        };
+        self.heap.charge(80)?;
+        self.write(&text)
+    }
+
+    fn write_quoted(&mut self, value: Value) -> Result<()> {
+        let bytes = self.heap.get_bytes(value)?;
+        self.heap.check_size(self.output.len() + bytes.len())?;
+        self.heap.charge(2 * bytes.len())?;
+        let quote = if bytes.contains(&b'\'') && !bytes.contains(&b'"') { '"' } else { '\'' };
+        let escapes_non_ascii = self.is_ascii || value.has_tag(Kind::Bytes);
+        self.output.extend(value.has_tag(Kind::Bytes).then_some('b').into_iter().chain([quote]));
+        let write_character = |character: char| {
+            match character {
+                '\n' => self.output.push_str("\\n"),
+                '\r' => self.output.push_str("\\r"),
+                '\t' => self.output.push_str("\\t"),
+                _ if character == quote || character == '\\' => self.output.extend(['\\', character]),
+                ' '..='~' => self.output.push(character),
+                _ => {
+                    self.heap.charge(32)?;
+                    self.heap.check_size(self.output.len())?;
+                    if !escapes_non_ascii && unicode::PRINTABLE.contains(character) {
+                        self.output.push(character);
+                    } else {
+                        self.output.push_str(&format_escape(character));
+                    }
+                }
+            }
+            Result::<()>::Ok(())
+        };
+        if value.has_tag(Kind::Bytes) {
+            bytes.iter().copied().map(char::from).try_for_each(write_character)?;
+        } else {
+            self.heap.get_str(value)?.chars().try_for_each(write_character)?;
+        }
+        self.output.push(quote);
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! The methods of `int` and `float`.
+
+use super::builtins::truncate_float;
+use crate::fault::{Result, exception, new_overflow_error};
+use crate::heap::Heap;
+use crate::library::format::float::format_hexadecimal;
+use crate::library::text::encoding::convert_to_bytes;
+use crate::native::{Arguments, Native};
+use crate::value::Value;
+
+pub(crate) const NATIVES: &[Native] = &[
+    Native::new("int.bit_length", "self, /", |heap, &[int, ..]| {
+        Ok(Value::from_usize((u64::BITS - heap.get_int(int)?.unsigned_abs().leading_zeros()) as usize))
+    }),
+    Native::new("int.bit_count", "self, /", |heap, &[int, ..]| {
+        Ok(Value::from_usize(heap.get_int(int)?.unsigned_abs().count_ones() as usize))
+    }),
+    Native::new("int.as_integer_ratio", "self, /", |heap, &[int, ..]| new_int_pair(heap, heap.get_int(int)?, 1)),
+    Native::new("int.to_bytes", "self, /, length=, byteorder=, *, signed=", convert_int_to_bytes),
+    Native::new("int.from_bytes", "bytes, byteorder=, *, signed=", convert_bytes_to_int),
+    Native::new("float.is_integer", "self, /", |heap, &[float, ..]| {
+        Ok(Value::from_bool(heap.get_float(float)?.fract() == 0.0))
+    }),
+    Native::new("float.as_integer_ratio", "self, /", convert_float_to_ratio),
+    Native::new("float.hex", "self, /", |heap, &[float, ..]| {
+        heap.charge(60)?;
+        heap.new_str(&format_hexadecimal(heap.get_float(float)?))
+    }),
+];
+
+fn new_int_pair(heap: &mut Heap, first: i64, second: i64) -> Result<Value> {
+    let items = [heap.new_int(first)?, heap.new_int(second)?];
+    heap.new_tuple(&items)
+}
+
+fn is_little_endian(heap: &Heap, byte_order: Value) -> Result<bool> {
+    match byte_order.to_option().map_or(Ok("big"), |byte_order| heap.get_str(byte_order))? {
+        "big" => Ok(false),
+        "little" => Ok(true),
+        _ => Err(exception!(ValueError, "byteorder must be either 'little' or 'big'")),
+    }
+}
+
+fn convert_int_to_bytes(heap: &mut Heap, &[int, length, byte_order, signed, ..]: &Arguments) -> Result<Value> {
+    let (int, length, is_signed) = (heap.get_int(int)?, heap.get_int_or(length, 1)?, heap.is_truthy(signed)?);
+    let is_little_endian = is_little_endian(heap, byte_order)?;
+    let length = usize::try_from(length).map_err(|_| exception!(ValueError, "length argument must be non-negative"))?;
+    if int < 0 && !is_signed {
+        return Err(exception!(OverflowError, "can't convert negative int to unsigned"));
+    } else if length < 8 && int >> (8 * length).saturating_sub(is_signed.into()) != int >> 63 {
+        return Err(exception!(OverflowError, "int too big to convert"));
+    }
+    heap.reserve_buffer(0, length)?;
+    let mut bytes = int.to_le_bytes().to_vec();
+    bytes.resize(length, (int >> 63) as u8);
+    if !is_little_endian {
+        bytes.reverse();
+    }
+    heap.new_bytes(&bytes)
+}
+
+fn convert_bytes_to_int(heap: &mut Heap, &[source, byte_order, signed, ..]: &Arguments) -> Result<Value> {
+    let is_little_endian = is_little_endian(heap, byte_order)?;
+    let source = convert_to_bytes(heap, source)?;
+    heap.charge(10 + source.to_span().length)?;
+    let mut bytes = heap.get_bytes(source)?.to_vec();
+    if is_little_endian {
+        bytes.reverse();
+    }
+    let is_negative = heap.is_truthy(signed)? && bytes.first() >= Some(&0x80);
+    let int =
+        bytes.into_iter().try_fold(-i64::from(is_negative), |int, byte| Some(int.checked_mul(256)? | i64::from(byte)));
+    heap.new_int(int.ok_or_else(new_overflow_error)?)
+}
+
+fn convert_float_to_ratio(heap: &mut Heap, &[float, ..]: &Arguments) -> Result<Value> {
+    let (mut numerator, mut denominator) = (heap.get_float(float)?, 1_i64);
+    if numerator.is_nan() {
+        return Err(exception!(ValueError, "cannot convert NaN to integer ratio"));
+    } else if numerator.is_infinite() {
+        return Err(exception!(OverflowError, "cannot convert Infinity to integer ratio"));
+    }
+    heap.charge(100)?;
+    while numerator.fract() != 0.0 {
+        (numerator, denominator) = (2.0 * numerator, denominator.checked_mul(2).ok_or_else(new_overflow_error)?);
+    }
+    new_int_pair(heap, truncate_float(numerator)?, denominator)
+}
