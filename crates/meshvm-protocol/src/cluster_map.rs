@@ -133,7 +133,8 @@ mod tests {
 
     fn build_map(nodes_per_host: &[usize]) -> Result<ClusterMap, ClusterMapError> {
         let members = nodes_per_host.iter().enumerate().flat_map(|(host, &node_count)| {
-            (0..node_count).map(move |port| Member { address: format!("{host}:{port}"), failure_domain: host.to_string() })
+            (0..node_count)
+                .map(move |port| Member { address: format!("{host}:{port}"), failure_domain: host.to_string() })
         });
         ClusterMap::new(ClusterId(1), members.collect(), None)
     }

@@ -60,7 +60,9 @@ pub enum JobPhase {
 pub enum JobEvent {
     Heartbeat,
     /// Raises `program_count` to this value.
-    Launched { program_count: u64 },
+    Launched {
+        program_count: u64,
+    },
     Released,
     /// Moves to this phase unless the job is already past it.
     Advance(JobPhase),

@@ -90,11 +90,16 @@ pub enum Response {
     Job(JobRecord),
     Jobs(Vec<JobRecord>),
     /// `new_count` excludes the programs that an earlier request had launched.
-    Launched { new_count: u64 },
+    Launched {
+        new_count: u64,
+    },
     Results(Vec<ProgramResult>),
     JobProgress(JobProgress),
     /// With `has_more`, continue after the last record.
-    Records { records: Vec<Record>, has_more: bool },
+    Records {
+        records: Vec<Record>,
+        has_more: bool,
+    },
     Done,
     Error(RequestError),
 }

@@ -1,0 +1,191 @@
+//! Checkpoints: they move the memtables into the store, atomically with each shard's ledger and applied entry, so
+//! that the log before them can be deleted.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+use meshvm_protocol::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::error::{FatalError, encode};
+use crate::io::{LogPosition, LogReader, StoreView, StoreWrite, Timestamp};
+use crate::replica::{Durability, Replica};
+use crate::replication::{EntryId, Vote};
+use crate::state::Ledger;
+use crate::store::{Memtable, TableId, ValueRef};
+
+pub(crate) const MANIFEST_KEY: &[u8] = b"manifest";
+/// Bounds the memory of the entry indexes, and the replay time, when entries are small.
+const NEW_ENTRY_COUNT_MAX: usize = 200_000;
+/// A node whose log has stopped growing for this long frees its memtables and log, if they are worth it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_LOG_BYTES_MIN: u64 = 4 << 20;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub format_version: u32,
+    /// Replay starts here.
+    pub log_position: LogPosition,
+    pub next_table: TableId,
+    /// Incomplete snapshots, to be deleted after a restart.
+    pub orphan_tables: Vec<TableId>,
+    pub replicas: BTreeMap<ShardId, SavedReplica>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedReplica {
+    pub table: TableId,
+    pub applied: EntryId,
+    pub vote: Option<Vote>,
+    pub ledger: Ledger,
+}
+
+/// The changes that bring the store up to one point of the log. It is written on any thread.
+pub struct Checkpoint {
+    dropped_tables: Vec<TableId>,
+    memtables: Vec<(TableId, Arc<Memtable>)>,
+    manifest: Manifest,
+}
+
+impl Checkpoint {
+    /// Passes the changes to `sink` in order. The driver applies them in one transaction.
+    pub fn write_to(
+        &self,
+        log: &dyn LogReader,
+        sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
+    ) -> Result<(), FatalError> {
+        sink(StoreWrite::Put { key: MANIFEST_KEY, value: &encode(&self.manifest) })?;
+        for table in &self.dropped_tables {
+            sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
+        }
+        for (table, memtable) in &self.memtables {
+            for (key, value) in memtable.iter_from(&[]) {
+                let key = &table.build_store_key(key);
+                match value {
+                    Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
+                    Some(ValueRef::Logged(slice)) => sink(StoreWrite::Put { key, value: &slice.read(log)? })?,
+                    None => sink(StoreWrite::Delete { key })?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+enum Phase {
+    Idle,
+    /// The log must be durable up to the given position first, because replay will start just before it.
+    AwaitingSync(Box<Checkpoint>, LogPosition),
+    Writing,
+}
+
+/// Decides when to take a checkpoint, and truncates the log after it.
+pub(crate) struct Checkpointer {
+    phase: Phase,
+    /// The replay position of the latest checkpoint.
+    log_position: LogPosition,
+    retained_entry_count: usize,
+    last_growth: (LogPosition, Timestamp),
+}
+
+impl Checkpointer {
+    pub(crate) fn new(log_position: LogPosition, now: Timestamp) -> Self {
+        Self { phase: Phase::Idle, log_position, retained_entry_count: 0, last_growth: (log_position, now) }
+    }
+
+    /// Updates the memtable accounting, and returns a checkpoint when one is ready to be written.
+    pub(crate) fn poll(
+        &mut self,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+        context: &mut Context,
+    ) -> Option<Checkpoint> {
+        let tables = replicas.values_mut().flat_map(Replica::iter_tables);
+        context.memory.memtable_bytes = tables.map(|table| table.active.memory_bytes()).sum();
+        if matches!(self.phase, Phase::Idle) && self.is_due(replicas, context) {
+            self.log_position = context.log.end();
+            self.phase = Phase::AwaitingSync(Box::new(freeze(replicas, context)), context.log.end());
+        }
+        match mem::replace(&mut self.phase, Phase::Writing) {
+            Phase::AwaitingSync(checkpoint, position) if position <= context.synced_position => Some(*checkpoint),
+            phase => {
+                self.phase = phase;
+                None
+            }
+        }
+    }
+
+    fn is_due(&mut self, replicas: &BTreeMap<ShardId, Replica>, context: &Context) -> bool {
+        let end = context.log.end();
+        if end != self.last_growth.0 {
+            self.last_growth = (end, context.now);
+        }
+        let new_log_bytes = end - self.log_position;
+        let has_garbage = new_log_bytes >= IDLE_LOG_BYTES_MIN || !context.tables.dropped.is_empty();
+        new_log_bytes >= context.config.checkpoint_log_bytes
+            || context.memory.memtable_bytes >= context.memory.memtable_limit
+            || count_entries(replicas) >= self.retained_entry_count + NEW_ENTRY_COUNT_MAX
+            || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint)
+            || (has_garbage && context.now - self.last_growth.1 >= IDLE_TIMEOUT)
+    }
+
+    pub(crate) fn finish(
+        &mut self,
+        store: Rc<dyn StoreView>,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+        context: &mut Context,
+    ) {
+        assert!(matches!(self.phase, Phase::Writing), "no checkpoint was being written");
+        self.phase = Phase::Idle;
+        context.counters.checkpoints_written += 1;
+        let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
+        let mut needed_position = self.log_position;
+        for replica in replicas.values_mut() {
+            replica.iter_tables().for_each(|table| table.finish_checkpoint(store.clone()));
+            if replica.durability == Durability::InCheckpoint {
+                replica.durability = Durability::Durable;
+            }
+            replica.group.compact(replica.snapshots.get_pinned_index().unwrap_or(u64::MAX), retained_position);
+            let positions = [
+                replica.group.entries().first_position(),
+                replica.shard.table.first_log_position(),
+                replica.snapshots.get_pinned_position(),
+            ];
+            needed_position = positions.into_iter().flatten().fold(needed_position, u64::min);
+        }
+        self.retained_entry_count = count_entries(replicas);
+        context.tables.store = store;
+        context.log.0.borrow_mut().discard_before(needed_position);
+    }
+}
+
+fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
+    replicas.values().map(|replica| replica.group.entries().len()).sum()
+}
+
+fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) -> Checkpoint {
+    let mut manifest = Manifest {
+        format_version: crate::DISK_FORMAT_VERSION,
+        log_position: context.log.end(),
+        next_table: context.tables.next_id,
+        ..Manifest::default()
+    };
+    let mut memtables = Vec::new();
+    for (&id, replica) in replicas {
+        memtables.extend(replica.iter_tables().map(|table| table.begin_checkpoint()));
+        manifest.orphan_tables.extend(replica.snapshots.get_download_table().map(|table| table.id));
+        if replica.durability == Durability::NeedsCheckpoint {
+            replica.durability = Durability::InCheckpoint;
+        }
+        let (shard, vote) = (&replica.shard, replica.group.begin_checkpoint(context));
+        manifest.replicas.insert(
+            id,
+            SavedReplica { table: shard.table.id, applied: shard.applied, vote, ledger: shard.ledger.clone() },
+        );
+    }
+    context.memory.memtable_bytes = 0;
+    Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), memtables, manifest }
+}

@@ -1,0 +1,46 @@
+//! A node's identity and settings.
+
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, NodeId};
+
+pub struct Identity {
+    pub node: NodeId,
+    /// Random for each start of the process. It also seeds the election jitter.
+    pub boot_id: u64,
+    pub map: ClusterMap,
+}
+
+/// No setting affects safety.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Divided among the node's queues and caches (see `memory.rs`).
+    pub memory_budget_bytes: usize,
+    /// The log growth that triggers a checkpoint.
+    pub checkpoint_log_bytes: u64,
+    /// How much log is kept behind a checkpoint, so that a lagging follower needs no snapshot.
+    pub retained_log_bytes: u64,
+    pub heartbeat_interval: Duration,
+    /// How long a follower waits for its leader on a machine without scheduling delays.
+    pub election_timeout: Duration,
+    /// The gas after which a stop yields to other work.
+    pub slice_gas: u64,
+    /// The number of queued launches per shard beyond which launches are refused.
+    pub backlog_max: u64,
+    pub snapshot_chunk_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            memory_budget_bytes: 512 << 20,
+            checkpoint_log_bytes: 1 << 30,
+            retained_log_bytes: 256 << 20,
+            heartbeat_interval: Duration::from_millis(100),
+            election_timeout: Duration::from_millis(350),
+            slice_gas: 200_000,
+            backlog_max: 1_000_000,
+            snapshot_chunk_bytes: 1 << 20,
+        }
+    }
+}

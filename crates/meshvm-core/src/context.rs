@@ -1,0 +1,225 @@
+//! The resources that all replicas of a node share, and the buffering of their outgoing messages.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+use std::{io, mem};
+
+use bytes::Bytes;
+use meshvm_protocol::{ClusterMap, NodeId, RequestError, Response, ShardId};
+use meshvm_vm::Machine;
+use rustc_hash::FxHashMap;
+use twox_hash::XxHash3_64;
+
+use crate::config::{Config, Identity};
+use crate::io::{Effects, Log, LogPosition, LogReader, RequestId, StoreView, Timestamp};
+use crate::liveness::Liveness;
+use crate::memory::Memory;
+use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, PayloadId, PeerMessage};
+use crate::metrics::Counters;
+use crate::modules::ModuleCache;
+use crate::routes::Routes;
+use crate::store::{Table, TableId};
+use crate::token::QueueKey;
+
+/// The size at which a batch of consensus messages is closed.
+const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
+
+/// The node's log, shared with the Raft groups, which read old entries back.
+#[derive(Clone)]
+pub(crate) struct SharedLog(pub Rc<RefCell<Box<dyn Log>>>);
+
+impl SharedLog {
+    pub(crate) fn end(&self) -> LogPosition {
+        self.0.borrow().end()
+    }
+}
+
+impl LogReader for SharedLog {
+    fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes> {
+        self.0.borrow().read(position, length)
+    }
+}
+
+/// Hands out the ids of new tables, and remembers the tables that the next checkpoint deletes.
+pub(crate) struct Tables {
+    pub store: Rc<dyn StoreView>,
+    pub next_id: TableId,
+    pub dropped: Vec<TableId>,
+}
+
+impl Tables {
+    pub(crate) fn create(&mut self) -> Table {
+        self.next_id.0 += 1;
+        Table::new(TableId(self.next_id.0 - 1), self.store.clone())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Receipts {
+    pub acknowledgements: Vec<Acknowledgement>,
+    pub congested_queues: BTreeSet<QueueKey>,
+}
+
+pub(crate) struct Context {
+    pub node: NodeId,
+    pub boot_id: u64,
+    pub map: ClusterMap,
+    pub config: Config,
+    pub now: Timestamp,
+    pub log: SharedLog,
+    /// Every log record before this position is durable.
+    pub synced_position: LogPosition,
+    /// The last time at which a sync finished or nothing was waiting for one.
+    last_sync_progress: Timestamp,
+    pub tables: Tables,
+    pub memory: Memory,
+    pub counters: Counters,
+    pub liveness: Liveness,
+    pub routes: Routes,
+    pub modules: ModuleCache,
+    /// Reused by the stops that finish within one slice.
+    pub spare_machine: Option<Box<Machine>>,
+    /// Queues of other leaders that get tokens instead of states, until the given time.
+    pub congested_queues: FxHashMap<QueueKey, Timestamp>,
+    /// By custodian node. They are sent with the next tick, in one message each.
+    pub receipts: BTreeMap<NodeId, Receipts>,
+    /// Messages from this node to itself.
+    pub local_messages: VecDeque<Body>,
+    pub snapshot_download_count: usize,
+    consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
+    effects: Effects,
+    random_count: u64,
+}
+
+impl Context {
+    pub(crate) fn new(identity: Identity, config: Config, log: SharedLog, tables: Tables, now: Timestamp) -> Self {
+        Self {
+            node: identity.node,
+            boot_id: identity.boot_id,
+            map: identity.map,
+            now,
+            synced_position: log.end(),
+            last_sync_progress: now,
+            log,
+            tables,
+            memory: Memory::new(config.memory_budget_bytes),
+            counters: Counters::default(),
+            liveness: Liveness::new(config.election_timeout, now),
+            routes: Routes::default(),
+            modules: ModuleCache::default(),
+            spare_machine: None,
+            congested_queues: FxHashMap::default(),
+            receipts: BTreeMap::new(),
+            local_messages: VecDeque::new(),
+            snapshot_download_count: 0,
+            consensus_batches: BTreeMap::new(),
+            effects: Effects::default(),
+            random_count: 0,
+            config,
+        }
+    }
+
+    pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
+        !self.map.get_replicas(shard).is_empty()
+    }
+
+    pub(crate) fn record_sync(&mut self, position: LogPosition) {
+        self.synced_position = self.synced_position.max(position);
+        self.last_sync_progress = self.now;
+    }
+
+    /// Moves the clock forward. `was_paused` means that the node could not notice syncs meanwhile.
+    pub(crate) fn set_clock(&mut self, now: Timestamp, was_paused: bool) {
+        self.now = now;
+        if was_paused || self.synced_position >= self.log.end() {
+            self.last_sync_progress = now;
+        }
+    }
+
+    /// How long log records have been waiting without any sync finishing.
+    pub(crate) fn get_sync_delay(&self) -> Duration {
+        self.now - self.last_sync_progress
+    }
+
+    pub(crate) fn needs_tick(&self) -> bool {
+        self.routes.has_watches() || !self.receipts.is_empty() || !self.congested_queues.is_empty()
+    }
+
+    /// Returns a pseudorandom duration below `bound`.
+    pub(crate) fn draw_jitter(&mut self, bound: Duration) -> Duration {
+        self.random_count += 1;
+        let random = XxHash3_64::oneshot_with_seed(self.boot_id, &self.random_count.to_le_bytes());
+        bound * (random % 1024) as u32 / 1024
+    }
+
+    pub(crate) fn send(&mut self, node: NodeId, body: Body) {
+        if node == self.node {
+            self.local_messages.push_back(body);
+        } else {
+            self.effects.messages.push((node, PeerMessage(body)));
+        }
+    }
+
+    /// Sends `message` to the presumed leader of `shard`, and looks for another leader if that node stays silent.
+    pub(crate) fn send_to_leader(&mut self, shard: ShardId, message: CustodyMessage) {
+        self.route(shard, Body::Custody(shard, message));
+    }
+
+    pub(crate) fn request_payload(&mut self, shard: ShardId, payload: PayloadId, reply_to: ShardId) {
+        self.route(shard, Body::PayloadRequest { shard, reply_to, payload });
+    }
+
+    fn route(&mut self, shard: ShardId, body: Body) {
+        if !self.has_shard(shard) {
+            return;
+        }
+        let leader = self.routes.get(shard, &self.map).leader;
+        if leader != self.node {
+            self.routes.watch(shard, self.now);
+        }
+        self.send(leader, body);
+    }
+
+    pub(crate) fn send_to_group(&mut self, node: NodeId, shard: ShardId, message: GroupMessage) {
+        let (messages, bytes) = self.consensus_batches.entry(node).or_default();
+        *bytes += message.estimate_bytes();
+        messages.push((shard, message));
+        if *bytes >= CONSENSUS_BATCH_BYTES {
+            *bytes = 0;
+            let messages = mem::take(messages);
+            self.send(node, Body::Consensus { boot_id: self.boot_id, messages });
+        }
+    }
+
+    pub(crate) fn send_receipts(&mut self) {
+        for (node, Receipts { acknowledgements, congested_queues }) in mem::take(&mut self.receipts) {
+            self.send(node, Body::Receipts { acknowledgements, congested_queues: Vec::from_iter(congested_queues) });
+        }
+    }
+
+    pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
+        self.effects.responses.push((id, response));
+    }
+
+    pub(crate) fn refuse(&mut self, id: RequestId, error: RequestError) {
+        self.counters.requests_refused_busy += u64::from(matches!(error, RequestError::Busy { .. }));
+        self.respond(id, Response::Error(error));
+    }
+
+    /// Moves the buffered messages and responses to `effects`, consensus first.
+    pub(crate) fn drain_effects(&mut self, effects: &mut Effects) {
+        let own_messages = mem::take(&mut self.effects.messages);
+        let (full_batches, transfers): (Vec<_>, Vec<_>) =
+            own_messages.into_iter().partition(|(_, message)| matches!(message.0, Body::Consensus { .. }));
+        effects.messages.extend(full_batches);
+        for (node, (messages, _)) in mem::take(&mut self.consensus_batches) {
+            if !messages.is_empty() {
+                effects.messages.push((node, PeerMessage(Body::Consensus { boot_id: self.boot_id, messages })));
+            }
+        }
+        effects.messages.extend(transfers);
+        effects.responses.append(&mut self.effects.responses);
+    }
+}

@@ -1,0 +1,98 @@
+//! The boundary between the core and its driver: what the core reads synchronously, receives and emits.
+
+use std::io;
+use std::ops::{Add, Sub};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{NodeId, Request, Response};
+
+use crate::{Checkpoint, PeerMessage};
+
+/// The time since an arbitrary origin, by the driver's monotonic clock. Only liveness depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timestamp(pub Duration);
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration)
+    }
+}
+
+impl Sub for Timestamp {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// A byte offset in a node's write-ahead log. Positions only grow.
+pub type LogPosition = u64;
+
+/// Reads any byte range within one record that the driver has reported as synced and that is not discarded.
+pub trait LogReader {
+    fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes>;
+}
+
+/// A node's write-ahead log. After a crash it holds a prefix of the appended records, at least the synced ones.
+pub trait Log: LogReader {
+    /// Queues one record, `header` followed by `payload`, without blocking, and returns the position of the first
+    /// byte of `header`. The driver writes and syncs it soon, then reports [`Input::LogSynced`].
+    fn append(&mut self, header: &[u8], payload: Bytes) -> LogPosition;
+
+    /// A position after every appended record and not after any future record.
+    fn end(&self) -> LogPosition;
+
+    /// Permits the deletion of the records before `position`.
+    fn discard_before(&mut self, position: LogPosition);
+}
+
+/// Keys and values in ascending key order.
+pub type StoreCursor<'a> = Box<dyn Iterator<Item = io::Result<(&'a [u8], &'a [u8])>> + 'a>;
+
+/// An immutable view of the key-value store as one checkpoint left it. Keys have 1 to 1,600 bytes.
+pub trait StoreView {
+    fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>>;
+
+    /// Starts at the first key that is not less than `first_key`.
+    fn scan(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>>;
+}
+
+/// One change that a [`Checkpoint`] makes to the store.
+#[derive(Debug)]
+pub enum StoreWrite<'a> {
+    Put { key: &'a [u8], value: &'a [u8] },
+    Delete { key: &'a [u8] },
+    DeletePrefix { prefix: &'a [u8] },
+}
+
+/// Chosen by the driver to match a response to its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+pub enum Input {
+    /// Messages may be lost, duplicated and reordered.
+    Message { sender: NodeId, message: PeerMessage },
+    /// The core answers each request once, unless the node stops.
+    Request { id: RequestId, request: Request },
+    /// Every record before this position, an earlier value of [`Log::end`], is durable.
+    LogSynced(LogPosition),
+    /// The last [`Effects::checkpoint`] is durable, and this view shows it.
+    CheckpointWritten(Rc<dyn StoreView>),
+    /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
+    PeerUnreachable(NodeId),
+}
+
+/// What the driver must do. The core emits a message or response only once its preconditions are durable.
+#[derive(Default)]
+pub struct Effects {
+    /// Never addressed to the node itself.
+    pub messages: Vec<(NodeId, PeerMessage)>,
+    pub responses: Vec<(RequestId, Response)>,
+    /// To be written atomically and durably, in the background. At most one is in progress.
+    pub checkpoint: Option<Checkpoint>,
+}

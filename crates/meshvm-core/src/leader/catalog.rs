@@ -1,0 +1,102 @@
+//! Client requests to the metadata shard, which names and numbers jobs. It is on no hop's path.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest};
+use twox_hash::XxHash3_128;
+
+use super::requests::{Failure, check_length, create_invalid_failure};
+use crate::error::{FatalError, decode, encode};
+use crate::store::{Memtable, TableReader, keys};
+
+const PAGE_LENGTH: usize = 1000;
+
+/// Returns the writes that `request` makes, and the response to send once they are committed.
+pub(super) fn decide_request(request: ShardRequest, reader: &TableReader<'_>) -> Result<(Memtable, Response), Failure> {
+    let mut writes = Memtable::default();
+    let response = match request {
+        ShardRequest::CreateJob { name, definition, fingerprint, created_at_ms } => {
+            let definition_hash = XxHash3_128::oneshot(&encode(&definition));
+            Response::Job(match find_job(&name, reader)? {
+                Some(job) if job.phase >= JobPhase::Deleting => {
+                    return Err(Failure::Confirmed(RequestError::JobDeleted));
+                }
+                Some(job) if job.definition_hash != definition_hash => {
+                    return Err(Failure::Confirmed(RequestError::JobConflict(name)));
+                }
+                Some(job) => job,
+                None => {
+                    let number = JobNumber(1 + reader.get_inline(&keys::job_counter())?.map_or(Ok(0), decode::<u64>)?);
+                    writes.put(keys::job_counter(), encode(&number)[..].into());
+                    let job = JobRecord {
+                        name,
+                        number,
+                        phase: JobPhase::Open,
+                        definition_hash,
+                        fingerprint,
+                        created_at_ms,
+                        program_count: None,
+                        is_released: false,
+                        heartbeat_count: 0,
+                    };
+                    save_job(job, &mut writes)
+                }
+            })
+        }
+        ShardRequest::GetJob { name } => Response::Job(get_job(name, reader)?),
+        ShardRequest::UpdateJob { name, event } => {
+            let mut job = get_job(name, reader)?;
+            match event {
+                JobEvent::Heartbeat => job.heartbeat_count += 1,
+                JobEvent::Launched { program_count } => job.program_count = job.program_count.max(Some(program_count)),
+                JobEvent::Released => job.is_released = true,
+                JobEvent::Advance(phase) => job.phase = job.phase.max(phase),
+            }
+            Response::Job(save_job(job, &mut writes))
+        }
+        ShardRequest::ListJobs { start_after, fingerprint } => {
+            Response::Jobs(list_jobs(start_after, fingerprint, reader)?)
+        }
+        _ => return Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned())),
+    };
+    Ok((writes, response))
+}
+
+fn find_job(name: &str, reader: &TableReader<'_>) -> Result<Option<JobRecord>, Failure> {
+    check_length("the job id", name.len(), NAME_BYTES_MAX)?;
+    Ok(reader.get_inline(&keys::catalog(name))?.map(decode).transpose()?)
+}
+
+fn get_job(name: String, reader: &TableReader<'_>) -> Result<JobRecord, Failure> {
+    find_job(&name, reader)?.ok_or(Failure::Confirmed(RequestError::JobNotFound(name)))
+}
+
+fn save_job(job: JobRecord, writes: &mut Memtable) -> JobRecord {
+    writes.put(keys::catalog(&job.name), encode(&job)[..].into());
+    match job.fingerprint.map(|fingerprint| keys::fingerprint(fingerprint, &job.name)) {
+        Some(key) if job.phase == JobPhase::Open && !job.is_released => writes.put(key, [][..].into()),
+        Some(key) => writes.delete(key),
+        None => {}
+    }
+    job
+}
+
+fn list_jobs(
+    start_after: Option<String>,
+    fingerprint: Option<u128>,
+    reader: &TableReader<'_>,
+) -> Result<Vec<JobRecord>, Failure> {
+    check_length("the job id", start_after.as_ref().map_or(0, String::len), NAME_BYTES_MAX)?;
+    let prefix = fingerprint.map_or_else(|| keys::catalog(""), |fingerprint| keys::fingerprint(fingerprint, ""));
+    let first_key = start_after.map(|name| keys::get_successor(&keys::extend(&prefix, name.as_bytes())));
+    let mut jobs = Vec::new();
+    reader.scan(&prefix, &first_key.unwrap_or_default(), |key, _| {
+        let record = reader.get_inline(&keys::extend(&keys::catalog(""), &key[prefix.len()..]))?;
+        let job: JobRecord = decode(record.ok_or_else(|| FatalError::Corrupt(format!("no job for key {key:?}")))?)?;
+        if job.phase != JobPhase::Deleted {
+            jobs.push(job);
+        }
+        Ok(if jobs.len() < PAGE_LENGTH { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+    })?;
+    Ok(jobs)
+}

@@ -1,0 +1,259 @@
+//! Runs stops, in slices, until they hop or finish.
+//!
+//! A stop has no effect until its record is proposed, and it keeps its arrival state, so it can be abandoned at
+//! any point and run again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshvm_protocol::{
+    INPUT_BYTES_MAX, JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, Usage, unpack,
+};
+use meshvm_vm::{Machine, Step, read_summary};
+use rustc_hash::FxHashMap;
+
+use super::Leader;
+use super::host::StopHost;
+use super::inbox::{Arrival, Origin};
+use super::stop_record::Ending;
+use crate::context::Context;
+use crate::error::{Result, decode};
+use crate::io::Timestamp;
+use crate::memory::Reservation;
+use crate::message::PayloadId;
+use crate::modules::LoadedJob;
+use crate::state::Shard;
+use crate::store::{Key, Memtable, keys};
+use crate::token::{QueueKey, TransferKind};
+
+/// The work of a stop outside the interpreter, in gas.
+const STOP_OVERHEAD_GAS: u64 = 4000;
+/// A machine that has grown beyond this is freed instead of reused.
+const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
+const MODULE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MODULE_RETRY_COUNT_MAX: u32 = 10;
+
+struct Execution {
+    arrival: Arrival,
+    machine: Box<Machine>,
+    partition_prefix: Key,
+    writes: Memtable,
+    /// The gas that the program had used at the start of the stop.
+    initial_gas: u64,
+    /// Held while the execution is suspended.
+    reservation: Option<Reservation>,
+}
+
+/// Arrivals whose module is being fetched from a home shard.
+struct ModuleWait {
+    arrivals: Vec<Arrival>,
+    next_request: Timestamp,
+    request_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Executor {
+    /// Long stops. Each holds its partition.
+    suspended: VecDeque<Execution>,
+    /// Long stops that were abandoned because too many others were suspended. They hold no partition.
+    postponed: VecDeque<Arrival>,
+    module_waits: FxHashMap<JobNumber, ModuleWait>,
+}
+
+impl Executor {
+    pub(super) fn has_suspended_stops(&self) -> bool {
+        !self.suspended.is_empty()
+    }
+
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.postponed.is_empty() || !self.module_waits.is_empty()
+    }
+}
+
+fn get_usage(arrival: &Arrival) -> Usage {
+    read_summary(&arrival.state.image).map(|summary| summary.usage).unwrap_or_default()
+}
+
+fn create_ending(status: Status, error: Option<ProgramError>, arrival: &Arrival) -> Ending {
+    Ending::Finished(Outcome { status, value: None, error, usage: get_usage(arrival), output: String::new() })
+}
+
+impl Leader {
+    /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
+    pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
+        let Some(arrival) = self.inbox.take_next() else { return Ok(0) };
+        let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
+        if let Origin::Transfer { token, custodian } = arrival.origin
+            && let TransferKind::Result(status) = token.transfer.kind
+        {
+            self.propose_result(token, custodian, status, &arrival.state.image, context);
+        } else if self.job_flags.is_cancelled(program.job) {
+            let ending = create_ending(Status::Cancelled, None, &arrival);
+            self.propose_stop(arrival, Memtable::default(), ending, context);
+        } else if let Some(job) = self.find_job(program.job, shard, context)? {
+            let mut machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
+            match load_machine(&mut machine, &job, &arrival) {
+                Ok((partition_prefix, initial_gas)) => {
+                    let writes = Memtable::default();
+                    let execution =
+                        Execution { arrival, machine, partition_prefix, writes, initial_gas, reservation: None };
+                    return self.run_slice(execution, shard, context);
+                }
+                Err(message) => {
+                    let type_name = "InvalidState".to_owned();
+                    let error =
+                        ProgramError { type_name, message, traceback: Vec::new(), limit: None, partition: None };
+                    let ending = create_ending(Status::Failed, Some(error), &arrival);
+                    self.propose_stop(arrival, Memtable::default(), ending, context);
+                }
+            }
+        } else {
+            let new_wait = ModuleWait { arrivals: Vec::new(), next_request: context.now, request_count: 0 };
+            self.executor.module_waits.entry(program.job).or_insert(new_wait).arrivals.push(arrival);
+            self.request_modules(shard.id, context);
+        }
+        self.inbox.release(queue);
+        Ok(STOP_OVERHEAD_GAS)
+    }
+
+    /// Gives one slice to the long stop whose turn it is, and returns whether there was one.
+    pub(crate) fn run_suspended_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<bool> {
+        let Some(execution) = self.executor.suspended.pop_front() else { return Ok(false) };
+        if self.job_flags.is_cancelled(execution.arrival.get_program().job) {
+            self.requeue(execution.arrival);
+        } else {
+            self.run_slice(execution, shard, context)?;
+        }
+        Ok(true)
+    }
+
+    fn run_slice(&mut self, mut execution: Execution, shard: &Shard, context: &mut Context) -> Result<u64> {
+        let (step, failure) = {
+            let (partition_prefix, writes) = (&execution.partition_prefix[..], &mut execution.writes);
+            let mut host = StopHost { reader: self.proposals.read(shard), partition_prefix, writes, failure: None };
+            (execution.machine.run(&mut host, context.config.slice_gas), host.failure)
+        };
+        failure.map_or(Ok(()), Err)?;
+        let (ending, gas_used) = match step {
+            Step::Yielded => {
+                self.suspend(execution, context);
+                return Ok(STOP_OVERHEAD_GAS + context.config.slice_gas);
+            }
+            Step::Hopped(state) => {
+                let summary = read_summary(&state.image).expect("the VM reads the image that it wrote");
+                let destination = context.map.locate_partition(summary.partition);
+                let (queue, gas_used) = (QueueKey::hash(summary.partition.as_bytes()), summary.usage.gas_used);
+                (Ending::Hopped { state, destination, queue }, gas_used)
+            }
+            Step::Finished(outcome) => {
+                let gas_used = outcome.usage.gas_used;
+                (Ending::Finished(outcome), gas_used)
+            }
+        };
+        let Execution { arrival, machine, writes, initial_gas, .. } = execution;
+        if machine.memory_bytes() <= SPARE_MACHINE_BYTES_MAX {
+            context.spare_machine = Some(machine);
+        }
+        self.inbox.release(arrival.get_queue_key());
+        let state_bytes = self.propose_stop(arrival, writes, ending, context);
+        Ok(STOP_OVERHEAD_GAS + gas_used.saturating_sub(initial_gas) + state_bytes as u64 / 8)
+    }
+
+    fn suspend(&mut self, mut execution: Execution, context: &Context) {
+        execution.reservation = None;
+        let bytes = size_of::<Machine>() + execution.machine.memory_bytes() + execution.writes.memory_bytes();
+        execution.reservation = context.memory.suspended_stops.try_reserve(bytes);
+        if execution.reservation.is_some() {
+            self.executor.suspended.push_back(execution);
+        } else {
+            self.inbox.release(execution.arrival.get_queue_key());
+            self.executor.postponed.push_back(execution.arrival);
+        }
+    }
+
+    /// Releases the partition that `arrival` holds and queues it again.
+    fn requeue(&mut self, arrival: Arrival) {
+        self.inbox.release(arrival.get_queue_key());
+        self.inbox.enqueue(arrival);
+    }
+
+    /// Restarts the long stop, if any, that holds `partition`, because its records are about to change.
+    pub(super) fn interrupt_partition(&mut self, partition: &str) {
+        let suspended = &mut self.executor.suspended;
+        let holds_partition =
+            |execution: &Execution| execution.arrival.get_queue_key() == QueueKey::hash(partition.as_bytes());
+        if let Some(execution) = suspended.iter().position(holds_partition).and_then(|index| suspended.remove(index)) {
+            self.requeue(execution.arrival);
+        }
+    }
+
+    fn find_job(&self, number: JobNumber, shard: &Shard, context: &mut Context) -> Result<Option<LoadedJob>> {
+        if let Some(job) = context.modules.get(number) {
+            return Ok(Some(job));
+        }
+        let definition = shard.table.read().get_inline(&keys::job_definition(number))?;
+        Ok(definition.and_then(|definition| load_job(number, definition, context)))
+    }
+
+    fn request_modules(&mut self, shard: ShardId, context: &mut Context) {
+        self.executor.module_waits.retain(|&job, wait| {
+            if context.now < wait.next_request {
+                return true;
+            }
+            // Any home of the job has the definition, so each attempt tries another arrival's.
+            let home = wait.arrivals[wait.request_count as usize % wait.arrivals.len()].get_program().home;
+            context.request_payload(home, PayloadId::JobDefinition(job), shard);
+            (wait.next_request, wait.request_count) = (context.now + MODULE_RETRY_INTERVAL, wait.request_count + 1);
+            if wait.request_count > MODULE_RETRY_COUNT_MAX {
+                // The memory goes to programs that can run. The custodians will offer these again.
+                for arrival in wait.arrivals.extract_if(.., |arrival| matches!(arrival.origin, Origin::Transfer { .. }))
+                {
+                    if let Origin::Transfer { token, .. } = arrival.origin {
+                        self.inbox.forget(token.id);
+                    }
+                }
+            }
+            !wait.arrivals.is_empty()
+        });
+    }
+
+    pub(super) fn handle_job_definition(&mut self, job: JobNumber, definition: &[u8], context: &mut Context) {
+        if self.executor.module_waits.contains_key(&job)
+            && load_job(job, definition, context).is_some()
+            && let Some(wait) = self.executor.module_waits.remove(&job)
+        {
+            wait.arrivals.into_iter().for_each(|arrival| self.inbox.enqueue(arrival));
+        }
+    }
+
+    pub(super) fn tick_executor(&mut self, shard: ShardId, context: &mut Context) {
+        self.request_modules(shard, context);
+        let pool = &context.memory.suspended_stops;
+        if pool.used() <= pool.limit / 2
+            && let Some(arrival) = self.executor.postponed.pop_front()
+        {
+            self.inbox.enqueue(arrival);
+        }
+    }
+}
+
+/// A definition that the home accepted and this node cannot load stalls the job; it does not fail it.
+fn load_job(number: JobNumber, definition: &[u8], context: &mut Context) -> Option<LoadedJob> {
+    let definition = decode::<JobDefinition>(definition).map_err(|error| error.to_string());
+    let job =
+        definition.and_then(|definition| context.modules.load(number, &definition).map_err(|error| error.to_string()));
+    job.inspect_err(|error| tracing::error!(job = %number, %error, "cannot load the job's module")).ok()
+}
+
+/// Returns the prefix of the stop's records and the gas used so far, or why the state is unusable.
+fn load_machine(machine: &mut Machine, job: &LoadedJob, arrival: &Arrival) -> Result<(Key, u64), String> {
+    if let Origin::Launch(_) = arrival.origin {
+        let input = unpack(&arrival.state.input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
+        machine.start(&job.module, job.budget, input).map_err(|error| error.to_string())?;
+        // The VM refuses data access before the first hop, so the prefix is not used.
+        return Ok((keys::record("", ""), 0));
+    }
+    machine.resume(&job.module, job.budget, &arrival.state).map_err(|error| error.to_string())?;
+    let summary = read_summary(&arrival.state.image).map_err(|error| error.to_string())?;
+    Ok((keys::record(summary.partition, ""), summary.usage.gas_used))
+}

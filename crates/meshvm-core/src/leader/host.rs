@@ -1,0 +1,66 @@
+//! A stop's view of its partition: its own writes, over the leader's uncommitted tail, over the applied state.
+
+use std::ops::ControlFlow;
+
+use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
+
+use crate::error::{FatalError, Result};
+use crate::store::{Memtable, TableReader, keys};
+
+pub(super) struct StopHost<'a> {
+    pub reader: TableReader<'a>,
+    /// The table key of the partition's empty record key.
+    pub partition_prefix: &'a [u8],
+    pub writes: &'a mut Memtable,
+    /// A failed read, after which the stop is void.
+    pub failure: Option<FatalError>,
+}
+
+/// Visits the records of a partition by record key, for any lengths of `key_prefix` and `start_after`.
+pub(super) fn scan_partition(
+    reader: &TableReader<'_>,
+    partition_prefix: &[u8],
+    key_prefix: &str,
+    start_after: Option<&str>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+) -> Result<()> {
+    if key_prefix.len() > KEY_BYTES_MAX {
+        return Ok(());
+    }
+    // No key is longer than the limit, so a longer bound selects the same keys as its beginning does.
+    let start_after =
+        start_after.map(|key| keys::extend(partition_prefix, &key.as_bytes()[..key.len().min(KEY_BYTES_MAX)]));
+    let first_key = start_after.map(|key| keys::get_successor(&key)).unwrap_or_default();
+    reader.scan(&keys::extend(partition_prefix, key_prefix.as_bytes()), &first_key, |key, value| {
+        Ok(visit(&key[partition_prefix.len()..], value.expect_inline()))
+    })
+}
+
+impl Host for StopHost<'_> {
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        if key.len() > KEY_BYTES_MAX {
+            return;
+        }
+        let key = keys::extend(self.partition_prefix, key.as_bytes());
+        match self.writes.get(&key).map_or_else(|| self.reader.get(&key), Ok) {
+            Ok(Some(value)) => visit(value.expect_inline()),
+            Ok(None) => {}
+            Err(error) => self.failure = Some(error),
+        }
+    }
+
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+        let reader = self.reader.overlay([&*self.writes]);
+        if let Err(error) = scan_partition(&reader, self.partition_prefix, prefix, start_after, visit) {
+            self.failure = Some(error);
+        }
+    }
+
+    fn put(&mut self, key: &str, value: &[u8]) {
+        self.writes.put(keys::extend(self.partition_prefix, key.as_bytes()), value.into());
+    }
+
+    fn delete(&mut self, key: &str) {
+        self.writes.delete(keys::extend(self.partition_prefix, key.as_bytes()));
+    }
+}

@@ -1,0 +1,267 @@
+//! The receiving side of custody transfer: admission, per-partition queues and flow control.
+//!
+//! A state is admitted while there is room for it. Otherwise only its token is kept, and the state is requested
+//! when there is room again. Queues take turns, and one queue gets only a share of the memory, so a hot partition
+//! delays only the programs that need it.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use meshvm_protocol::{NodeId, ShardId};
+use meshvm_vm::State;
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::io::Timestamp;
+use crate::memory::Reservation;
+use crate::message::{Body, CustodyMessage};
+use crate::token::{FencingToken, ProgramKey, QueueKey, TransferId, measure_state};
+
+/// After this, the room that was set aside for a requested state is released. The custodian will probe again.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// The memory of a queued item beyond its state.
+const ITEM_BYTES: usize = 192;
+
+#[derive(Clone, Copy)]
+pub(super) enum Origin {
+    /// Stop 0 of a launch that this shard stores.
+    Launch(ProgramKey),
+    Transfer {
+        token: FencingToken,
+        custodian: NodeId,
+    },
+}
+
+/// A stop that can run.
+pub(super) struct Arrival {
+    pub origin: Origin,
+    pub state: State,
+    _reservation: Reservation,
+}
+
+impl Arrival {
+    pub(super) fn new(origin: Origin, state: State, context: &Context) -> Self {
+        Self { origin, _reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)), state }
+    }
+
+    pub(super) fn get_program(&self) -> ProgramKey {
+        match self.origin {
+            Origin::Launch(program) => program,
+            Origin::Transfer { token, .. } => token.transfer.program,
+        }
+    }
+
+    pub(super) fn get_queue_key(&self) -> QueueKey {
+        match self.origin {
+            Origin::Launch(program) => program.get_queue_key(),
+            Origin::Transfer { token, .. } => token.transfer.queue,
+        }
+    }
+}
+
+enum Progress {
+    /// The state is at the custodian.
+    Waiting {
+        _reservation: Reservation,
+    },
+    Requested {
+        deadline: Timestamp,
+        _reservation: Reservation,
+    },
+    /// Queued, running or proposed.
+    Admitted,
+}
+
+struct Admission {
+    custodian: NodeId,
+    queue: QueueKey,
+    state_bytes: usize,
+    progress: Progress,
+}
+
+#[derive(Default)]
+struct Queue {
+    ready: VecDeque<Arrival>,
+    ready_bytes: usize,
+    /// May include transfers that have stopped waiting.
+    waiting: VecDeque<TransferId>,
+    requested_bytes: usize,
+    /// The queue is in `runnable`, or one of its stops is running.
+    is_active: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    admissions: FxHashMap<TransferId, Admission>,
+    queues: FxHashMap<QueueKey, Queue>,
+    runnable: VecDeque<QueueKey>,
+    /// The queues whose `waiting` is not empty.
+    starved: VecDeque<QueueKey>,
+    request_deadlines: VecDeque<(Timestamp, TransferId)>,
+}
+
+impl Inbox {
+    pub(super) fn count_runnable(&self) -> usize {
+        self.runnable.len()
+    }
+
+    pub(super) fn count_waiting_tokens(&self) -> usize {
+        self.admissions.values().filter(|admission| !matches!(admission.progress, Progress::Admitted)).count()
+    }
+
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.request_deadlines.is_empty() || !self.starved.is_empty()
+    }
+
+    pub(super) fn list_custodians(&self) -> BTreeSet<NodeId> {
+        self.admissions.values().map(|admission| admission.custodian).collect()
+    }
+
+    /// Handles an offer whose token is valid and unconsumed.
+    pub(super) fn admit(
+        &mut self,
+        token: FencingToken,
+        state: Option<State>,
+        custodian: NodeId,
+        context: &mut Context,
+    ) {
+        let (key, state_bytes) = (token.transfer.queue, token.transfer.state_bytes as usize);
+        let ready_bytes = self.queues.get(&key).map_or(0, |queue| queue.ready_bytes);
+        let mut has_room = context.memory.inbox.has_room() && ready_bytes < context.memory.partition_limit;
+        let mut is_known = false;
+        if let Some(admission) = self.admissions.get_mut(&token.id) {
+            let has_moved = admission.custodian != custodian;
+            admission.custodian = custodian;
+            match admission.progress {
+                Progress::Admitted => {
+                    context.counters.duplicate_offers += 1;
+                    return;
+                }
+                Progress::Requested { .. } if state.is_some() || has_moved => {
+                    has_room = true;
+                    self.forget(token.id);
+                }
+                _ => is_known = true,
+            }
+        }
+        let progress = match state {
+            Some(state) if has_room => {
+                self.enqueue(Arrival::new(Origin::Transfer { token, custodian }, state, context));
+                Progress::Admitted
+            }
+            _ => {
+                context.counters.states_deferred += u64::from(state.is_some());
+                if !has_room || self.queues.get(&key).is_some_and(|queue| queue.waiting.len() > 1) {
+                    context.receipts.entry(custodian).or_default().congested_queues.insert(key);
+                }
+                // Beyond the limit the token is dropped, and the custodian's next probe brings it back.
+                let pool = &context.memory.waiting_tokens;
+                if is_known || !(pool.has_room() || has_room && !self.queues.contains_key(&key)) {
+                    return;
+                }
+                let queue = self.queues.entry(key).or_default();
+                if queue.waiting.is_empty() {
+                    self.starved.push_back(key);
+                }
+                queue.waiting.push_back(token.id);
+                Progress::Waiting { _reservation: pool.reserve(ITEM_BYTES) }
+            }
+        };
+        self.admissions.insert(token.id, Admission { custodian, queue: key, state_bytes, progress });
+    }
+
+    pub(super) fn enqueue(&mut self, arrival: Arrival) {
+        let key = arrival.get_queue_key();
+        let queue = self.queues.entry(key).or_default();
+        queue.ready_bytes += measure_state(&arrival.state);
+        queue.ready.push_back(arrival);
+        if !queue.is_active {
+            queue.is_active = true;
+            self.runnable.push_back(key);
+        }
+    }
+
+    /// Takes the next stop to run. Its queue runs nothing else until `release`.
+    pub(super) fn take_next(&mut self) -> Option<Arrival> {
+        let queue = self.queues.get_mut(&self.runnable.pop_front()?).expect("runnable queues exist");
+        let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");
+        queue.ready_bytes -= measure_state(&arrival.state);
+        Some(arrival)
+    }
+
+    pub(super) fn release(&mut self, key: QueueKey) {
+        let queue = self.queues.get_mut(&key).expect("active queues exist");
+        queue.is_active = !queue.ready.is_empty();
+        if queue.is_active {
+            self.runnable.push_back(key);
+        } else {
+            self.remove_if_unused(key);
+        }
+    }
+
+    fn remove_if_unused(&mut self, key: QueueKey) {
+        if let Entry::Occupied(entry) = self.queues.entry(key)
+            && let queue = entry.get()
+            && !queue.is_active
+            && queue.waiting.is_empty()
+            && queue.requested_bytes == 0
+        {
+            entry.remove();
+        }
+    }
+
+    /// Forgets a transfer that is committed or given up, and returns its latest custodian.
+    pub(super) fn forget(&mut self, id: TransferId) -> Option<NodeId> {
+        let admission = self.admissions.remove(&id)?;
+        if let Progress::Requested { .. } = admission.progress
+            && let Some(queue) = self.queues.get_mut(&admission.queue)
+        {
+            queue.requested_bytes -= admission.state_bytes;
+            self.remove_if_unused(admission.queue);
+        }
+        Some(admission.custodian)
+    }
+
+    /// Requests the states of waiting tokens, one per queue in turn, while there is room.
+    pub(super) fn request_states(&mut self, shard: ShardId, context: &mut Context) {
+        let mut full_queue_count = 0;
+        while full_queue_count < self.starved.len()
+            && context.memory.can_request_state()
+            && let Some(key) = self.starved.pop_front()
+        {
+            let queue = self.queues.get_mut(&key).expect("starved queues exist");
+            if queue.ready_bytes + queue.requested_bytes >= context.memory.partition_limit {
+                full_queue_count += 1;
+            } else if let Some(id) = queue.waiting.pop_front() {
+                full_queue_count = 0;
+                if let Some(admission) = self.admissions.get_mut(&id)
+                    && let Progress::Waiting { .. } = admission.progress
+                {
+                    let deadline = context.now + REQUEST_TIMEOUT;
+                    let reservation = context.memory.requested_states.reserve(ITEM_BYTES + admission.state_bytes);
+                    admission.progress = Progress::Requested { deadline, _reservation: reservation };
+                    queue.requested_bytes += admission.state_bytes;
+                    self.request_deadlines.push_back((deadline, id));
+                    context.counters.states_requested += 1;
+                    let request = CustodyMessage::StateRequest { destination: shard, sequence: id.sequence };
+                    context.send(admission.custodian, Body::Custody(id.source, request));
+                }
+            }
+            if queue.waiting.is_empty() {
+                self.remove_if_unused(key);
+            } else {
+                self.starved.push_back(key);
+            }
+        }
+    }
+
+    pub(super) fn expire_requests(&mut self, now: Timestamp) {
+        while let Some((_, id)) = self.request_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            let progress = self.admissions.get(&id).map(|admission| &admission.progress);
+            if matches!(progress, Some(Progress::Requested { deadline, .. }) if *deadline <= now) {
+                self.forget(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Starts the acknowledged launches of a home shard as memory allows. Until then they wait on disk.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use meshvm_protocol::JobNumber;
+use meshvm_vm::State;
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
+
+use super::inbox::{Arrival, Inbox, Origin};
+use crate::context::Context;
+use crate::error::{FatalError, Result};
+use crate::memory::Reservation;
+use crate::state::Shard;
+use crate::store::keys;
+use crate::token::ProgramKey;
+
+/// Programs in motion go first: nothing starts while this many queues are runnable.
+const RUNNABLE_COUNT_MAX: usize = 32;
+/// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
+const GUARANTEED_PROGRAM_COUNT: u64 = 16;
+const ATTEMPTS_PER_STEP: usize = 16;
+
+#[derive(Default)]
+struct Backlog {
+    serials: RangeSet<u64>,
+    count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Launcher {
+    backlogs: BTreeMap<JobNumber, Backlog>,
+    queued_count: u64,
+    cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
+    /// Jobs take turns.
+    last_job: JobNumber,
+}
+
+impl Launcher {
+    pub(super) fn new(shard: &Shard) -> Self {
+        let queued_jobs = shard.ledger.jobs.iter().filter(|(_, job)| job.progress.queued_count > 0);
+        let backlogs: BTreeMap<_, _> = queued_jobs
+            .map(|(&number, job)| {
+                (number, Backlog { serials: job.queued_serials.clone(), count: job.progress.queued_count })
+            })
+            .collect();
+        Self { queued_count: backlogs.values().map(|backlog| backlog.count).sum(), backlogs, ..Self::default() }
+    }
+
+    pub(super) fn queued_count(&self) -> u64 {
+        self.queued_count
+    }
+
+    /// Adds committed launches, whose serials are consecutive.
+    pub(super) fn enqueue(&mut self, job: JobNumber, first_serial: u64, packed_inputs: Vec<Bytes>, context: &Context) {
+        for (serial, input) in (first_serial..).zip(packed_inputs) {
+            let backlog = self.backlogs.entry(job).or_default();
+            backlog.serials.insert(serial..serial + 1);
+            backlog.count += 1;
+            self.queued_count += 1;
+            if let Some(reservation) = context.memory.launch_inputs.try_reserve(size_of::<Arrival>() + input.len()) {
+                self.cached_inputs.insert(serial, (input, reservation));
+            }
+        }
+    }
+
+    /// Moves launches to `inbox`, with the packed input as their state's input, and returns whether any moved.
+    pub(super) fn start_programs(&mut self, shard: &Shard, inbox: &mut Inbox, context: &Context) -> Result<bool> {
+        let queued_count = self.queued_count;
+        for _ in 0..ATTEMPTS_PER_STEP {
+            let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
+            let Some((&job, backlog)) = later_jobs.next().or(self.backlogs.first_key_value()) else { break };
+            self.last_job = job;
+            let progress = &shard.ledger.jobs[&job].progress;
+            let running_count = progress.launched_count - progress.finished_count() - backlog.count;
+            let has_room = context.memory.can_start_program() && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
+            if has_room || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.has_room()) {
+                let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
+                let state = State { image: Bytes::new(), input: self.take_input(program, shard, context)? };
+                inbox.enqueue(Arrival::new(Origin::Launch(program), state, context));
+            } else if self.backlogs.len() == 1 {
+                break;
+            }
+        }
+        Ok(self.queued_count < queued_count)
+    }
+
+    fn dequeue(&mut self, job: JobNumber) -> u64 {
+        let backlog = self.backlogs.get_mut(&job).expect("the job has a backlog");
+        let serial = backlog.serials.first().expect("a backlog is not empty").start;
+        backlog.serials.remove(serial..serial + 1);
+        backlog.count -= 1;
+        self.queued_count -= 1;
+        if backlog.count == 0 {
+            self.backlogs.remove(&job);
+        }
+        serial
+    }
+
+    fn take_input(&mut self, program: ProgramKey, shard: &Shard, context: &Context) -> Result<Bytes> {
+        if let Some((input, _)) = self.cached_inputs.remove(&program.serial) {
+            return Ok(input);
+        }
+        let input = shard.table.read().get(&keys::launch_input(program.serial))?;
+        input.ok_or_else(|| FatalError::Corrupt(format!("{program:?} has no launch input")))?.read(&context.log)
+    }
+}

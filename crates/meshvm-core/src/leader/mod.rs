@@ -1,0 +1,276 @@
+//! Everything volatile that only the leader of a shard does.
+//!
+//! A `Leader` exists from the moment that a replica has applied the first entry of its own epoch, and therefore
+//! all entries of earlier epochs, until that epoch ends. Dropping it discards all uncommitted work; nothing in it
+//! is needed for correctness.
+//!
+//! A hop passes through `inbox`, `executor`, `stop_record`, `proposals` and, once committed, `outbox`.
+
+mod catalog;
+mod collector;
+mod executor;
+mod host;
+mod inbox;
+mod launcher;
+mod outbox;
+mod proposals;
+mod rebuild;
+mod requests;
+mod results;
+mod stop_record;
+
+use meshvm_protocol::{Epoch, NodeId, RequestError, Response, ShardId};
+use meshvm_vm::State;
+
+use self::executor::Executor;
+use self::inbox::Inbox;
+use self::launcher::Launcher;
+use self::outbox::Outbox;
+use self::proposals::{Completion, Inbound, Proposals};
+use self::rebuild::Rebuilder;
+pub(crate) use self::requests::create_busy_error;
+use self::results::ResultReaders;
+use crate::context::Context;
+use crate::error::{Result, decode};
+use crate::io::Timestamp;
+use crate::message::{Acknowledgement, Body, CustodyMessage, PayloadId};
+use crate::replication::Group;
+use crate::state::{Applied, Command, JobFlags, Shard};
+use crate::token::{FencingToken, hash_state};
+
+pub(crate) struct Leader {
+    shard: ShardId,
+    pub epoch: Epoch,
+    inbox: Inbox,
+    executor: Executor,
+    proposals: Proposals,
+    outbox: Outbox,
+    rebuilder: Rebuilder,
+    launcher: Launcher,
+    result_readers: ResultReaders,
+    /// Includes the uncommitted tail.
+    job_flags: JobFlags,
+    next_collection: Timestamp,
+    /// Reused for encoding each command's writes.
+    write_buffer: Vec<u8>,
+}
+
+impl Leader {
+    pub(crate) fn new(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
+        tracing::info!(shard = %shard.id, %epoch, "leading");
+        context.counters.leaderships_gained += 1;
+        context.routes.learn_leader(shard.id, epoch, context.node, &context.map);
+        Self {
+            shard: shard.id,
+            epoch,
+            inbox: Inbox::default(),
+            executor: Executor::default(),
+            proposals: Proposals::default(),
+            outbox: Outbox::revive(shard, epoch, context),
+            rebuilder: Rebuilder::new(shard.id),
+            launcher: Launcher::new(shard),
+            result_readers: ResultReaders::default(),
+            job_flags: shard.ledger.job_flags.clone(),
+            next_collection: context.now,
+            write_buffer: Vec::new(),
+        }
+    }
+
+    /// Tells the clients and custodians that wait for this leader to look for its successor.
+    pub(crate) fn resign(self, successor: Option<NodeId>, context: &mut Context) {
+        tracing::info!(shard = %self.shard, epoch = %self.epoch, "no longer leading");
+        let mut requests: Vec<_> = self.result_readers.into_requests().collect();
+        for completion in self.proposals.into_completions() {
+            match completion {
+                Completion::Respond(request, _)
+                | Completion::RespondWithProgress(request, _)
+                | Completion::Launch { request, .. } => requests.push(request),
+                Completion::Stop(_) | Completion::Result(_) => context.counters.fenced_stops += 1,
+                Completion::Nothing => {}
+            }
+        }
+        for request in requests {
+            context.refuse(request, RequestError::NotLeader { shard: self.shard, leader: successor });
+        }
+        for custodian in self.inbox.list_custodians() {
+            context.send(custodian, Body::Redirect { shard: self.shard, epoch: self.epoch, leader: None });
+        }
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.proposals.is_empty()
+    }
+
+    pub(crate) fn has_runnable_stops(&self) -> bool {
+        self.inbox.count_runnable() > 0 || self.executor.has_suspended_stops()
+    }
+
+    pub(crate) fn count_waiting_tokens(&self) -> usize {
+        self.inbox.count_waiting_tokens()
+    }
+
+    pub(crate) fn needs_tick(&self) -> bool {
+        self.outbox.needs_tick()
+            || self.inbox.needs_tick()
+            || self.executor.needs_tick()
+            || self.rebuilder.needs_tick()
+            || self.launcher.queued_count() > 0
+            || !self.result_readers.is_empty()
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        sender: NodeId,
+        message: CustodyMessage,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        match message {
+            CustodyMessage::Offer(token, state) => {
+                if check_epoch(&[token], sender, context) {
+                    self.handle_offer(token, Some(state), sender, shard, context);
+                }
+            }
+            CustodyMessage::Probe(tokens) => {
+                if check_epoch(&tokens, sender, context) {
+                    tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
+                }
+            }
+            CustodyMessage::StateRequest { destination, sequence } => {
+                if !self.outbox.resend_state((destination, sequence), None, context) {
+                    self.rebuilder.enqueue((destination, sequence));
+                }
+            }
+            CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
+                self.handle_job_definition(job, &data, context);
+            }
+            CustodyMessage::PayloadResponse { payload: PayloadId::FinishedSerials { home }, data } => {
+                if let Ok(finished_serials) = decode(&data) {
+                    self.collect_finished(home, &finished_serials, shard, context)?;
+                }
+            }
+            CustodyMessage::PayloadResponse { payload, data } => {
+                if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {
+                    self.outbox.resend_state(key, Some(state), context);
+                }
+            }
+            CustodyMessage::DropLink(link) => self.collect_superseded(link, shard, context)?,
+        }
+        Ok(())
+    }
+
+    fn handle_offer(
+        &mut self,
+        token: FencingToken,
+        state: Option<State>,
+        custodian: NodeId,
+        shard: &Shard,
+        context: &mut Context,
+    ) {
+        if shard.ledger.is_consumed(token.id) {
+            context.counters.duplicate_offers += 1;
+            self.acknowledge_inbound(Inbound { id: token.id, custodian }, context);
+        } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
+            context.counters.fenced_states += 1;
+        } else {
+            self.inbox.admit(token, state, custodian, context);
+        }
+    }
+
+    pub(crate) fn handle_acknowledgement(&mut self, acknowledgement: Acknowledgement, now: Timestamp) {
+        if let Some(transfer) = self.outbox.acknowledge((acknowledgement.destination, acknowledgement.id.sequence), now)
+        {
+            self.rebuilder.cancel(&transfer);
+        }
+    }
+
+    pub(crate) fn handle_route_changes(&mut self, destinations: &[ShardId], context: &mut Context) {
+        destinations.iter().for_each(|&destination| self.outbox.probe_destination(destination, context));
+        self.outbox.tick(context);
+    }
+
+    /// Starts queued launches, and returns whether it started any.
+    pub(crate) fn start_programs(&mut self, shard: &Shard, context: &Context) -> Result<bool> {
+        self.launcher.start_programs(shard, &mut self.inbox, context)
+    }
+
+    /// Uses the memory that this step has freed, and appends the batches that are due to the log.
+    pub(crate) fn finish_step(&mut self, group: &mut Group, context: &mut Context) {
+        self.inbox.request_states(self.shard, context);
+        self.rebuilder.start_queued(&self.outbox, context);
+        if let Some(transfers) = self.outbox.take_acknowledgements(self.proposals.is_next_batch_due(), context.now) {
+            self.proposals.open_batch().add(&Command::Acknowledge(transfers), Completion::Nothing);
+        }
+        while group.can_propose() && self.proposals.is_next_batch_due() {
+            self.proposals.propose_next(self.epoch, |entry| {
+                context.counters.entries_proposed += 1;
+                context.counters.entry_bytes_proposed += entry.len() as u64;
+                group.propose(entry)
+            });
+        }
+    }
+
+    /// Acts on an entry that this leader proposed and `shard` has just applied. Only now may anything that
+    /// depends on the entry leave the shard.
+    pub(crate) fn complete_entry(
+        &mut self,
+        outcomes: Vec<Applied>,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let batch = self.proposals.take_applied(shard.applied.index);
+        assert_eq!(batch.completions.len(), outcomes.len(), "commands in entry {:?}", shard.applied);
+        for pair in batch.completions.into_iter().zip(outcomes) {
+            match pair {
+                (Completion::Nothing, _) => {}
+                (Completion::Respond(request, response), _) => context.respond(request, response),
+                (Completion::RespondWithProgress(request, job), _) => {
+                    context.respond(request, Response::JobProgress(shard.ledger.get_progress(job)));
+                }
+                (Completion::Launch { request, job, packed_inputs }, Applied::Launch { first_serial }) => {
+                    let new_count = packed_inputs.len() as u64;
+                    context.counters.programs_launched += new_count;
+                    context.respond(request, Response::Launched { new_count });
+                    self.launcher.enqueue(job, first_serial, packed_inputs, context);
+                }
+                (Completion::Stop(stop), Applied::Stop { sequence }) => self.complete_stop(stop, sequence, context),
+                (Completion::Result(inbound), outcome) => {
+                    context.counters.results_committed += u64::from(outcome != Applied::Fenced);
+                    self.acknowledge_inbound(inbound, context);
+                }
+                // Later stops may have read this command's writes, so the leader cannot continue.
+                (_, outcome) => panic!("entry {:?} of shard {} has the outcome {outcome:?}", shard.applied, shard.id),
+            }
+        }
+        self.result_readers.answer_due(shard, context)
+    }
+
+    pub(crate) fn tick(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        self.inbox.expire_requests(context.now);
+        self.tick_executor(shard.id, context);
+        self.outbox.tick(context);
+        self.rebuilder.tick(context);
+        self.poll_homes(shard, context);
+        self.result_readers.answer_due(shard, context)
+    }
+}
+
+/// The data node's fence. Returns whether `tokens`, which share their source and epoch, come from the latest known
+/// leader of that source. If not, the sender is a zombie, and it is told so.
+fn check_epoch(tokens: &[FencingToken], sender: NodeId, context: &mut Context) -> bool {
+    let Some(&FencingToken { id, source_epoch, .. }) =
+        tokens.first().filter(|token| context.has_shard(token.id.source))
+    else {
+        return false;
+    };
+    let known = context.routes.get(id.source, &context.map);
+    if source_epoch < known.epoch {
+        context.counters.fenced_offers += tokens.len() as u64;
+        context.send(sender, Body::Redirect { shard: id.source, epoch: known.epoch, leader: Some(known.leader) });
+        return false;
+    }
+    if source_epoch > known.epoch {
+        context.routes.learn_leader(id.source, source_epoch, sender, &context.map);
+    }
+    true
+}

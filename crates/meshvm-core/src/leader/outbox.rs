@@ -1,0 +1,191 @@
+//! The sending side of custody transfer: offers, ghosts, probes and acknowledgements.
+//!
+//! The replicated outbox is the truth. This is the leader's volatile view of it, with the ghosts, which are only a
+//! cache of what the custody chain can rebuild. So finishing a stop never waits for room, here or downstream.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use meshvm_protocol::{Epoch, ShardId};
+use meshvm_vm::State;
+
+use crate::context::Context;
+use crate::io::Timestamp;
+use crate::memory::Reservation;
+use crate::message::CustodyMessage;
+use crate::state::Shard;
+use crate::token::{FencingToken, Transfer, TransferId, measure_state};
+
+const FIRST_PROBE_DELAY: Duration = Duration::from_millis(250);
+const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
+const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+const TOKENS_PER_PROBE_MAX: usize = 1024;
+/// Acknowledgements are logged with other commands, or alone after this long.
+const ACKNOWLEDGEMENT_LOG_DELAY: Duration = Duration::from_millis(200);
+
+/// The destination shard and the sequence number.
+pub(super) type OutboxKey = (ShardId, u64);
+
+struct Ghost {
+    state: State,
+    is_waiting: bool,
+    _reservation: Reservation,
+}
+
+impl Ghost {
+    fn try_keep(state: State, is_waiting: bool, context: &mut Context) -> Option<Self> {
+        let (memory, bytes) = (&context.memory, measure_state(&state));
+        let moving = if is_waiting { None } else { memory.moving_ghosts.try_reserve(bytes) };
+        let is_waiting = moving.is_none();
+        let reservation = moving.or_else(|| memory.waiting_ghosts.try_reserve(bytes));
+        context.counters.ghosts_evicted += u64::from(reservation.is_none());
+        Some(Self { state, is_waiting, _reservation: reservation? })
+    }
+}
+
+struct Outbound {
+    transfer: Transfer,
+    ghost: Option<Ghost>,
+    last_offer: Timestamp,
+    probe_delay: Duration,
+}
+
+pub(super) struct Outbox {
+    shard: ShardId,
+    epoch: Epoch,
+    unacknowledged: BTreeMap<OutboxKey, Outbound>,
+    next_scan: Timestamp,
+    unlogged_acknowledgements: Vec<OutboxKey>,
+    log_deadline: Timestamp,
+}
+
+impl Outbox {
+    /// Revives the transfers of earlier leaders. Their destinations get tokens, and request the states they lack.
+    pub(super) fn revive(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
+        let mut unacknowledged = BTreeMap::new();
+        for (&destination, queue) in &shard.ledger.outbox {
+            for (&sequence, &transfer) in &queue.unacknowledged {
+                let outbound = Outbound { transfer, ghost: None, last_offer: context.now, probe_delay: Duration::ZERO };
+                unacknowledged.insert((destination, sequence), outbound);
+            }
+        }
+        context.counters.transfers_revived += unacknowledged.len() as u64;
+        let mut outbox = Self {
+            shard: shard.id,
+            epoch,
+            unacknowledged,
+            next_scan: context.now,
+            unlogged_acknowledgements: Vec::new(),
+            log_deadline: context.now,
+        };
+        outbox.tick(context);
+        outbox
+    }
+
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.unacknowledged.is_empty() || !self.unlogged_acknowledgements.is_empty()
+    }
+
+    pub(super) fn get_transfer(&self, key: OutboxKey) -> Option<Transfer> {
+        self.unacknowledged.get(&key).map(|outbound| outbound.transfer)
+    }
+
+    fn create_token(&self, sequence: u64, transfer: Transfer) -> FencingToken {
+        FencingToken { id: TransferId { source: self.shard, sequence }, source_epoch: self.epoch, transfer }
+    }
+
+    /// Offers a transfer that has just been committed.
+    pub(super) fn offer(&mut self, key: OutboxKey, transfer: Transfer, state: State, context: &mut Context) {
+        let is_congested = context.congested_queues.contains_key(&transfer.queue);
+        if is_congested {
+            context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
+        } else {
+            self.send_state(key, transfer, state.clone(), context);
+        }
+        let ghost = Ghost::try_keep(state, is_congested, context);
+        let probe_delay = if is_congested { PROBE_INTERVAL_MAX } else { FIRST_PROBE_DELAY };
+        self.unacknowledged.insert(key, Outbound { transfer, ghost, last_offer: context.now, probe_delay });
+    }
+
+    fn send_state(&self, (destination, sequence): OutboxKey, transfer: Transfer, state: State, context: &mut Context) {
+        context.counters.states_sent += 1;
+        context.counters.state_bytes_sent += measure_state(&state) as u64;
+        context.send_to_leader(destination, CustodyMessage::Offer(self.create_token(sequence, transfer), state));
+    }
+
+    /// Sends the state that the destination has requested. Returns `false` if it must be rebuilt first.
+    pub(super) fn resend_state(&mut self, key: OutboxKey, rebuilt_state: Option<State>, context: &mut Context) -> bool {
+        let Some(outbound) = self.unacknowledged.get_mut(&key) else { return true };
+        let state = match (&outbound.ghost, rebuilt_state) {
+            (Some(ghost), _) => ghost.state.clone(),
+            (None, Some(state)) => {
+                outbound.ghost = Ghost::try_keep(state.clone(), true, context);
+                state
+            }
+            (None, None) => return false,
+        };
+        (outbound.last_offer, outbound.probe_delay) = (context.now, FIRST_PROBE_DELAY);
+        let transfer = outbound.transfer;
+        self.send_state(key, transfer, state, context);
+        true
+    }
+
+    /// Returns the transfer, unless it was already acknowledged.
+    pub(super) fn acknowledge(&mut self, key: OutboxKey, now: Timestamp) -> Option<Transfer> {
+        let outbound = self.unacknowledged.remove(&key)?;
+        if self.unlogged_acknowledgements.is_empty() {
+            self.log_deadline = now + ACKNOWLEDGEMENT_LOG_DELAY;
+        }
+        self.unlogged_acknowledgements.push(key);
+        Some(outbound.transfer)
+    }
+
+    pub(super) fn take_acknowledgements(&mut self, has_open_batch: bool, now: Timestamp) -> Option<Vec<OutboxKey>> {
+        let is_due = !self.unlogged_acknowledgements.is_empty() && (has_open_batch || now >= self.log_deadline);
+        is_due.then(|| {
+            // In order, they compress better.
+            self.unlogged_acknowledgements.sort_unstable();
+            mem::take(&mut self.unlogged_acknowledgements)
+        })
+    }
+
+    /// Probes every transfer to `destination` at once, because its new leader has none of them.
+    pub(super) fn probe_destination(&mut self, destination: ShardId, context: &mut Context) {
+        let mut has_transfers = false;
+        for (_, outbound) in self.unacknowledged.range_mut((destination, 0)..=(destination, u64::MAX)) {
+            outbound.probe_delay = Duration::ZERO;
+            has_transfers = true;
+        }
+        if has_transfers {
+            self.next_scan = context.now;
+        }
+    }
+
+    /// Probes the transfers that have been unacknowledged for too long.
+    pub(super) fn tick(&mut self, context: &mut Context) {
+        if context.now < self.next_scan {
+            return;
+        }
+        self.next_scan = context.now + SCAN_INTERVAL;
+        let mut overdue = Vec::new();
+        for (&key, outbound) in &mut self.unacknowledged {
+            if context.now - outbound.last_offer < outbound.probe_delay {
+                continue;
+            }
+            outbound.last_offer = context.now;
+            outbound.probe_delay = (2 * outbound.probe_delay).clamp(FIRST_PROBE_DELAY, PROBE_INTERVAL_MAX);
+            // A slow destination must not keep new programs from starting.
+            if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {
+                outbound.ghost = Ghost::try_keep(ghost.state, true, context);
+            }
+            overdue.push((key, outbound.transfer));
+        }
+        context.counters.tokens_probed += overdue.len() as u64;
+        let by_destination = overdue.chunk_by(|(first, _), (second, _)| first.0 == second.0);
+        for chunk in by_destination.flat_map(|transfers| transfers.chunks(TOKENS_PER_PROBE_MAX)) {
+            let tokens = chunk.iter().map(|&((_, sequence), transfer)| self.create_token(sequence, transfer));
+            context.send_to_leader(chunk[0].0.0, CustodyMessage::Probe(tokens.collect()));
+        }
+    }
+}

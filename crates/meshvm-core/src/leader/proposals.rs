@@ -1,0 +1,121 @@
+//! The leader's uncommitted tail: batches of commands, the writes that later commands must see, and what to do
+//! when each command is committed.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, JobNumber, NodeId, Response, ShardId};
+use meshvm_vm::State;
+
+use crate::io::RequestId;
+use crate::memory::Reservation;
+use crate::state::{Command, EntryBuilder, Shard, encode_writes};
+use crate::store::{LinkId, Memtable, TableReader};
+use crate::token::{Transfer, TransferId};
+
+/// The size at which a batch is proposed whatever else is in flight.
+const BATCH_BYTES: usize = 256 << 10;
+/// Smaller batches wait while this many entries are uncommitted, so batches grow with the commit latency.
+const PIPELINE_DEPTH: usize = 2;
+
+/// A transfer that a command consumes, and the node that offered it.
+#[derive(Clone, Copy)]
+pub(super) struct Inbound {
+    pub id: TransferId,
+    pub custodian: NodeId,
+}
+
+pub(super) struct StopCompletion {
+    pub inbound: Option<Inbound>,
+    pub destination: ShardId,
+    pub outbound: Transfer,
+    pub state: State,
+    /// The last link of the chain that this stop's checkpoint replaces, if it is worth collecting early.
+    pub superseded_link: Option<(ShardId, LinkId)>,
+}
+
+pub(super) enum Completion {
+    Nothing,
+    Respond(RequestId, Response),
+    RespondWithProgress(RequestId, JobNumber),
+    Launch { request: RequestId, job: JobNumber, packed_inputs: Vec<Bytes> },
+    Stop(StopCompletion),
+    Result(Inbound),
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    pub entry: EntryBuilder,
+    pub overlay: Memtable,
+    pub completions: Vec<Completion>,
+    pub reservations: Vec<Reservation>,
+    /// The index of its entry, once proposed.
+    index: u64,
+}
+
+impl Batch {
+    pub(super) fn add(&mut self, command: &Command<'_>, completion: Completion) {
+        self.entry.add_command(command);
+        self.completions.push(completion);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Proposals {
+    /// In log order; the first `proposed_count` are in the log.
+    batches: VecDeque<Batch>,
+    proposed_count: usize,
+}
+
+impl Proposals {
+    pub(super) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Reads the shard as it will be once every batch is applied.
+    pub(super) fn read<'a>(&'a self, shard: &'a Shard) -> TableReader<'a> {
+        shard.table.read().overlay(self.batches.iter().map(|batch| &batch.overlay))
+    }
+
+    pub(super) fn has_open_batch(&self) -> bool {
+        self.batches.len() > self.proposed_count
+    }
+
+    pub(super) fn open_batch(&mut self) -> &mut Batch {
+        if !self.has_open_batch() || self.batches.back().is_some_and(|batch| batch.entry.len() >= BATCH_BYTES) {
+            self.batches.push_back(Batch::default());
+        }
+        self.batches.back_mut().expect("a batch is open")
+    }
+
+    /// Adds a `Write` command, which may be empty.
+    pub(super) fn add_writes(&mut self, writes: Memtable, completion: Completion) -> &mut Batch {
+        let batch = self.open_batch();
+        batch.add(&Command::Write(encode_writes(&writes, &mut Vec::new())), completion);
+        batch.overlay.absorb(writes);
+        batch
+    }
+
+    pub(super) fn is_next_batch_due(&self) -> bool {
+        let next = self.batches.get(self.proposed_count);
+        next.is_some_and(|batch| self.proposed_count < PIPELINE_DEPTH || batch.entry.len() >= BATCH_BYTES)
+    }
+
+    /// Passes the next batch to `append`, which returns the index of its entry.
+    pub(super) fn propose_next(&mut self, epoch: Epoch, append: impl FnOnce(Vec<u8>) -> u64) {
+        let batch = &mut self.batches[self.proposed_count];
+        batch.index = append(mem::take(&mut batch.entry).build(epoch));
+        self.proposed_count += 1;
+    }
+
+    pub(super) fn take_applied(&mut self, index: u64) -> Batch {
+        let batch = self.batches.pop_front().filter(|batch| batch.index == index);
+        self.proposed_count -= 1;
+        batch.unwrap_or_else(|| panic!("the leader did not propose entry {index} of its own epoch"))
+    }
+
+    pub(super) fn into_completions(self) -> impl Iterator<Item = Completion> {
+        self.batches.into_iter().flat_map(|batch| batch.completions)
+    }
+}

@@ -1,0 +1,168 @@
+//! Rebuilds the state of a transfer that has no ghost, from the links of its custody chain and its launch input.
+//!
+//! A rebuild that fails is simply dropped. Either the transfer was consumed and its links were collected, or a
+//! shard is unavailable; in both cases the next probe decides what happens.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{INPUT_BYTES_MAX, ShardId, unpack};
+use meshvm_vm::State;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::outbox::{Outbox, OutboxKey};
+use crate::context::Context;
+use crate::io::Timestamp;
+use crate::memory::Reservation;
+use crate::message::PayloadId;
+use crate::state::link::{apply_link, get_previous_shard};
+use crate::store::LinkId;
+use crate::token::{Transfer, TransferKind, hash_state};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_COUNT_MAX: u32 = 12;
+
+struct Rebuild {
+    key: OutboxKey,
+    transfer: Transfer,
+    /// The latest first.
+    links: Vec<Bytes>,
+    /// The shard that has the next link to fetch; `None` once the checkpoint is fetched.
+    next_shard: Option<ShardId>,
+    input: Option<Bytes>,
+    next_retry: Timestamp,
+    retry_count: u32,
+    _reservation: Reservation,
+}
+
+impl Rebuild {
+    fn get_next_link(&self) -> Option<(ShardId, PayloadId)> {
+        let (home, serial) = (self.transfer.program.home, self.transfer.program.serial);
+        let stop_index = self.transfer.stop_index.checked_sub(self.links.len() as u32)?;
+        Some((self.next_shard?, PayloadId::Link(LinkId { home, serial, stop_index })))
+    }
+
+    fn get_missing_input(&self) -> Option<(ShardId, PayloadId)> {
+        let (home, serial) = (self.transfer.program.home, self.transfer.program.serial);
+        self.input.is_none().then_some((home, PayloadId::LaunchInput { home, serial }))
+    }
+
+    fn assemble(self) -> Option<State> {
+        let mut image = Vec::new();
+        self.links.iter().rev().try_for_each(|link| apply_link(link, &mut image))?;
+        let state = State { image: image.into(), input: self.input? };
+        (hash_state(&state) == self.transfer.state_hash).then_some(state)
+    }
+}
+
+pub(super) struct Rebuilder {
+    shard: ShardId,
+    /// By home and serial: only a program's latest transfer can still be needed.
+    running: FxHashMap<(ShardId, u64), Rebuild>,
+    queue: VecDeque<OutboxKey>,
+    queued_keys: FxHashSet<OutboxKey>,
+}
+
+impl Rebuilder {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self { shard, running: FxHashMap::default(), queue: VecDeque::new(), queued_keys: FxHashSet::default() }
+    }
+
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.running.is_empty() || !self.queue.is_empty()
+    }
+
+    pub(super) fn enqueue(&mut self, key: OutboxKey) {
+        if self.queued_keys.insert(key) {
+            self.queue.push_back(key);
+        }
+    }
+
+    pub(super) fn cancel(&mut self, transfer: &Transfer) {
+        let program = (transfer.program.home, transfer.program.serial);
+        if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.stop_index <= transfer.stop_index) {
+            self.running.remove(&program);
+        }
+    }
+
+    pub(super) fn start_queued(&mut self, outbox: &Outbox, context: &mut Context) {
+        while context.memory.rebuilds.has_room()
+            && let Some(key) = self.queue.pop_front()
+        {
+            self.queued_keys.remove(&key);
+            let Some(transfer) = outbox.get_transfer(key) else { continue };
+            let program = (transfer.program.home, transfer.program.serial);
+            if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.stop_index >= transfer.stop_index) {
+                continue;
+            }
+            let bytes = size_of::<Rebuild>() + transfer.state_bytes as usize + transfer.chain.delta_bytes as usize;
+            let rebuild = Rebuild {
+                key,
+                transfer,
+                links: Vec::new(),
+                next_shard: Some(self.shard),
+                input: (transfer.kind != TransferKind::Hop { has_input: true }).then(Bytes::new),
+                next_retry: context.now + RETRY_INTERVAL,
+                retry_count: 0,
+                _reservation: context.memory.rebuilds.reserve(bytes),
+            };
+            request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
+            self.running.insert(program, rebuild);
+        }
+    }
+
+    /// Returns the state if `data` completes it.
+    pub(super) fn handle_payload(
+        &mut self,
+        payload: PayloadId,
+        data: Bytes,
+        context: &mut Context,
+    ) -> Option<(OutboxKey, State)> {
+        let (PayloadId::Link(LinkId { home, serial, .. }) | PayloadId::LaunchInput { home, serial }) = payload else {
+            return None;
+        };
+        let rebuild = self.running.get_mut(&(home, serial))?;
+        let is_expected = |request: Option<(ShardId, PayloadId)>| request.is_some_and(|(_, id)| id == payload);
+        if is_expected(rebuild.get_next_link()) {
+            rebuild.next_shard = get_previous_shard(&data);
+            rebuild.links.push(data);
+            (rebuild.next_retry, rebuild.retry_count) = (context.now + RETRY_INTERVAL, 0);
+            request_payloads([rebuild.get_next_link()], self.shard, context);
+        } else if is_expected(rebuild.get_missing_input()) {
+            rebuild.input = unpack(&data, INPUT_BYTES_MAX).ok();
+        }
+        if rebuild.next_shard.is_some() || rebuild.input.is_none() {
+            return None;
+        }
+        let rebuild = self.running.remove(&(home, serial))?;
+        let (key, transfer) = (rebuild.key, rebuild.transfer);
+        let Some(state) = rebuild.assemble() else {
+            context.counters.fenced_states += 1;
+            tracing::error!(shard = %self.shard, ?transfer, "the custody chain does not yield the committed state hash");
+            return None;
+        };
+        context.counters.states_rebuilt += 1;
+        Some((key, state))
+    }
+
+    pub(super) fn tick(&mut self, context: &mut Context) {
+        self.running.retain(|_, rebuild| {
+            if context.now >= rebuild.next_retry {
+                (rebuild.next_retry, rebuild.retry_count) = (context.now + RETRY_INTERVAL, rebuild.retry_count + 1);
+                request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
+            }
+            rebuild.retry_count < RETRY_COUNT_MAX
+        });
+    }
+}
+
+fn request_payloads<const N: usize>(
+    requests: [Option<(ShardId, PayloadId)>; N],
+    reply_to: ShardId,
+    context: &mut Context,
+) {
+    for (shard, payload) in requests.into_iter().flatten() {
+        context.request_payload(shard, payload, reply_to);
+    }
+}

@@ -1,0 +1,44 @@
+//! The protocol core of meshvm: replication, custody transfer and fencing.
+//!
+//! The core has no clock, socket, file or thread. A driver (the real node or the simulator) opens a [`Node`] with
+//! [`Recovery`], feeds it [`Input`]s and carries out its [`Effects`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `store` | A shard's keys and values: memtables over the driver's checkpointed store. |
+//! | `state` | The replicated state machine of a shard, and the commands that change it. |
+//! | `replication` | Raft groups on the shared log, elections, rejoining after a start, snapshots. |
+//! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild. |
+//! | `replica` | Joins the four for one shard. |
+//! | `node` | Dispatches inputs to replicas and schedules their work. |
+
+mod checkpoint;
+mod config;
+mod context;
+mod error;
+mod io;
+mod leader;
+mod liveness;
+mod memory;
+mod message;
+mod metrics;
+mod modules;
+mod node;
+mod recovery;
+mod replica;
+mod replication;
+mod routes;
+mod state;
+mod store;
+mod token;
+
+pub use checkpoint::Checkpoint;
+pub use config::{Config, Identity};
+pub use error::FatalError;
+pub use io::{Effects, Input, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp};
+pub use message::{Lane, PeerMessage};
+pub use node::Node;
+pub use recovery::Recovery;
+
+/// The version of the log records, commands, keys and checkpoints that the core writes.
+pub const DISK_FORMAT_VERSION: u32 = 1;

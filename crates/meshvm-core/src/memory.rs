@@ -1,0 +1,125 @@
+//! The division of a node's memory budget, and the accounting of each part.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// A byte count with a limit. The limit is soft: one item may exceed it, so an item of any size makes progress.
+pub(crate) struct Pool {
+    used: Rc<Cell<usize>>,
+    pub limit: usize,
+}
+
+impl Pool {
+    fn new(limit: usize) -> Self {
+        Self { used: Rc::default(), limit }
+    }
+
+    pub(crate) fn used(&self) -> usize {
+        self.used.get()
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.used() < self.limit
+    }
+
+    pub(crate) fn reserve(&self, bytes: usize) -> Reservation {
+        let mut reservation = Reservation { used: self.used.clone(), bytes: 0 };
+        reservation.grow(bytes);
+        reservation
+    }
+
+    pub(crate) fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        self.has_room().then(|| self.reserve(bytes))
+    }
+}
+
+/// Bytes of a [`Pool`], returned on drop.
+pub(crate) struct Reservation {
+    used: Rc<Cell<usize>>,
+    bytes: usize,
+}
+
+impl Reservation {
+    pub(crate) fn grow(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.used.set(self.used.get() + bytes);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.used.set(self.used.get() - self.bytes);
+    }
+}
+
+pub(crate) struct Memory {
+    /// States that wait to run.
+    pub inbox: Pool,
+    /// The part of the inbox's limit that is promised to states on their way.
+    pub requested_states: Pool,
+    /// The share of `inbox` that one partition may take.
+    pub partition_limit: usize,
+    /// Tokens whose state waits at the sender.
+    pub waiting_tokens: Pool,
+    /// Stops that have yielded.
+    pub suspended_stops: Pool,
+    /// Records and outbound states of stops that are not committed yet.
+    pub uncommitted_stops: Pool,
+    /// Launches and imports that are not committed yet.
+    pub uncommitted_requests: Pool,
+    /// Ghosts whose acknowledgement is expected soon.
+    pub moving_ghosts: Pool,
+    /// Ghosts of transfers to a congested or silent destination.
+    pub waiting_ghosts: Pool,
+    pub rebuilds: Pool,
+    /// Inputs of queued launches, which would otherwise be read back from the log.
+    pub launch_inputs: Pool,
+    /// New programs start only while the programs in motion take less than this.
+    start_limit: usize,
+    /// The size of the active memtables that triggers a checkpoint.
+    pub memtable_limit: usize,
+    /// The size of the active memtables, as of the last step.
+    pub memtable_bytes: usize,
+    /// The unsynced log bytes beyond which appends from leaders are dropped.
+    pub log_backlog_limit: u64,
+}
+
+impl Memory {
+    pub(crate) fn new(budget_bytes: usize) -> Self {
+        let share = |divisor: usize| (budget_bytes / divisor).max(1);
+        Self {
+            inbox: Pool::new(share(8)),
+            requested_states: Pool::new(share(8)),
+            partition_limit: share(48),
+            waiting_tokens: Pool::new(share(32)),
+            suspended_stops: Pool::new(share(16)),
+            uncommitted_stops: Pool::new(share(6)),
+            uncommitted_requests: Pool::new(share(16)),
+            moving_ghosts: Pool::new(share(8)),
+            waiting_ghosts: Pool::new(share(6)),
+            rebuilds: Pool::new(share(32)),
+            launch_inputs: Pool::new(share(16)),
+            start_limit: share(8),
+            memtable_limit: share(6),
+            memtable_bytes: 0,
+            log_backlog_limit: share(4) as u64,
+        }
+    }
+
+    pub(crate) fn can_start_program(&self) -> bool {
+        self.inbox.used() + self.uncommitted_stops.used() + self.moving_ghosts.used() < self.start_limit
+    }
+
+    pub(crate) fn can_request_state(&self) -> bool {
+        self.inbox.used() + self.requested_states.used() < self.inbox.limit
+    }
+
+    pub(crate) fn can_run_stop(&self) -> bool {
+        self.uncommitted_stops.has_room() && !self.are_memtables_full()
+    }
+
+    /// Whether writes must wait for a checkpoint.
+    pub(crate) fn are_memtables_full(&self) -> bool {
+        self.memtable_bytes > self.memtable_limit + self.memtable_limit / 4
+    }
+}

@@ -1,0 +1,162 @@
+//! Messages between nodes.
+
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
+use meshvm_vm::State;
+use serde::{Deserialize, Serialize};
+
+use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
+use crate::store::LinkId;
+use crate::token::{FencingToken, QueueKey, TransferId, measure_state};
+
+/// A generous size for the fixed fields of one item of a message.
+const ITEM_BYTES: usize = 64;
+
+/// The connection that a message takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats and Raft, which must not wait behind program state.
+    Consensus,
+    Transfer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Everything for the Raft groups that two nodes share.
+    Consensus {
+        boot_id: u64,
+        messages: Vec<(ShardId, GroupMessage)>,
+    },
+    /// For the leader of a shard.
+    Custody(ShardId, CustodyMessage),
+    /// Any replica of `shard` answers the leader of `reply_to`, if it has the payload.
+    PayloadRequest {
+        shard: ShardId,
+        reply_to: ShardId,
+        payload: PayloadId,
+    },
+    /// From a receiver to a custodian node: committed transfers, and queues that have no room for more states.
+    Receipts {
+        acknowledgements: Vec<Acknowledgement>,
+        congested_queues: Vec<QueueKey>,
+    },
+    FindLeader(ShardId),
+    /// Answers `FindLeader`, a misdirected message or a fenced offer.
+    Redirect {
+        shard: ShardId,
+        epoch: Epoch,
+        leader: Option<NodeId>,
+    },
+    /// Asks for the keys after `start_after` of the snapshot at `index`, or of a new snapshot.
+    SnapshotRequest {
+        shard: ShardId,
+        index: Option<u64>,
+        start_after: Vec<u8>,
+    },
+    SnapshotChunk(ShardId, SnapshotChunk),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum GroupMessage {
+    Raft(RaftMessage),
+    /// Only a leader sends `committed`.
+    Heartbeat {
+        epoch: Epoch,
+        committed: Option<EntryId>,
+    },
+    /// The sender's boot id is the nonce.
+    RejoinQuery,
+    RejoinAnswer(RejoinAnswer),
+    /// The leader no longer has the entries up to `compacted`, and the follower may need them.
+    SnapshotOffer {
+        epoch: Epoch,
+        compacted: EntryId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CustodyMessage {
+    Offer(FencingToken, State),
+    /// Offers without state, all from one source shard and epoch.
+    Probe(Vec<FencingToken>),
+    /// The receiver has room for the state of this transfer.
+    StateRequest {
+        destination: ShardId,
+        sequence: u64,
+    },
+    PayloadResponse {
+        payload: PayloadId,
+        data: Bytes,
+    },
+    /// A later checkpoint is committed, so this link and its predecessors are garbage.
+    DropLink(LinkId),
+}
+
+/// Names committed data that another shard may read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum PayloadId {
+    Link(LinkId),
+    LaunchInput {
+        home: ShardId,
+        serial: u64,
+    },
+    JobDefinition(JobNumber),
+    /// The serials of the programs that have their result at `home`.
+    FinishedSerials {
+        home: ShardId,
+    },
+}
+
+/// `destination` has committed the transfer `id`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Acknowledgement {
+    pub destination: ShardId,
+    pub id: TransferId,
+}
+
+impl GroupMessage {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        ITEM_BYTES + if let Self::Raft(message) = self { message.entry_bytes() } else { 0 }
+    }
+}
+
+impl PeerMessage {
+    pub fn lane(&self) -> Lane {
+        if matches!(self.0, Body::Consensus { .. }) { Lane::Consensus } else { Lane::Transfer }
+    }
+
+    /// The approximate encoded size.
+    pub fn estimate_bytes(&self) -> usize {
+        ITEM_BYTES
+            + match &self.0 {
+                Body::Consensus { messages, .. } => messages.iter().map(|(_, message)| message.estimate_bytes()).sum(),
+                Body::Custody(_, CustodyMessage::Offer(_, state)) => measure_state(state),
+                Body::Custody(_, CustodyMessage::Probe(tokens)) => tokens.len() * ITEM_BYTES,
+                Body::Custody(_, CustodyMessage::PayloadResponse { data, .. }) => data.len(),
+                Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
+                Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
+                _ => 0,
+            }
+    }
+
+    /// A name for traces and for tests that drop one kind of message.
+    pub fn kind(&self) -> &'static str {
+        match &self.0 {
+            Body::Consensus { .. } => "consensus",
+            Body::Custody(_, CustodyMessage::Offer(..)) => "offer",
+            Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
+            Body::Custody(_, CustodyMessage::StateRequest { .. }) => "state_request",
+            Body::PayloadRequest { .. } => "payload_request",
+            Body::Custody(_, CustodyMessage::PayloadResponse { .. }) => "payload_response",
+            Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",
+            Body::Receipts { .. } => "receipts",
+            Body::FindLeader(_) => "find_leader",
+            Body::Redirect { .. } => "redirect",
+            Body::SnapshotRequest { .. } => "snapshot_request",
+            Body::SnapshotChunk(..) => "snapshot_chunk",
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Counters of what a node has done since it started.
+
+use std::collections::BTreeMap;
+
+macro_rules! define_counters {
+    ($($(#[$documentation:meta])* $name:ident,)*) => {
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $($(#[$documentation])* pub $name: u64,)*
+        }
+
+        impl Counters {
+            pub(crate) fn to_map(&self) -> BTreeMap<String, u64> {
+                [$((stringify!($name).to_owned(), self.$name),)*].into()
+            }
+        }
+    };
+}
+
+define_counters! {
+    programs_launched,
+    /// Stops on a partition that this node executed and saw committed.
+    stops_committed,
+    results_committed,
+    entries_proposed,
+    entry_bytes_proposed,
+    link_bytes_proposed,
+    states_sent,
+    state_bytes_sent,
+    /// States that arrived when the inbox had no room; their tokens were kept.
+    states_deferred,
+    states_requested,
+    states_rebuilt,
+    ghosts_evicted,
+    tokens_probed,
+    /// Outbox entries that this node took over as a new leader.
+    transfers_revived,
+    /// Offers of a transfer that was already admitted or consumed.
+    duplicate_offers,
+    /// Offers and results from an epoch that is known to be over.
+    fenced_offers,
+    /// Log entries from a deposed leader.
+    fenced_entries,
+    /// Stops that this node executed and discarded because it lost leadership before it saw them committed.
+    fenced_stops,
+    /// Commands ignored when applied, because their epoch or inbound transfer was invalid.
+    fenced_commands,
+    /// States whose hash differed from their token's.
+    fenced_states,
+    links_collected,
+    elections_started,
+    leaderships_gained,
+    leaderships_transferred,
+    checkpoints_written,
+    snapshots_installed,
+    requests_refused_busy,
+}

@@ -1,0 +1,56 @@
+//! A bounded cache of verified modules, by job. The home shards hold the durable copies.
+
+use std::sync::Arc;
+
+use meshvm_protocol::{Budget, JobDefinition, JobNumber};
+use meshvm_vm::{LoadError, Module};
+use rustc_hash::FxHashMap;
+
+const JOB_COUNT_MAX: usize = 1024;
+const ENCODED_BYTES_MAX: usize = 4 << 20;
+
+#[derive(Clone)]
+pub(crate) struct LoadedJob {
+    pub module: Arc<Module>,
+    pub budget: Budget,
+}
+
+struct CachedJob {
+    job: LoadedJob,
+    encoded_bytes: usize,
+    last_use: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ModuleCache {
+    jobs: FxHashMap<JobNumber, CachedJob>,
+    encoded_bytes: usize,
+    use_count: u64,
+}
+
+impl ModuleCache {
+    pub(crate) fn get(&mut self, number: JobNumber) -> Option<LoadedJob> {
+        let cached = self.jobs.get_mut(&number)?;
+        self.use_count += 1;
+        cached.last_use = self.use_count;
+        Some(cached.job.clone())
+    }
+
+    pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
+        let job = LoadedJob { module: Arc::new(Module::load(&definition.module)?), budget: definition.budget };
+        self.remove(number);
+        while (self.jobs.len() >= JOB_COUNT_MAX || self.encoded_bytes > ENCODED_BYTES_MAX)
+            && let Some((&least_recent, _)) = self.jobs.iter().min_by_key(|(_, cached)| cached.last_use)
+        {
+            self.remove(least_recent);
+        }
+        let encoded_bytes = definition.module.len();
+        self.encoded_bytes += encoded_bytes;
+        self.jobs.insert(number, CachedJob { job: job.clone(), encoded_bytes, last_use: self.use_count });
+        Ok(job)
+    }
+
+    fn remove(&mut self, number: JobNumber) {
+        self.encoded_bytes -= self.jobs.remove(&number).map_or(0, |cached| cached.encoded_bytes);
+    }
+}

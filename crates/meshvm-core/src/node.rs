@@ -1,0 +1,283 @@
+//! A node: it dispatches inputs to its replicas and schedules their work.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_protocol::{NodeId, NodeStatus, Request, RequestError, Response, ShardId};
+
+use crate::checkpoint::Checkpointer;
+use crate::context::Context;
+use crate::error::FatalError;
+use crate::io::{Effects, Input, RequestId, Timestamp};
+use crate::message::Body;
+use crate::replica::Replica;
+
+/// The resolution of all timeouts while any is pending.
+const TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a congested queue gets tokens instead of states after its last complaint.
+const CONGESTION_DURATION: Duration = Duration::from_millis(100);
+/// The work that one step spends on queued stops, in gas.
+const STEP_GAS: u64 = 400_000;
+
+pub struct Node {
+    replicas: BTreeMap<ShardId, Replica>,
+    checkpointer: Checkpointer,
+    context: Context,
+    /// What the last step asked the driver for.
+    deadline: Timestamp,
+    next_tick: Timestamp,
+    next_heartbeat: Timestamp,
+    /// The last shard that was first to run, so that shards take turns at the step's budget.
+    last_first_shard: ShardId,
+}
+
+impl Node {
+    pub(crate) fn new(replicas: BTreeMap<ShardId, Replica>, checkpointer: Checkpointer, context: Context) -> Self {
+        let now = context.now;
+        Self {
+            replicas,
+            checkpointer,
+            context,
+            deadline: now,
+            next_tick: now,
+            next_heartbeat: now,
+            last_first_shard: ShardId::METADATA,
+        }
+    }
+
+    /// Takes one input. The driver passes everything that is queued, then calls [`Node::step`].
+    pub fn handle(&mut self, now: Timestamp, input: Input) -> Result<(), FatalError> {
+        self.advance_clock(now);
+        let context = &mut self.context;
+        match input {
+            Input::Message { sender, message } if context.map.members.contains_key(&sender) => {
+                context.routes.record_message(sender, now);
+                self.handle_message(sender, message.0)?;
+            }
+            Input::Message { sender, .. } => tracing::warn!(%sender, "dropped a message from an unknown node"),
+            Input::Request { id, request } => self.handle_request(id, request)?,
+            Input::LogSynced(position) => context.record_sync(position),
+            Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
+            Input::PeerUnreachable(node) => {
+                self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
+            }
+        }
+        Ok(())
+    }
+
+    /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
+    pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
+        self.advance_clock(now);
+        if now >= self.next_tick || now >= self.next_heartbeat {
+            self.tick()?;
+        }
+        for replica in self.replicas.values_mut() {
+            replica.advance(&mut self.context)?;
+        }
+        self.handle_local_messages()?;
+        let has_more_work = self.run_programs()?;
+        for replica in self.replicas.values_mut() {
+            if let Some(leader) = &mut replica.leader {
+                leader.finish_step(&mut replica.group, &mut self.context);
+            }
+            replica.advance(&mut self.context)?;
+        }
+        let context = &mut self.context;
+        if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
+            effects.checkpoint = Some(checkpoint);
+        }
+        context.drain_effects(effects);
+
+        self.deadline = if has_more_work || !context.local_messages.is_empty() {
+            now
+        } else if context.needs_tick() || self.replicas.values().any(|replica| replica.needs_tick(context)) {
+            self.next_tick.min(self.next_heartbeat)
+        } else {
+            self.next_heartbeat
+        };
+        Ok(self.deadline)
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let (context, memory) = (&self.context, &self.context.memory);
+        let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
+        let gauges = [
+            ("ghost_bytes", (memory.moving_ghosts.used() + memory.waiting_ghosts.used()) as u64),
+            ("inbox_bytes", (memory.inbox.used() + memory.requested_states.used()) as u64),
+            ("uncommitted_bytes", (memory.uncommitted_stops.used() + memory.uncommitted_requests.used()) as u64),
+            ("suspended_stop_bytes", memory.suspended_stops.used() as u64),
+            ("memtable_bytes", memory.memtable_bytes as u64),
+            ("unsynced_log_bytes", context.log.end() - context.synced_position),
+            ("outbox_length", sum(|replica| replica.shard.ledger.count_unacknowledged())),
+            ("stored_links", sum(|replica| replica.shard.ledger.link_counts.values().sum())),
+            (
+                "waiting_tokens",
+                sum(|replica| replica.leader.as_ref().map_or(0, |leader| leader.count_waiting_tokens() as u64)),
+            ),
+            ("led_shards", sum(|replica| replica.leader.is_some().into())),
+        ];
+        NodeStatus {
+            node: context.node,
+            replicas: self.replicas.values().map(|replica| replica.get_status(context)).collect(),
+            counters: context.counters.to_map(),
+            gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
+        }
+    }
+
+    fn advance_clock(&mut self, now: Timestamp) {
+        if now > self.context.now {
+            let was_paused = self.context.liveness.record_step(now, self.deadline);
+            self.context.set_clock(now, was_paused);
+            if was_paused {
+                self.replicas.values_mut().for_each(|replica| replica.group.restart_timeouts(now));
+            }
+        }
+    }
+
+    fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
+        let response = match request {
+            Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
+            Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
+            Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
+                Some(replica) => return replica.handle_request(id, request, &mut self.context),
+                None if self.context.has_shard(shard) => {
+                    let leader = Some(self.context.routes.get(shard, &self.context.map).leader);
+                    Response::Error(RequestError::NotLeader { shard, leader })
+                }
+                None => Response::Error(RequestError::Invalid(format!("the cluster has no shard {shard}"))),
+            },
+        };
+        self.context.respond(id, response);
+        Ok(())
+    }
+
+    fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
+        let (replicas, context) = (&mut self.replicas, &mut self.context);
+        match body {
+            Body::Consensus { boot_id, messages } => {
+                if context.liveness.record_message(sender, boot_id, context.now) {
+                    replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
+                }
+                for (shard, message) in messages {
+                    if let Some(replica) = replicas.get_mut(&shard) {
+                        replica.handle_group_message(sender, boot_id, message, context);
+                    }
+                }
+            }
+            Body::Custody(shard, message) => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.handle_custody_message(sender, message, context)?;
+                }
+            }
+            Body::PayloadRequest { shard, reply_to, payload } => {
+                if let Some(replica) = replicas.get(&shard) {
+                    replica.serve_payload(sender, reply_to, payload, context)?;
+                }
+            }
+            Body::Receipts { acknowledgements, congested_queues } => {
+                for acknowledgement in acknowledgements {
+                    if let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&acknowledgement.id.source) {
+                        leader.handle_acknowledgement(acknowledgement, context.now);
+                    }
+                }
+                let expiry = context.now + CONGESTION_DURATION;
+                context.congested_queues.extend(congested_queues.into_iter().map(|queue| (queue, expiry)));
+            }
+            Body::FindLeader(shard) => {
+                if let Some(replica) = replicas.get(&shard) {
+                    context.send(sender, replica.create_redirect(context));
+                }
+            }
+            Body::Redirect { shard, .. } if !context.has_shard(shard) => {}
+            Body::Redirect { shard, leader: None, .. } => {
+                context.routes.refute_leader(shard, sender, &context.map, context.now)
+            }
+            Body::Redirect { shard, epoch, leader: Some(leader) } => {
+                context.routes.learn_leader(shard, epoch, leader, &context.map);
+                if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.is_leader()) {
+                    replica.group.observe_epoch(epoch);
+                    replica.check_leadership(context);
+                }
+            }
+            Body::SnapshotRequest { shard, index, start_after } => {
+                if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.has_peer(sender)) {
+                    replica.snapshots.serve_request(sender, index, start_after, &replica.shard, context)?;
+                }
+            }
+            Body::SnapshotChunk(shard, chunk) => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.handle_snapshot_chunk(sender, chunk, context);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the messages that the node has sent to itself so far, and the route changes.
+    fn handle_local_messages(&mut self) -> Result<(), FatalError> {
+        for body in std::mem::take(&mut self.context.local_messages) {
+            self.handle_message(self.context.node, body)?;
+        }
+        let changed_shards = self.context.routes.take_changed();
+        if !changed_shards.is_empty() {
+            for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+                leader.handle_route_changes(&changed_shards, &mut self.context);
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> Result<(), FatalError> {
+        let context = &mut self.context;
+        let now = context.now;
+        self.next_tick = now + TICK_INTERVAL;
+        for replica in self.replicas.values_mut() {
+            replica.tick(context)?;
+        }
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now + context.config.heartbeat_interval;
+            self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
+        }
+        for shard in context.routes.poll_watches(&context.map, now) {
+            for node in context.map.get_replicas(shard).to_vec() {
+                context.send(node, Body::FindLeader(shard));
+            }
+        }
+        context.congested_queues.retain(|_, expiry| *expiry > now);
+        context.send_receipts();
+        Ok(())
+    }
+
+    /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
+    fn run_programs(&mut self) -> Result<bool, FatalError> {
+        let context = &mut self.context;
+        let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
+        let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
+        leaders.rotate_left(first_index);
+        self.last_first_shard = leaders.first().map_or(ShardId::METADATA, |(_, shard)| shard.id);
+
+        let mut has_started_programs = false;
+        for (leader, shard) in &mut leaders {
+            has_started_programs |= leader.start_programs(shard, context)?;
+        }
+        let mut gas = 0;
+        loop {
+            let gas_before_round = gas;
+            for (leader, shard) in &mut leaders {
+                if gas < STEP_GAS && context.memory.can_run_stop() {
+                    gas += leader.run_next_stop(shard, context)?;
+                }
+            }
+            if gas == gas_before_round {
+                break;
+            }
+        }
+        for (leader, shard) in &mut leaders {
+            if !context.memory.can_run_stop() || leader.run_suspended_stop(shard, context)? {
+                break;
+            }
+        }
+        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops());
+        Ok(has_started_programs || (has_runnable_stops && context.memory.can_run_stop()))
+    }
+}

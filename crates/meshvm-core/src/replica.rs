@@ -1,0 +1,200 @@
+//! One shard on one node: its Raft group, its applied state and, while it leads, its `Leader`.
+
+use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
+
+use crate::context::Context;
+use crate::error::{Result, encode};
+use crate::io::RequestId;
+use crate::leader::{Leader, create_busy_error};
+use crate::message::{Body, CustodyMessage, GroupMessage, PayloadId};
+use crate::replication::{Group, SnapshotChunk, Snapshots};
+use crate::state::{Applied, Shard};
+use crate::store::{Table, keys};
+
+/// Where an installed snapshot is. The replica acknowledges nothing until a checkpoint has made it durable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Durable,
+    NeedsCheckpoint,
+    InCheckpoint,
+}
+
+pub(crate) struct Replica {
+    pub group: Group,
+    pub shard: Shard,
+    pub leader: Option<Leader>,
+    pub snapshots: Snapshots,
+    pub durability: Durability,
+}
+
+impl Replica {
+    pub(crate) fn new(group: Group, shard: Shard) -> Self {
+        Self { group, shard, leader: None, snapshots: Snapshots::default(), durability: Durability::Durable }
+    }
+
+    /// The shard's table, and that of a snapshot which is being copied.
+    pub(crate) fn iter_tables(&mut self) -> impl Iterator<Item = &mut Table> {
+        [&mut self.shard.table].into_iter().chain(self.snapshots.get_download_table())
+    }
+
+    /// Ends the leader's work as soon as its epoch has ended. Call after anything that can change the Raft role.
+    pub(crate) fn check_leadership(&mut self, context: &mut Context) {
+        if let Some(leader) =
+            self.leader.take_if(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
+        {
+            leader.resign(self.group.get_leader(context), context);
+        }
+    }
+
+    /// Returns the leader if it may start new work.
+    pub(crate) fn get_working_leader(&mut self) -> Option<(&mut Leader, &Shard)> {
+        self.leader.as_mut().filter(|_| !self.group.is_handing_over()).map(|leader| (leader, &self.shard))
+    }
+
+    pub(crate) fn handle_group_message(
+        &mut self,
+        sender: NodeId,
+        boot_id: u64,
+        message: GroupMessage,
+        context: &mut Context,
+    ) {
+        if self.durability != Durability::Durable || !self.group.has_peer(sender) {
+            return;
+        }
+        if let Some(source) = self.group.handle_message(sender, boot_id, message, context) {
+            self.snapshots.begin_download(source, self.shard.id, context);
+        }
+        self.check_leadership(context);
+    }
+
+    pub(crate) fn handle_snapshot_chunk(&mut self, sender: NodeId, chunk: SnapshotChunk, context: &mut Context) {
+        let Some(mut shard) = self.snapshots.handle_chunk(sender, chunk, &self.shard, context) else { return };
+        // If the log has the snapshot's entry, the entries after it may be acknowledged, and must be kept.
+        if !self.group.contains(shard.applied) {
+            tracing::info!(shard = %shard.id, index = shard.applied.index, "installing a snapshot");
+            context.counters.snapshots_installed += 1;
+            self.group.reset_to_snapshot(shard.applied, context);
+            self.check_leadership(context);
+            self.durability = Durability::NeedsCheckpoint;
+            std::mem::swap(&mut self.shard, &mut shard);
+        }
+        context.tables.dropped.push(shard.table.id);
+    }
+
+    /// Says who serves the shard, as far as this replica knows.
+    pub(crate) fn create_redirect(&self, context: &Context) -> Body {
+        let leader = self.group.get_leader(context).filter(|&leader| leader != context.node || self.leader.is_some());
+        Body::Redirect { shard: self.shard.id, epoch: self.group.epoch(), leader }
+    }
+
+    pub(crate) fn handle_custody_message(
+        &mut self,
+        sender: NodeId,
+        message: CustodyMessage,
+        context: &mut Context,
+    ) -> Result<()> {
+        match &mut self.leader {
+            Some(leader) => leader.handle_message(sender, message, &self.shard, context)?,
+            None => context.send(sender, self.create_redirect(context)),
+        }
+        Ok(())
+    }
+
+    /// Any replica may answer, because what it has applied is committed. It stays silent if it lacks the payload.
+    pub(crate) fn serve_payload(
+        &self,
+        sender: NodeId,
+        reply_to: ShardId,
+        payload: PayloadId,
+        context: &mut Context,
+    ) -> Result<()> {
+        let read = |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.log)).transpose();
+        let data = match payload {
+            PayloadId::Link(link) => read(&keys::link(link))?,
+            PayloadId::JobDefinition(job) => read(&keys::job_definition(job))?,
+            PayloadId::LaunchInput { serial, .. } => read(&keys::launch_input(serial))?,
+            PayloadId::FinishedSerials { .. } => Some(encode(&self.shard.ledger.finished_serials).into()),
+        };
+        if let Some(data) = data {
+            context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));
+        }
+        if self.leader.is_none() {
+            context.send(sender, self.create_redirect(context));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_request(&mut self, id: RequestId, request: ShardRequest, context: &mut Context) -> Result<()> {
+        let shard = self.shard.id;
+        if let Some((leader, shard)) = self.get_working_leader() {
+            return leader.handle_request(id, request, shard, context);
+        }
+        let error = if self.group.is_leader() {
+            create_busy_error(format!("shard {shard} is changing its leader"))
+        } else {
+            RequestError::NotLeader { shard, leader: self.group.get_leader(context) }
+        };
+        context.refuse(id, error);
+        Ok(())
+    }
+
+    pub(crate) fn tick(&mut self, context: &mut Context) -> Result<()> {
+        self.snapshots.tick(self.shard.id, context);
+        if self.durability == Durability::Durable {
+            self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), context);
+            self.check_leadership(context);
+        }
+        self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(&self.shard, context))
+    }
+
+    pub(crate) fn needs_tick(&self, context: &Context) -> bool {
+        self.group.needs_tick(context)
+            || self.snapshots.is_downloading()
+            || self.leader.as_ref().is_some_and(Leader::needs_tick)
+    }
+
+    /// Flushes the Raft group and applies the entries that are committed and durable.
+    pub(crate) fn advance(&mut self, context: &mut Context) -> Result<()> {
+        let applicable_index = self.group.flush(context)?;
+        while self.shard.applied.index < applicable_index {
+            let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
+            context.counters.fenced_commands +=
+                outcomes.iter().filter(|&&outcome| outcome == Applied::Fenced).count() as u64;
+            match &mut self.leader {
+                Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
+                None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
+                    self.leader = Some(Leader::new(&self.shard, self.group.epoch(), context));
+                }
+                None => {}
+            }
+        }
+        if self.durability == Durability::Durable {
+            self.group.record_applied(self.shard.applied);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_status(&self, context: &Context) -> ReplicaStatus {
+        let is_copying = self.snapshots.is_downloading() || self.durability != Durability::Durable;
+        let role = match &self.leader {
+            Some(_) => ReplicaRole::Leader,
+            None if is_copying || !self.group.has_caught_up() => ReplicaRole::Recovering,
+            None if self.group.is_follower() => ReplicaRole::Follower,
+            None => ReplicaRole::Candidate,
+        };
+        ReplicaStatus {
+            shard: self.shard.id,
+            role,
+            epoch: self.group.epoch(),
+            leader: self.group.get_leader(context),
+            applied_index: self.shard.applied.index,
+            stop_count: self.shard.stop_count,
+            outbox_length: self.shard.ledger.count_unacknowledged(),
+            problem: if is_copying {
+                Some("copying a snapshot".to_owned())
+            } else {
+                self.group.describe_problem(context)
+            },
+        }
+    }
+}

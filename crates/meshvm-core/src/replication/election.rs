@@ -1,0 +1,197 @@
+//! When a replica campaigns, votes, resigns, or hands its leadership back to the preferred replica.
+
+use std::time::Duration;
+
+use meshvm_protocol::{Epoch, NodeId};
+use raft::{INVALID_ID, StateRole};
+
+use super::wire::RaftKind;
+use super::{Group, RaftMessage};
+use crate::context::Context;
+use crate::io::Timestamp;
+
+/// Between the campaigns of consecutive replicas after a failure, so that they rarely split the vote.
+const FAILOVER_STAGGER: Duration = Duration::from_millis(40);
+/// The same after a start, long enough for the preferred replica to win.
+const STARTUP_STAGGER: Duration = Duration::from_millis(400);
+const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(60);
+const BACKOFF_DOUBLING_COUNT_MAX: u32 = 4;
+/// How long a log sync may take, while followers commit, before the leader gives up.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The minimum time between two leadership changes of a shard that no failure forced.
+const LEADER_DWELL_TIME: Duration = Duration::from_secs(2);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The number of entries by which the preferred replica may lag when a handover begins.
+const HANDOVER_LAG_MAX: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// `None` if the leader is unknown or known to be gone.
+    last_leader_contact: Option<Timestamp>,
+    next_campaign: Timestamp,
+    /// The last epoch in which this replica was seen as a candidate or as the leader.
+    observed_role: Option<(Epoch, StateRole)>,
+    failed_campaign_count: u32,
+    next_handover: Timestamp,
+    handover_deadline: Option<Timestamp>,
+}
+
+impl Election {
+    pub(super) fn record_leader_contact(&mut self, now: Timestamp) {
+        self.last_leader_contact = Some(now);
+        self.next_campaign = now;
+        self.failed_campaign_count = 0;
+    }
+}
+
+impl Group {
+    /// The index of `node` among the shard's replicas.
+    fn get_rank(&self, node: NodeId, context: &Context) -> u32 {
+        context.map.get_replicas(self.shard).iter().take_while(|&&replica| replica != node).count() as u32
+    }
+
+    fn get_leader_silence(&self, now: Timestamp) -> Duration {
+        self.election.last_leader_contact.map_or(Duration::MAX, |contact| now - contact)
+    }
+
+    /// Returns the leader, unless it is suspected.
+    pub(crate) fn get_leader(&self, context: &Context) -> Option<NodeId> {
+        let leader_id = self.raw.raft.leader_id;
+        let is_trusted = self.is_leader() || self.get_leader_silence(context.now) <= context.liveness.get_timeout();
+        (leader_id != INVALID_ID && is_trusted).then_some(NodeId(leader_id as u32))
+    }
+
+    pub(super) fn schedule_first_campaign(&mut self, context: &Context) {
+        self.election.next_campaign = context.now + STARTUP_STAGGER * self.get_rank(context.node, context);
+    }
+
+    /// Skips the timeout if `node` is the leader, because it has stopped or resigned.
+    pub(crate) fn suspect_node(&mut self, node: NodeId, context: &Context) {
+        if self.raw.raft.leader_id == u64::from(node.0) && self.election.last_leader_contact.take().is_some() {
+            self.election.next_campaign = context.now + FAILOVER_STAGGER * self.get_rank(context.node, context);
+        }
+    }
+
+    /// This node could not hear the leader while it was paused, so the silence proves nothing.
+    pub(crate) fn restart_timeouts(&mut self, now: Timestamp) {
+        self.election.last_leader_contact = self.election.last_leader_contact.map(|_| now);
+    }
+
+    pub(super) fn may_campaign(&self, context: &Context) -> bool {
+        let has_complete_log = self.floor.is_none_or(|floor| self.get_last_entry() >= floor);
+        self.rejoin.is_none() && has_complete_log && context.get_sync_delay() < DISK_STALL_TIMEOUT
+    }
+
+    pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
+        let has_live_leader =
+            self.is_leader() || self.get_leader_silence(context.now) < context.config.election_timeout * 2 / 3;
+        self.floor.is_none_or(|floor| request.position >= floor)
+            && !(request.kind == RaftKind::PreVote && has_live_leader)
+    }
+
+    /// Gives a candidate that this replica has supported the time to win.
+    pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
+        let timeout = context.liveness.get_timeout();
+        let delay = if kind == RaftKind::Vote { 2 * timeout } else { timeout / 2 };
+        self.election.next_campaign = self.election.next_campaign.max(context.now + delay);
+        let is_outranked = self.get_rank(candidate, context) < self.get_rank(context.node, context);
+        if self.raw.raft.state == StateRole::PreCandidate && is_outranked {
+            self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
+        }
+    }
+
+    /// Whether `tick` has a deadline that is closer than the next heartbeat.
+    pub(crate) fn needs_tick(&self, context: &Context) -> bool {
+        let is_leader_late = self.get_leader_silence(context.now) > 2 * context.config.heartbeat_interval;
+        if self.is_leader() { self.is_handing_over() } else { is_leader_late && self.rejoin.is_none() }
+    }
+
+    /// `is_drained` tells whether all of the leader's proposals are committed.
+    pub(crate) fn tick(&mut self, is_drained: bool, context: &mut Context) {
+        self.observe_role(context);
+        if self.is_leader() {
+            self.tick_handover(is_drained, context);
+            return self.check_leader_health(context);
+        }
+        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * self.get_rank(context.node, context);
+        if self.get_leader_silence(context.now) > timeout
+            && context.now >= self.election.next_campaign
+            && self.may_campaign(context)
+        {
+            self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
+            self.raw.campaign().expect("a voter can campaign");
+        }
+    }
+
+    /// Starts the timers of a role that raft-rs has entered since the last tick.
+    fn observe_role(&mut self, context: &mut Context) {
+        let role = (self.epoch(), self.raw.raft.state);
+        if self.election.observed_role.replace(role) == Some(role) {
+            return;
+        }
+        self.election.handover_deadline = None;
+        match role.1 {
+            StateRole::Candidate => {
+                context.counters.elections_started += 1;
+                // Votes wait for two disks, and a retry discards them, so the timeout grows until it is enough.
+                let factor = 1 << self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);
+                let timeout = context.liveness.get_timeout() * factor;
+                self.election.next_campaign = context.now + timeout + context.draw_jitter(timeout);
+                self.election.failed_campaign_count += 1;
+            }
+            StateRole::Leader => {
+                self.election.failed_campaign_count = 0;
+                self.election.next_handover = context.now + LEADER_DWELL_TIME;
+            }
+            StateRole::Follower | StateRole::PreCandidate => {}
+        }
+    }
+
+    /// Resigns if no follower is heard, or if the followers commit what this node's disk does not sync.
+    fn check_leader_health(&mut self, context: &Context) {
+        let has_quorum = self.peers.iter().any(|peer| context.liveness.is_alive(peer.node, context.now));
+        let log = &self.raw.raft.raft_log;
+        let is_disk_stalled = log.committed > log.persisted && context.get_sync_delay() > DISK_STALL_TIMEOUT;
+        if !has_quorum || is_disk_stalled {
+            tracing::warn!(shard = %self.shard, epoch = %self.epoch(), has_quorum, is_disk_stalled, "resigning");
+            self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
+            self.election.last_leader_contact = None;
+            self.election.next_campaign = context.now + context.liveness.get_timeout();
+        }
+    }
+
+    /// During a handover the leader starts no new work.
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.is_leader() && self.election.handover_deadline.is_some()
+    }
+
+    fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {
+        let (now, preferred) = (context.now, context.map.get_replicas(self.shard)[0]);
+        if preferred == context.node {
+            return;
+        }
+        let raft = &mut self.raw.raft;
+        match self.election.handover_deadline {
+            Some(deadline) if now > deadline => {
+                raft.abort_leader_transfer();
+                self.election.handover_deadline = None;
+                self.election.next_handover = now + 5 * LEADER_DWELL_TIME;
+            }
+            Some(_) if is_drained && raft.lead_transferee.is_none() => {
+                context.counters.leaderships_transferred += 1;
+                self.raw.transfer_leader(preferred.0.into());
+            }
+            Some(_) => {}
+            None => {
+                let matched = raft.prs().get(preferred.0.into()).map_or(0, |progress| progress.matched);
+                if now >= self.election.next_handover
+                    && matched > 0
+                    && matched + HANDOVER_LAG_MAX >= raft.raft_log.committed
+                    && context.liveness.is_stable_for(preferred, LEADER_DWELL_TIME, now)
+                {
+                    self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT);
+                }
+            }
+        }
+    }
+}

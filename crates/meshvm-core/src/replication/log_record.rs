@@ -1,0 +1,41 @@
+//! The records of the write-ahead log.
+
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::EntryId;
+use crate::context::SharedLog;
+use crate::error::encode;
+use crate::io::LogPosition;
+
+/// What a replica has promised in elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub epoch: Epoch,
+    pub candidate: Option<NodeId>,
+    /// The replica may have acknowledged entries up to this one before it lost them (see `rejoin`).
+    pub floor: Option<EntryId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LogRecord {
+    /// The entry's data follows. Replay applies the entries up to `committed_index`.
+    Entry {
+        shard: ShardId,
+        id: EntryId,
+        committed_index: u64,
+    },
+    Vote {
+        shard: ShardId,
+        vote: Vote,
+    },
+}
+
+impl LogRecord {
+    /// Returns the position of `data`.
+    pub(super) fn append_to(&self, log: &SharedLog, data: Bytes) -> LogPosition {
+        let header = encode(self);
+        log.0.borrow_mut().append(&header, data) + header.len() as u64
+    }
+}

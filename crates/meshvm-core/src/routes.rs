@@ -1,0 +1,109 @@
+//! What a node knows about the leaders of all shards.
+//!
+//! Routes are learned from offers and redirects, never from the metadata shard. The highest epoch seen for a
+//! shard is also the fence: an offer from a lower epoch comes from a zombie.
+
+use std::mem;
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, Epoch, NodeId, ShardId};
+use rustc_hash::FxHashMap;
+
+use crate::io::Timestamp;
+
+/// The silence of a presumed leader after which the shard's replicas are asked for the leader.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
+const QUERY_INTERVAL: Duration = Duration::from_millis(50);
+/// A sender that still needs the shard after this long starts a new watch with its next retry.
+const WATCH_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub leader: NodeId,
+    pub epoch: Epoch,
+    /// `leader` has said that it does not serve the shard.
+    is_refuted: bool,
+}
+
+/// A shard whose presumed leader owes this node a sign of life.
+struct Watch {
+    started: Timestamp,
+    next_query: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Routes {
+    learned: FxHashMap<ShardId, Route>,
+    watches: FxHashMap<ShardId, Watch>,
+    last_heard: FxHashMap<NodeId, Timestamp>,
+    /// The shards whose leader has changed since `take_changed`.
+    changed: Vec<ShardId>,
+}
+
+impl Routes {
+    /// `shard` must exist in `map`.
+    pub(crate) fn get(&self, shard: ShardId, map: &ClusterMap) -> Route {
+        let get_default = || Route { leader: map.get_replicas(shard)[0], epoch: Epoch(0), is_refuted: false };
+        self.learned.get(&shard).copied().unwrap_or_else(get_default)
+    }
+
+    pub(crate) fn record_message(&mut self, sender: NodeId, now: Timestamp) {
+        self.last_heard.insert(sender, now);
+    }
+
+    /// Records that `leader` leads `shard` in `epoch`, unless a later epoch is known.
+    pub(crate) fn learn_leader(&mut self, shard: ShardId, epoch: Epoch, leader: NodeId, map: &ClusterMap) {
+        let old = self.get(shard, map);
+        let is_current = (old.epoch, old.leader, old.is_refuted) == (epoch, leader, false);
+        if epoch < old.epoch || is_current || !map.get_replicas(shard).contains(&leader) {
+            return;
+        }
+        self.learned.insert(shard, Route { leader, epoch, is_refuted: false });
+        // The first confirmation of the preferred leader means that nothing sent so far was misdirected.
+        if old.leader != leader || old.is_refuted || old.epoch != Epoch(0) {
+            self.changed.push(shard);
+        }
+    }
+
+    /// Records that `sender` knows no serving leader of `shard`.
+    pub(crate) fn refute_leader(&mut self, shard: ShardId, sender: NodeId, map: &ClusterMap, now: Timestamp) {
+        let route = self.get(shard, map);
+        if route.leader == sender {
+            self.learned.insert(shard, Route { is_refuted: true, ..route });
+            self.watches.entry(shard).or_insert(Watch { started: now, next_query: now });
+        }
+    }
+
+    /// Records that a message was sent to the presumed leader of `shard`.
+    pub(crate) fn watch(&mut self, shard: ShardId, now: Timestamp) {
+        self.watches.entry(shard).or_insert(Watch { started: now, next_query: now + SILENCE_TIMEOUT });
+    }
+
+    pub(crate) fn has_watches(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    /// Returns the watched shards whose replicas should be asked for the leader now.
+    pub(crate) fn poll_watches(&mut self, map: &ClusterMap, now: Timestamp) -> Vec<ShardId> {
+        let mut silent_shards = Vec::new();
+        let mut watches = mem::take(&mut self.watches);
+        watches.retain(|&shard, watch| {
+            let route = self.get(shard, map);
+            let has_answered = self.last_heard.get(&route.leader).is_some_and(|&heard| heard > watch.started);
+            if (has_answered && !route.is_refuted) || now - watch.started > WATCH_DURATION {
+                return false;
+            }
+            if now >= watch.next_query {
+                watch.next_query = now + QUERY_INTERVAL;
+                silent_shards.push(shard);
+            }
+            true
+        });
+        self.watches = watches;
+        silent_shards
+    }
+
+    pub(crate) fn take_changed(&mut self) -> Vec<ShardId> {
+        mem::take(&mut self.changed)
+    }
+}

@@ -1,0 +1,165 @@
+//! The effect of each command on a shard.
+
+use meshvm_protocol::{JobNumber, ShardId, Status};
+
+use super::Shard;
+use super::command::{Command, EntryReader, LaunchRecord, StopRecord, apply_writes};
+use crate::error::{FatalError, Result, decode_next};
+use crate::io::LogPosition;
+use crate::replication::EntryId;
+use crate::store::{LinkId, Value, keys};
+use crate::token::{ProgramKey, TransferId};
+
+/// What the proposer of a command needs to know about its application.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Applied {
+    /// The command had no effect, because its epoch was over or its inbound transfer was already consumed.
+    Fenced,
+    Stop {
+        sequence: u64,
+    },
+    Launch {
+        first_serial: u64,
+    },
+    Other,
+}
+
+impl Shard {
+    /// Applies the committed entry `id`, whose `data` the log holds at `position`, and returns one item per command.
+    pub(crate) fn apply_entry(&mut self, id: EntryId, data: &[u8], position: LogPosition) -> Result<Vec<Applied>> {
+        assert_eq!(id.index, self.applied.index + 1, "shard {} skipped an entry", self.id);
+        self.applied = id;
+        let mut outcomes = Vec::new();
+        // Raft appends an empty entry after each election.
+        if data.is_empty() {
+            return Ok(outcomes);
+        }
+        let entry = EntryReader::new(data, position)?;
+        let mut commands = &entry.commands[..];
+        while !commands.is_empty() {
+            let command = decode_next(&mut commands)?;
+            outcomes.push(if entry.epoch == id.epoch { self.apply_command(command, &entry)? } else { Applied::Fenced });
+        }
+        Ok(outcomes)
+    }
+
+    fn apply_command(&mut self, command: Command<'_>, entry: &EntryReader<'_>) -> Result<Applied> {
+        match command {
+            Command::Stop(stop) => return self.apply_stop(stop, entry),
+            Command::Result { inbound, program, status, outcome } => {
+                return self.apply_result(inbound, program, status, entry.resolve_payload(outcome)?);
+            }
+            Command::Launch { job, launches, writes } => {
+                apply_writes(writes, &mut self.table.active)?;
+                return self.apply_launches(job, launches, entry);
+            }
+            Command::Write(writes) => apply_writes(writes, &mut self.table.active)?,
+            Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
+            Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
+            Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
+            Command::PurgeJob(job) => self.purge_job(job)?,
+        }
+        Ok(Applied::Other)
+    }
+
+    fn apply_stop(&mut self, stop: StopRecord<'_>, entry: &EntryReader<'_>) -> Result<Applied> {
+        let program = stop.outbound.program;
+        let has_custody = match stop.inbound {
+            Some(inbound) => self.ledger.consume(inbound),
+            None => self.dequeue_launch(program),
+        };
+        if !has_custody {
+            return Ok(Applied::Fenced);
+        }
+        self.stop_count += u64::from(stop.inbound.is_some());
+        apply_writes(stop.writes, &mut self.table.active)?;
+
+        let link = LinkId { home: program.home, serial: program.serial, stop_index: stop.outbound.stop_index };
+        self.table.active.insert_new(keys::link(link), entry.resolve_payload(stop.link)?);
+        *self.ledger.link_counts.entry(program.home).or_default() += 1;
+
+        let queue = self.ledger.outbox.entry(stop.destination).or_default();
+        let sequence = queue.next_sequence;
+        queue.next_sequence += 1;
+        queue.unacknowledged.insert(sequence, stop.outbound);
+        Ok(Applied::Stop { sequence })
+    }
+
+    fn dequeue_launch(&mut self, program: ProgramKey) -> bool {
+        let Some(job) = self.ledger.jobs.get_mut(&program.job) else { return false };
+        let is_queued = job.queued_serials.contains(&program.serial);
+        job.queued_serials.remove(program.serial..program.serial + 1);
+        job.progress.queued_count -= u64::from(is_queued);
+        is_queued
+    }
+
+    fn apply_result(
+        &mut self,
+        inbound: TransferId,
+        program: ProgramKey,
+        status: Status,
+        outcome: Value,
+    ) -> Result<Applied> {
+        let ProgramKey { job, serial, .. } = program;
+        if !self.ledger.consume(inbound) || self.ledger.finished_serials.contains(&serial) {
+            return Ok(Applied::Fenced);
+        }
+        let program_id = self.table.read().get_inline(&keys::program_id(serial))?;
+        let (Some(program_id), Some(home_job)) = (program_id, self.ledger.jobs.get_mut(&job)) else {
+            return Err(FatalError::Corrupt(format!("shard {} has no launch record of {program:?}", self.id)));
+        };
+        let result_key = keys::result(job, home_job.progress.finished_count(), program_id);
+        *home_job.progress.finished_counts.entry(status).or_default() += 1;
+        self.ledger.finished_serials.insert(serial..serial + 1);
+        self.table.active.insert_new(result_key, outcome);
+        self.table.active.delete(keys::program_id(serial));
+        self.table.active.delete(keys::launch_input(serial));
+        Ok(Applied::Other)
+    }
+
+    fn apply_launches(
+        &mut self,
+        job: JobNumber,
+        launches: Vec<LaunchRecord<'_>>,
+        entry: &EntryReader<'_>,
+    ) -> Result<Applied> {
+        let first_serial = self.ledger.next_serial;
+        let home_job = self.ledger.jobs.entry(job).or_default();
+        for launch in launches {
+            let serial = self.ledger.next_serial;
+            self.ledger.next_serial += 1;
+            self.table.active.insert_new(keys::program_id(serial), launch.program_id.as_bytes().into());
+            self.table.active.insert_new(keys::launch_input(serial), entry.resolve_payload(launch.input)?);
+            home_job.queued_serials.insert(serial..serial + 1);
+            home_job.progress.launched_count += 1;
+            home_job.progress.queued_count += 1;
+        }
+        Ok(Applied::Launch { first_serial })
+    }
+
+    fn remove_from_outbox(&mut self, transfers: Vec<(ShardId, u64)>) {
+        for (destination, sequence) in transfers {
+            if let Some(queue) = self.ledger.outbox.get_mut(&destination) {
+                queue.unacknowledged.remove(&sequence);
+            }
+        }
+    }
+
+    /// The leader names each link once, so the count stays exact.
+    fn delete_link(&mut self, link: LinkId) {
+        self.table.active.delete(keys::link(link));
+        if let Some(count) = self.ledger.link_counts.get_mut(&link.home) {
+            *count -= 1;
+            if *count == 0 {
+                self.ledger.link_counts.remove(&link.home);
+            }
+        }
+    }
+
+    fn purge_job(&mut self, job: JobNumber) -> Result<()> {
+        self.ledger.jobs.remove(&job);
+        self.table.delete_prefix(&keys::input_hash(job, ""))?;
+        self.table.delete_prefix(&keys::results_of_job(job))?;
+        self.table.delete_prefix(&keys::job_definition(job))
+    }
+}

@@ -1,0 +1,164 @@
+//! Commands, and the format of the Raft entry that carries a batch of them.
+//!
+//! An entry is: the epoch in which the batch was built, the packed commands, then the attachments. Commands
+//! compress well together. Attachments are large, already packed, and stay addressable in the log.
+
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack, unpack};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{FatalError, Result, decode_next, encode_into};
+use crate::io::LogPosition;
+use crate::store::{LinkId, LogSlice, Memtable, Value, ValueRef};
+use crate::token::{ProgramKey, Transfer, TransferId};
+
+/// From this length on, a payload is an attachment.
+const ATTACHMENT_BYTES_MIN: usize = 1024;
+/// Far above the largest batch that a leader builds.
+const COMMAND_BYTES_MAX: usize = 1 << 30;
+
+/// A borrowed byte string that serializes with one copy, not byte by byte.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct Slice<'a>(pub &'a [u8]);
+
+impl Serialize for Slice<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Payload<'a> {
+    Inline(#[serde(borrow)] Slice<'a>),
+    Attached { offset: usize, length: usize },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command<'a> {
+    Stop(#[serde(borrow)] StopRecord<'a>),
+    /// At the home shard: consumes the transfer that carries a program's outcome.
+    Result {
+        inbound: TransferId,
+        program: ProgramKey,
+        status: Status,
+        outcome: Payload<'a>,
+    },
+    /// `writes` holds the input hashes and, with a job's first launch on the shard, its definition.
+    Launch {
+        job: JobNumber,
+        launches: Vec<LaunchRecord<'a>>,
+        writes: Slice<'a>,
+    },
+    /// Imports and catalog changes. Without writes, it only confirms the leadership.
+    Write(Slice<'a>),
+    /// Removes (destination, sequence) pairs from the outbox.
+    Acknowledge(Vec<(ShardId, u64)>),
+    CollectLinks(Vec<LinkId>),
+    CancelJob {
+        job: JobNumber,
+        closes: bool,
+    },
+    PurgeJob(JobNumber),
+}
+
+/// Taking custody, writing and naming the successor, as one atomic command.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StopRecord<'a> {
+    /// `None` for stop 0, which consumes the queued launch.
+    pub inbound: Option<TransferId>,
+    pub destination: ShardId,
+    pub outbound: Transfer,
+    #[serde(borrow)]
+    pub writes: Slice<'a>,
+    pub link: Payload<'a>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LaunchRecord<'a> {
+    pub program_id: &'a str,
+    pub input: Payload<'a>,
+}
+
+/// Replaces the content of `buffer` with the encoding of `writes`.
+pub(crate) fn encode_writes<'a>(writes: &Memtable, buffer: &'a mut Vec<u8>) -> Slice<'a> {
+    buffer.clear();
+    for (key, value) in writes.iter_from(&[]) {
+        encode_into(&(Slice(key), value.map(ValueRef::expect_inline).map(Slice)), buffer);
+    }
+    Slice(buffer)
+}
+
+pub(super) fn apply_writes(Slice(mut writes): Slice<'_>, memtable: &mut Memtable) -> Result<()> {
+    while !writes.is_empty() {
+        match decode_next::<(&[u8], Option<&[u8]>)>(&mut writes)? {
+            (key, Some(value)) => memtable.put(key.into(), value.into()),
+            (key, None) => memtable.delete(key.into()),
+        }
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+pub(crate) struct EntryBuilder {
+    commands: Vec<u8>,
+    attachments: Vec<Bytes>,
+    attachment_bytes: usize,
+}
+
+impl EntryBuilder {
+    pub(crate) fn len(&self) -> usize {
+        self.commands.len() + self.attachment_bytes
+    }
+
+    /// Returns what a command of this entry uses to refer to `data`.
+    pub(crate) fn add_payload<'a>(&mut self, data: &'a Bytes) -> Payload<'a> {
+        if data.len() < ATTACHMENT_BYTES_MIN {
+            return Payload::Inline(Slice(data));
+        }
+        let payload = Payload::Attached { offset: self.attachment_bytes, length: data.len() };
+        self.attachments.push(data.clone());
+        self.attachment_bytes += data.len();
+        payload
+    }
+
+    pub(crate) fn add_command(&mut self, command: &Command<'_>) {
+        encode_into(command, &mut self.commands);
+    }
+
+    pub(crate) fn build(self, epoch: Epoch) -> Vec<u8> {
+        let commands = pack(&self.commands);
+        let mut entry = Vec::with_capacity(2 * size_of::<u128>() + commands.len() + self.attachment_bytes);
+        encode_into(&(epoch, Slice(&commands)), &mut entry);
+        self.attachments.iter().for_each(|attachment| entry.extend_from_slice(attachment));
+        entry
+    }
+}
+
+pub(super) struct EntryReader<'a> {
+    pub epoch: Epoch,
+    pub commands: Bytes,
+    attachments: &'a [u8],
+    attachment_position: LogPosition,
+}
+
+impl<'a> EntryReader<'a> {
+    /// Opens the entry `data`, which the log holds at `position`.
+    pub(super) fn new(data: &'a [u8], position: LogPosition) -> Result<Self> {
+        let mut attachments = data;
+        let (epoch, commands) = decode_next::<(Epoch, &[u8])>(&mut attachments)?;
+        let commands = unpack(commands, COMMAND_BYTES_MAX).map_err(|error| FatalError::Corrupt(error.to_string()))?;
+        let attachment_position = position + (data.len() - attachments.len()) as u64;
+        Ok(Self { epoch, commands, attachments, attachment_position })
+    }
+
+    pub(super) fn resolve_payload(&self, payload: Payload<'_>) -> Result<Value> {
+        match payload {
+            Payload::Inline(Slice(data)) => Ok(data.into()),
+            Payload::Attached { offset, length } => {
+                let data = self.attachments.get(offset..).and_then(|rest| rest.get(..length));
+                let data = data.ok_or_else(|| FatalError::Corrupt(format!("{payload:?} is outside its entry")))?;
+                Ok(Value::Logged(LogSlice::new(self.attachment_position + offset as u64, data)))
+            }
+        }
+    }
+}

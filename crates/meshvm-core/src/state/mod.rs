@@ -1,0 +1,108 @@
+//! The replicated state machine of a shard.
+//!
+//! Every replica applies the same commands in the same order. The leader takes the decisions; applying a command
+//! only checks its fencing conditions and records its effects. No bytecode runs here.
+
+mod apply;
+mod command;
+pub(crate) mod link;
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::{JobNumber, JobProgress, ShardId};
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use apply::Applied;
+pub(crate) use command::{Command, EntryBuilder, LaunchRecord, StopRecord, encode_writes};
+
+use crate::replication::EntryId;
+use crate::store::Table;
+use crate::token::{Transfer, TransferId};
+
+/// The applied state of one replica.
+#[derive(Clone)]
+pub(crate) struct Shard {
+    pub id: ShardId,
+    pub applied: EntryId,
+    pub ledger: Ledger,
+    /// Records, links, launches and results.
+    pub table: Table,
+    /// The stops applied since this process started.
+    pub stop_count: u64,
+}
+
+/// The part of the state that is small and changes with every stop. A checkpoint or snapshot stores it whole.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// By source shard, the sequence numbers that have been consumed. Entries never expire.
+    consumed: FxHashMap<ShardId, RangeSet<u64>>,
+    /// By destination shard.
+    pub outbox: FxHashMap<ShardId, OutboxQueue>,
+    /// By home shard, the number of links stored here.
+    pub link_counts: FxHashMap<ShardId, u64>,
+    next_serial: u64,
+    pub finished_serials: RangeSet<u64>,
+    /// The jobs that have programs with this home.
+    pub jobs: BTreeMap<JobNumber, HomeJob>,
+    pub job_flags: JobFlags,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OutboxQueue {
+    next_sequence: u64,
+    pub unacknowledged: BTreeMap<u64, Transfer>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct HomeJob {
+    pub progress: JobProgress,
+    /// The programs whose first stop is not committed.
+    pub queued_serials: RangeSet<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct JobFlags {
+    cancelled: RangeSet<u64>,
+    closed: RangeSet<u64>,
+}
+
+impl JobFlags {
+    pub(crate) fn cancel(&mut self, job: JobNumber, closes: bool) {
+        self.cancelled.insert(job.0..job.0 + 1);
+        if closes {
+            self.closed.insert(job.0..job.0 + 1);
+        }
+    }
+
+    pub(crate) fn is_cancelled(&self, job: JobNumber) -> bool {
+        self.cancelled.contains(&job.0)
+    }
+
+    pub(crate) fn is_closed(&self, job: JobNumber) -> bool {
+        self.closed.contains(&job.0)
+    }
+}
+
+impl Ledger {
+    pub(crate) fn is_consumed(&self, id: TransferId) -> bool {
+        self.consumed.get(&id.source).is_some_and(|sequences| sequences.contains(&id.sequence))
+    }
+
+    /// Returns `false` if the transfer was already consumed.
+    fn consume(&mut self, id: TransferId) -> bool {
+        let sequences = self.consumed.entry(id.source).or_default();
+        let is_new = !sequences.contains(&id.sequence);
+        sequences.insert(id.sequence..id.sequence + 1);
+        is_new
+    }
+
+    pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
+        self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn count_unacknowledged(&self) -> u64 {
+        self.outbox.values().map(|queue| queue.unacknowledged.len() as u64).sum()
+    }
+}

@@ -1,0 +1,140 @@
+//! The key layout of a shard's table. Integers are big-endian, so that keys sort by them.
+
+use meshvm_protocol::{JobNumber, ShardId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub(crate) type Key = SmallVec<[u8; 32]>;
+
+#[repr(u8)]
+enum Space {
+    /// Partition length, partition, key: the record's document.
+    Record = 1,
+    /// Home, serial, stop index: a link of a custody chain.
+    Link,
+    /// Serial: the packed input of an unfinished program.
+    LaunchInput,
+    /// Serial: the id of an unfinished program.
+    ProgramId,
+    /// Job, program id: the hash of the program's input.
+    InputHash,
+    /// Job, result index, program id: the packed outcome.
+    Result,
+    /// Job: its `JobDefinition`.
+    JobDefinition,
+    /// Import id: the index of its next batch.
+    Import,
+    /// Job name: its `JobRecord`.
+    Catalog,
+    /// Fingerprint, job name: empty. Present while a client could resume the job.
+    Fingerprint,
+    /// The last job number.
+    JobCounter,
+}
+
+fn join(space: Space, parts: &[&[u8]]) -> Key {
+    let mut key = Key::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
+    key.push(space as u8);
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+/// Returns `prefix` followed by `suffix`.
+pub(crate) fn extend(prefix: &[u8], suffix: &[u8]) -> Key {
+    let mut key = Key::with_capacity(prefix.len() + suffix.len());
+    key.extend_from_slice(prefix);
+    key.extend_from_slice(suffix);
+    key
+}
+
+/// Returns the least key that is greater than `key`.
+pub(crate) fn get_successor(key: &[u8]) -> Key {
+    extend(key, &[0])
+}
+
+pub(crate) fn all_records() -> Key {
+    join(Space::Record, &[])
+}
+
+pub(crate) fn record(partition: &str, key: &str) -> Key {
+    join(Space::Record, &[&(partition.len() as u16).to_be_bytes(), partition.as_bytes(), key.as_bytes()])
+}
+
+/// Inverts [`record`].
+pub(crate) fn split_record(key: &[u8]) -> Option<(&str, &str)> {
+    let (length, rest) = key.get(1..)?.split_first_chunk()?;
+    let (partition, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
+    Some((str::from_utf8(partition).ok()?, str::from_utf8(key).ok()?))
+}
+
+/// Names the link that one stop of one program committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct LinkId {
+    pub home: ShardId,
+    pub serial: u64,
+    pub stop_index: u32,
+}
+
+pub(crate) fn links_of_home(home: ShardId) -> Key {
+    join(Space::Link, &[&home.0.to_be_bytes()])
+}
+
+pub(crate) fn link(id: LinkId) -> Key {
+    join(Space::Link, &[&id.home.0.to_be_bytes(), &id.serial.to_be_bytes(), &id.stop_index.to_be_bytes()])
+}
+
+/// Inverts [`link`].
+pub(crate) fn split_link(key: &[u8]) -> Option<LinkId> {
+    let (home, rest) = key.get(1..)?.split_first_chunk()?;
+    let (serial, stop_index) = rest.split_first_chunk()?;
+    Some(LinkId {
+        home: ShardId(u32::from_be_bytes(*home)),
+        serial: u64::from_be_bytes(*serial),
+        stop_index: u32::from_be_bytes(stop_index.try_into().ok()?),
+    })
+}
+
+pub(crate) fn launch_input(serial: u64) -> Key {
+    join(Space::LaunchInput, &[&serial.to_be_bytes()])
+}
+
+pub(crate) fn program_id(serial: u64) -> Key {
+    join(Space::ProgramId, &[&serial.to_be_bytes()])
+}
+
+pub(crate) fn input_hash(job: JobNumber, program_id: &str) -> Key {
+    join(Space::InputHash, &[&job.0.to_be_bytes(), program_id.as_bytes()])
+}
+
+pub(crate) fn results_of_job(job: JobNumber) -> Key {
+    join(Space::Result, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn result(job: JobNumber, result_index: u64, program_id: &[u8]) -> Key {
+    join(Space::Result, &[&job.0.to_be_bytes(), &result_index.to_be_bytes(), program_id])
+}
+
+/// Returns the program id in a key made by [`result`].
+pub(crate) fn split_result(key: &[u8]) -> Option<&str> {
+    str::from_utf8(key.get(1 + 2 * size_of::<u64>()..)?).ok()
+}
+
+pub(crate) fn job_definition(job: JobNumber) -> Key {
+    join(Space::JobDefinition, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn import(import_id: u128) -> Key {
+    join(Space::Import, &[&import_id.to_be_bytes()])
+}
+
+pub(crate) fn catalog(job_name: &str) -> Key {
+    join(Space::Catalog, &[job_name.as_bytes()])
+}
+
+pub(crate) fn fingerprint(fingerprint: u128, job_name: &str) -> Key {
+    join(Space::Fingerprint, &[&fingerprint.to_be_bytes(), job_name.as_bytes()])
+}
+
+pub(crate) fn job_counter() -> Key {
+    join(Space::JobCounter, &[])
+}

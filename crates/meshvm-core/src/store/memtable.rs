@@ -1,0 +1,172 @@
+//! Sorted writes that are not in the store yet.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use twox_hash::XxHash3_64;
+
+use super::Key;
+use crate::error::{FatalError, Result};
+use crate::io::{LogPosition, LogReader};
+
+/// The memory that a key takes beyond its bytes and its value's: the tree slot, its slack and the allocator's.
+const SLOT_OVERHEAD_BYTES: usize = 96;
+
+/// A checksummed byte range of the write-ahead log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LogSlice {
+    pub position: LogPosition,
+    length: u32,
+    checksum: u32,
+}
+
+impl LogSlice {
+    /// Describes `data`, which the log holds at `position`.
+    pub(crate) fn new(position: LogPosition, data: &[u8]) -> Self {
+        Self { position, length: data.len() as u32, checksum: XxHash3_64::oneshot(data) as u32 }
+    }
+
+    pub(crate) fn len(self) -> usize {
+        self.length as usize
+    }
+
+    pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
+        let data = log.read(self.position, self.len())?;
+        if XxHash3_64::oneshot(&data) as u32 != self.checksum {
+            let Self { position, length, .. } = self;
+            return Err(FatalError::Corrupt(format!(
+                "the {length} bytes at log position {position} fail their checksum"
+            )));
+        }
+        Ok(data)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Value {
+    Inline(Box<[u8]>),
+    Logged(LogSlice),
+}
+
+impl From<&[u8]> for Value {
+    fn from(data: &[u8]) -> Self {
+        Self::Inline(data.into())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum ValueRef<'a> {
+    Inline(&'a [u8]),
+    Logged(LogSlice),
+}
+
+impl<'a> ValueRef<'a> {
+    pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
+        match self {
+            Self::Inline(data) => Ok(Bytes::copy_from_slice(data)),
+            Self::Logged(slice) => slice.read(log),
+        }
+    }
+
+    /// For the key spaces whose values are never left in the log.
+    pub(crate) fn expect_inline(self) -> &'a [u8] {
+        match self {
+            Self::Inline(data) => data,
+            Self::Logged(slice) => unreachable!("expected an inline value, found {slice:?}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Slot {
+    /// `None` is a tombstone.
+    value: Option<Value>,
+    /// No older layer has the key, so deleting it needs no tombstone.
+    is_new: bool,
+}
+
+impl Slot {
+    fn get_value(&self) -> Option<ValueRef<'_>> {
+        self.value.as_ref().map(|value| match value {
+            Value::Inline(data) => ValueRef::Inline(data),
+            Value::Logged(slice) => ValueRef::Logged(*slice),
+        })
+    }
+
+    fn measure(&self, key_length: usize) -> usize {
+        SLOT_OVERHEAD_BYTES + key_length + if let Some(Value::Inline(data)) = &self.value { data.len() } else { 0 }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Memtable {
+    slots: BTreeMap<Key, Slot>,
+    bytes: usize,
+    first_log_position: Option<LogPosition>,
+}
+
+impl Memtable {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// No value refers to the log before this position.
+    pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
+        self.first_log_position
+    }
+
+    pub(crate) fn put(&mut self, key: Key, value: Value) {
+        self.set_slot(key, Slot { value: Some(value), is_new: false });
+    }
+
+    /// Like `put`, for a key that has never been written to the table.
+    pub(crate) fn insert_new(&mut self, key: Key, value: Value) {
+        self.set_slot(key, Slot { value: Some(value), is_new: true });
+    }
+
+    pub(crate) fn delete(&mut self, key: Key) {
+        self.set_slot(key, Slot { value: None, is_new: false });
+    }
+
+    /// Moves the writes of `newer` into this memtable.
+    pub(crate) fn absorb(&mut self, newer: Self) {
+        newer.slots.into_iter().for_each(|(key, slot)| self.set_slot(key, slot));
+    }
+
+    fn set_slot(&mut self, key: Key, slot: Slot) {
+        if let Some(Value::Logged(slice)) = &slot.value {
+            self.first_log_position = Some(self.first_log_position.map_or(slice.position, |p| p.min(slice.position)));
+        }
+        let key_length = key.len();
+        match self.slots.entry(key) {
+            Entry::Occupied(entry) if entry.get().is_new && slot.value.is_none() => {
+                self.bytes -= entry.remove().measure(key_length);
+            }
+            Entry::Occupied(mut entry) => {
+                self.bytes += slot.measure(key_length);
+                self.bytes -= entry.insert(slot).measure(key_length);
+            }
+            Entry::Vacant(entry) => self.bytes += entry.insert(slot).measure(key_length),
+        }
+    }
+
+    /// Returns `Some(None)` for a tombstone.
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
+        self.slots.get(key).map(Slot::get_value)
+    }
+
+    /// Iterates over the values and tombstones from `first_key` on.
+    pub(crate) fn iter_from<'a>(
+        &'a self,
+        first_key: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], Option<ValueRef<'a>>)> + use<'a> {
+        let range = self.slots.range::<[u8], _>((Bound::Included(first_key), Bound::Unbounded));
+        range.map(|(key, slot)| (&key[..], slot.get_value()))
+    }
+}

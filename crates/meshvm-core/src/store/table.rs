@@ -1,0 +1,146 @@
+//! One shard's layers of memtables over the store, and reads that merge them.
+
+use std::mem;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{Key, Memtable, ValueRef};
+use crate::error::Result;
+use crate::io::{LogPosition, StoreView};
+
+/// Prefixes a table's keys in the node's store. A snapshot is installed under a new id, next to the old table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TableId(pub u32);
+
+impl TableId {
+    const PREFIX_BYTES: usize = 1 + size_of::<u32>();
+
+    pub(crate) fn build_store_key(self, key: &[u8]) -> SmallVec<[u8; 128]> {
+        let mut store_key = SmallVec::from_slice(b"t");
+        store_key.extend_from_slice(&self.0.to_be_bytes());
+        store_key.extend_from_slice(key);
+        store_key
+    }
+}
+
+/// A clone is a consistent snapshot, provided that the log from `first_log_position` is kept.
+#[derive(Clone)]
+pub(crate) struct Table {
+    pub id: TableId,
+    pub active: Memtable,
+    /// The memtable that the checkpoint in progress is writing.
+    frozen: Option<Arc<Memtable>>,
+    store: Rc<dyn StoreView>,
+}
+
+impl Table {
+    pub(crate) fn new(id: TableId, store: Rc<dyn StoreView>) -> Self {
+        Self { id, active: Memtable::default(), frozen: None, store }
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self) -> (TableId, Arc<Memtable>) {
+        assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
+        (self.id, self.frozen.insert(Arc::new(mem::take(&mut self.active))).clone())
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self, store: Rc<dyn StoreView>) {
+        self.frozen = None;
+        self.store = store;
+    }
+
+    pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
+        self.read().layers.iter().filter_map(|layer| layer.first_log_position()).min()
+    }
+
+    pub(crate) fn read(&self) -> TableReader<'_> {
+        let reader = TableReader { id: self.id, layers: SmallVec::new(), store: &*self.store };
+        reader.overlay(self.frozen.as_deref().into_iter().chain([&self.active]))
+    }
+
+    pub(crate) fn delete_prefix(&mut self, prefix: &[u8]) -> Result<()> {
+        let mut keys = Vec::new();
+        self.read().scan(prefix, prefix, |key, _| {
+            keys.push(Key::from_slice(key));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        keys.into_iter().for_each(|key| self.active.delete(key));
+        Ok(())
+    }
+}
+
+pub(crate) struct TableReader<'a> {
+    id: TableId,
+    /// The oldest first.
+    layers: SmallVec<[&'a Memtable; 8]>,
+    store: &'a dyn StoreView,
+}
+
+impl<'a> TableReader<'a> {
+    /// Adds newer layers, the oldest first.
+    pub(crate) fn overlay<'b>(&self, layers: impl IntoIterator<Item = &'b Memtable>) -> TableReader<'b>
+    where
+        'a: 'b,
+    {
+        let mut reader = TableReader { id: self.id, layers: SmallVec::from_slice(&self.layers[..]), store: self.store };
+        reader.layers.extend(layers.into_iter().filter(|layer| !layer.is_empty()));
+        reader
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'a>>> {
+        match self.layers.iter().rev().find_map(|layer| layer.get(key)) {
+            Some(value) => Ok(value),
+            None => Ok(self.store.get(&self.id.build_store_key(key))?.map(ValueRef::Inline)),
+        }
+    }
+
+    pub(crate) fn get_inline(&self, key: &[u8]) -> Result<Option<&'a [u8]>> {
+        Ok(self.get(key)?.map(ValueRef::expect_inline))
+    }
+
+    /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`.
+    pub(crate) fn scan(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let first_key = first_key.max(prefix);
+        // Each cursor is a layer's next slot and the rest. Newer layers come first, so they win ties.
+        let mut cursors: SmallVec<[_; 4]> = SmallVec::new();
+        for layer in self.layers.iter().rev() {
+            let mut rest = layer.iter_from(first_key).take_while(|(key, _)| key.starts_with(prefix));
+            cursors.extend(rest.next().map(|head| (head, rest)));
+        }
+        let store_prefix = self.id.build_store_key(prefix);
+        let mut store_cursor = self.store.scan(&self.id.build_store_key(first_key))?;
+        let mut read_stored = || -> Result<_> {
+            let stored = store_cursor.next().transpose()?.filter(|(key, _)| key.starts_with(&store_prefix));
+            Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
+        };
+        let mut stored = read_stored()?;
+        loop {
+            let recent = cursors.iter().map(|(head, _)| *head).min_by_key(|(key, _)| *key);
+            while let Some((key, value)) = stored {
+                let order = recent.map(|(recent_key, _)| key.cmp(recent_key));
+                if order.is_some_and(|order| order.is_gt()) {
+                    break;
+                }
+                if order.is_none_or(|order| order.is_lt()) && visit(key, ValueRef::Inline(value))?.is_break() {
+                    return Ok(());
+                }
+                stored = read_stored()?;
+            }
+            let Some((key, value)) = recent else { return Ok(()) };
+            if let Some(value) = value
+                && visit(key, value)?.is_break()
+            {
+                return Ok(());
+            }
+            cursors.retain(|(head, rest)| head.0 != key || rest.next().map(|next| *head = next).is_some());
+        }
+    }
+}

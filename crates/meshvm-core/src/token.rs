@@ -1,0 +1,86 @@
+//! The names of programs and transfers, and the fencing token.
+
+use meshvm_protocol::{Epoch, JobNumber, ShardId, Status};
+use meshvm_vm::State;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct ProgramKey {
+    pub job: JobNumber,
+    pub home: ShardId,
+    /// The position of the launch among all launches of `home`.
+    pub serial: u64,
+}
+
+impl ProgramKey {
+    /// The inbox queue of the program's first stop and of its result, which belong to no partition.
+    pub(crate) fn get_queue_key(self) -> QueueKey {
+        QueueKey::hash(&self.serial.to_le_bytes())
+    }
+}
+
+/// A hash of a partition name. Stops with one key run serially; a collision only costs concurrency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct QueueKey(#[serde(with = "postcard::fixint::le")] u32);
+
+impl QueueKey {
+    pub(crate) fn hash(name: &[u8]) -> Self {
+        Self(XxHash3_64::oneshot(name) as u32)
+    }
+}
+
+/// Names a transfer to a given destination shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct TransferId {
+    pub source: ShardId,
+    /// Counts the transfers from `source` to the destination. The log of `source` assigns it.
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TransferKind {
+    /// The state continues at a partition. `has_input` tells whether the launch input is still part of it.
+    Hop { has_input: bool },
+    /// The state's image is the packed outcome, and the destination is the home shard.
+    Result(Status),
+}
+
+/// The deltas between a state and its last checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChainSize {
+    pub delta_count: u8,
+    pub delta_bytes: u32,
+}
+
+/// What a committed stop hands to its successor: an entry of the replicated outbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    pub program: ProgramKey,
+    /// The index of the stop that produced the state. Stop 0 runs at the home shard, up to the first `hop()`.
+    pub stop_index: u32,
+    pub kind: TransferKind,
+    pub queue: QueueKey,
+    #[serde(with = "postcard::fixint::le")]
+    pub state_hash: u64,
+    pub state_bytes: u32,
+    pub chain: ChainSize,
+}
+
+/// The right to commit one transfer at its destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FencingToken {
+    pub id: TransferId,
+    /// The epoch of the leader that makes this offer.
+    pub source_epoch: Epoch,
+    pub transfer: Transfer,
+}
+
+/// The input is immutable and named by the program's key, so only its length is hashed.
+pub(crate) fn hash_state(state: &State) -> u64 {
+    XxHash3_64::oneshot(&state.image) ^ state.input.len() as u64
+}
+
+pub(crate) fn measure_state(state: &State) -> usize {
+    state.image.len() + state.input.len()
+}
