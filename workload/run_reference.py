@@ -40,14 +40,15 @@ def main() -> None:
     runnable: deque[tuple[greenlet, Any]] = deque()
     for row in read_jsonl(args.inputs):
         program = greenlet(entry_point)
-        program.result = dict(id=row["id"], status="completed", aborted=False, error=None, hop_count=0, write_count=0)
+        program.result = {"id": row["id"], "hop_count": 0, "write_count": 0}
         runnable.append((program, row["input"]))
     with open(args.results, "w") as results_file:
         while runnable:
             program, argument = runnable.popleft()
             outcome = program.switch(argument)
             if program.dead:
-                print(json.dumps({**program.result, "value": outcome}), file=results_file)
+                completion = {"status": "completed", "aborted": False, "error": None, "value": outcome}
+                print(json.dumps(program.result | completion), file=results_file)
             else:
                 program.partition = outcome
                 program.result["hop_count"] += 1

@@ -1,5 +1,6 @@
 //! The `meshvm` command line. Data goes to stdout; progress and diagnostics go to stderr.
 
+mod benchmark;
 mod commands;
 mod data_output;
 mod exit_code;
@@ -10,6 +11,9 @@ mod options;
 use std::process::ExitCode;
 
 use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -1,8 +1,12 @@
 //! One module per command, each with its `Arguments` and an `execute` function.
 
+mod bench;
 mod chaos;
 mod check;
+mod cluster;
 mod completions;
+mod credentials;
+mod demo;
 mod export;
 mod get;
 mod import;
@@ -15,10 +19,12 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
+pub(crate) use self::check::compile_file;
 use crate::options::GlobalOptions;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
+    Demo(demo::Arguments),
     Run(run::Arguments),
     Job(job::Arguments),
     Import(import::Arguments),
@@ -26,6 +32,9 @@ pub(crate) enum Command {
     Get(get::Arguments),
     Scan(scan::Arguments),
     Check(check::Arguments),
+    Cluster(cluster::Arguments),
+    Credentials(credentials::Arguments),
+    Bench(bench::Arguments),
     Chaos(chaos::Arguments),
     Completions(completions::Arguments),
 }
@@ -33,6 +42,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn execute(self, options: &GlobalOptions) -> Result<ExitCode> {
         match self {
+            Self::Demo(arguments) => demo::execute(arguments, options),
             Self::Run(arguments) => run::execute(arguments, options),
             Self::Job(arguments) => job::execute(arguments, options),
             Self::Import(arguments) => import::execute(arguments, options),
@@ -40,6 +50,9 @@ impl Command {
             Self::Get(arguments) => get::execute(arguments, options),
             Self::Scan(arguments) => scan::execute(arguments, options),
             Self::Check(arguments) => check::execute(arguments, options),
+            Self::Cluster(arguments) => cluster::execute(arguments, options),
+            Self::Credentials(arguments) => credentials::execute(arguments, options),
+            Self::Bench(arguments) => bench::execute(arguments, options),
             Self::Chaos(arguments) => chaos::execute(arguments, options),
             Self::Completions(arguments) => completions::execute(arguments),
         }

@@ -1,0 +1,134 @@
+//! The benchmark cases: their data, and which module measures them.
+
+mod dense;
+mod failover;
+mod isolation;
+mod lone;
+mod memory;
+mod sustained;
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use meshvm_harness::workload::{DatasetOptions, Shape};
+use serde::Serialize;
+
+use super::session::Session;
+use super::{Report, Settings};
+
+const INVOICE_LINE_BYTES: usize = 32;
+/// Skewed enough that every parcel leads to the same manifest.
+const SINGLE_PARTITION_EXPONENT: f64 = 64.0;
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Case {
+    /// 50,000 reconciliation programs at once: 5 to 40 stops, 4 to 64 KB of state, Zipf-skewed partitions
+    Main,
+    /// 10,000 programs that scan 256 records at each stop
+    Scan,
+    /// `main` with a fifth of the stops on one partition
+    Hot,
+    /// One program of 20 hops at a time on an idle cluster
+    Lone,
+    /// 50,000 programs in flight for 30 minutes, finished jobs deleted
+    Sustained,
+    /// `sustained` on 40 nodes, one of them paused for 0.2 to 2 s every 3 s, against the same without pauses
+    Pauses,
+    /// Kills, pauses and cuts off the busiest leader under full load
+    Failover,
+    /// The latency of other programs during `hot`, against the same without a hot partition
+    Isolation,
+    /// 50,000 programs of 64 KB through one partition, with its leader paused and without
+    Memory,
+    /// `main` on 400 nodes, against the default node count, and the cost of an idle node
+    Dense,
+    /// The state is 400 small dicts
+    SmallObjects,
+    /// The state grows by 16 tuples at each stop
+    GrowingState,
+    /// Each stop rewrites 1,024 integers
+    RewrittenState,
+    /// Each stop scans 256 records, and only the last one writes
+    ReadMostly,
+    /// 4 to 64 KB of state go back and forth between two partitions
+    PingPong,
+    /// The state is two values
+    TinyState,
+}
+
+impl Case {
+    pub(crate) fn run(self, settings: &Settings) -> Result<Report> {
+        let options = self.choose_dataset(settings);
+        let report = match self {
+            Self::Lone => lone::run(settings, &options),
+            Self::Sustained => sustained::run(settings, &options),
+            Self::Pauses => sustained::run_with_pauses(settings, &options),
+            Self::Failover => failover::run(settings, &options),
+            Self::Isolation => isolation::run(settings, &options),
+            Self::Memory => memory::run(settings, &options),
+            Self::Dense => dense::run(settings, &options),
+            _ => run_single_job(settings, &options, self.get_shape()),
+        };
+        Ok(Report { case: Some(self), ..report? })
+    }
+
+    fn get_shape(self) -> Option<Shape> {
+        Some(match self {
+            Self::SmallObjects => Shape::SmallObjects,
+            Self::GrowingState => Shape::GrowingState,
+            Self::RewrittenState => Shape::RewrittenState,
+            Self::ReadMostly => Shape::ReadMostly,
+            Self::PingPong => Shape::PingPong,
+            Self::TinyState => Shape::TinyState,
+            _ => return None,
+        })
+    }
+
+    fn choose_dataset(self, settings: &Settings) -> DatasetOptions {
+        let default_program_count = match self {
+            Self::Lone => 200,
+            Self::Scan | Self::ReadMostly | Self::RewrittenState => 10_000,
+            _ => 50_000,
+        };
+        let program_count = settings.program_count.map_or(default_program_count, usize::from);
+        let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let mut options = DatasetOptions::new(seed, program_count);
+        if self.get_shape().is_some_and(|shape| shape != Shape::PingPong) {
+            options.invoice_bytes = INVOICE_LINE_BYTES..=INVOICE_LINE_BYTES;
+        }
+        match self {
+            Self::Scan | Self::ReadMostly => {
+                DatasetOptions { manifest_count: program_count.div_ceil(2), parcels_per_manifest: 256, ..options }
+            }
+            Self::Hot | Self::Isolation => DatasetOptions { zipf_exponent: 1.2, ..options },
+            Self::Lone => {
+                DatasetOptions { stop_counts: lone::HOP_COUNT..=lone::HOP_COUNT, manifest_count: 2000, ..options }
+            }
+            // The first stop is on a random partition, so that every shard is a sender; two on the hot one follow.
+            Self::Memory => DatasetOptions {
+                zipf_exponent: SINGLE_PARTITION_EXPONENT,
+                manifest_count: 2000,
+                stop_counts: 3..=3,
+                invoice_bytes: 65536..=65536,
+                ..options
+            },
+            _ => options,
+        }
+    }
+}
+
+fn run_single_job(settings: &Settings, options: &DatasetOptions, shape: Option<Shape>) -> Result<Report> {
+    let session = Session::start_loaded(settings, options, shape)?;
+    let (figures, ..) = session.measure_job(|_, _| Ok(()))?;
+    session.verify_job(figures)
+}
+
+/// Sleeps until `deadline`, and returns `false` if the load ends first.
+fn sleep_until(deadline: Instant, has_ended: &dyn Fn() -> bool) -> bool {
+    while let Some(remaining) = deadline.checked_duration_since(Instant::now()).filter(|_| !has_ended()) {
+        std::thread::sleep(remaining.min(Duration::from_millis(100)));
+    }
+    !has_ended()
+}

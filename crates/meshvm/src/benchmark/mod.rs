@@ -1,0 +1,66 @@
+//! Measured and verified runs on a temporary cluster, for `meshvm bench` and `meshvm demo`.
+
+mod cases;
+mod checker;
+mod client_process;
+mod load;
+mod meter;
+mod report;
+mod session;
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+
+pub(crate) use self::cases::Case;
+pub(crate) use self::report::Report;
+
+/// What may differ from a case's definition.
+#[derive(Args, Clone, Default)]
+pub(crate) struct Settings {
+    /// The number of node processes [default: half the cores, at least 3; pauses: 40; dense: 400]
+    #[arg(long = "nodes", value_name = "N")]
+    pub(crate) node_count: Option<usize>,
+    /// The number of data shards [default: 4 per node]
+    #[arg(long = "shards", value_name = "N")]
+    pub(crate) shard_count: Option<u32>,
+    /// The seed of the data and the faults [default: random]
+    #[arg(long)]
+    pub(crate) seed: Option<u64>,
+    /// The number of programs in the job, or in flight [default: by case, mostly 50000]
+    #[arg(long = "programs", value_name = "N")]
+    pub(crate) program_count: Option<NonZeroUsize>,
+    /// The length of the load (sustained: 1800, pauses: 120, failover: 60), pause (memory: 5) or idle time (dense: 10)
+    #[arg(long = "duration", value_name = "SECONDS")]
+    pub(crate) duration_seconds: Option<NonZeroU32>,
+    /// Launch the job at this many programs per second instead of all at once
+    #[arg(long, value_name = "N")]
+    pub(crate) rate: Option<NonZeroU32>,
+    /// Use records.jsonl and inputs.jsonl in DIR, and generate them there if they are missing
+    #[arg(long, value_name = "DIR")]
+    pub(crate) data_directory: Option<PathBuf>,
+    /// Create the temporary cluster in DIR [default: $TMPDIR or /tmp]
+    #[arg(long, value_name = "DIR")]
+    pub(crate) work_directory: Option<PathBuf>,
+    /// Copy the nodes' logs to DIR at the end, also after an error
+    #[arg(long, value_name = "DIR")]
+    pub(crate) log_directory: Option<PathBuf>,
+    /// Encrypt all connections
+    #[arg(long)]
+    pub(crate) tls: bool,
+    /// Settings of `meshvm node start`, such as --memory-budget 256MiB
+    #[arg(last = true, value_name = "NODE_SETTINGS")]
+    pub(crate) node_arguments: Vec<String>,
+}
+
+impl Settings {
+    pub(crate) fn get_work_directory(&self) -> PathBuf {
+        self.work_directory.clone().unwrap_or_else(std::env::temp_dir)
+    }
+
+    fn get_duration(&self, default_seconds: u32) -> Duration {
+        Duration::from_secs(self.duration_seconds.map_or(default_seconds, u32::from).into())
+    }
+}

@@ -1,0 +1,206 @@
+//! A temporary cluster that holds a generated dataset.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use meshvm_harness::workload::{
+    Dataset, DatasetOptions, RECONCILE_SOURCE, Shape, Verdict, generate_dataset, verify_run,
+};
+use meshvm_harness::{ClusterOptions, LocalCluster, Machine, TemporaryScope, choose_node_count, wait_until};
+use meshvm_protocol::{NodeId, ShardId};
+
+use super::Settings;
+use super::client_process::{ClientUsage, run_client};
+use super::meter::{Meter, NodeUsage, measure_nodes};
+use super::report::{Figures, Report, WorkSummary};
+
+const DATASET_OPTIONS_FILE: &str = "options.json";
+const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Session {
+    pub(super) cluster: LocalCluster,
+    pub(super) scope: TemporaryScope,
+    pub(super) dataset: Dataset,
+    pub(super) program_path: PathBuf,
+    pub(super) settings: Settings,
+    pub(super) seed: u64,
+    /// `None` stands for `reconcile.py`.
+    shape: Option<Shape>,
+    machine: Machine,
+    import_duration: Duration,
+}
+
+impl Session {
+    /// Generates the data and starts an empty cluster.
+    pub(super) fn start(settings: &Settings, options: &DatasetOptions, shape: Option<Shape>) -> Result<Self> {
+        let scope = TemporaryScope::new_in(&settings.get_work_directory())?;
+        let machine = Machine::measure(scope.directory())?;
+        if machine.is_disk_in_memory {
+            eprintln!("warning: {} is a tmpfs, so no figure includes a disk write", scope.directory().display());
+        }
+        let (dataset, seed) =
+            prepare_dataset(options, settings.data_directory.as_deref().unwrap_or(scope.directory()))?;
+        let program_path = scope.directory().join("program.py");
+        fs_err::write(&program_path, shape.map_or(RECONCILE_SOURCE, Shape::source))?;
+
+        let node_count = settings.node_count.unwrap_or(choose_node_count(&machine));
+        let credentials = settings.tls.then(|| scope.directory().join("credentials"));
+        credentials.iter().try_for_each(|directory| meshvm_transport::create_credentials(directory, &[]))?;
+        let node_arguments = settings.node_arguments.clone();
+        let options = ClusterOptions { node_count, shard_count: settings.shard_count, credentials, node_arguments };
+        eprintln!("starting {node_count} nodes in {}", scope.directory().display());
+        let cluster = LocalCluster::start_temporary(&std::env::current_exe()?, &scope, options)?;
+        let (settings, import_duration) = (settings.clone(), Duration::ZERO);
+        let session = Self { cluster, scope, dataset, program_path, settings, seed, shape, machine, import_duration };
+        session.wait_for_preferred_leaders();
+        Ok(session)
+    }
+
+    /// Like `start`, and imports the records.
+    pub(super) fn start_loaded(settings: &Settings, options: &DatasetOptions, shape: Option<Shape>) -> Result<Self> {
+        let mut session = Self::start(settings, options, shape)?;
+        session.import_records()?;
+        Ok(session)
+    }
+
+    pub(super) fn import_records(&mut self) -> Result<()> {
+        eprintln!("importing the records");
+        self.import_duration = self.import_file(&self.dataset.records_path)?;
+        Ok(())
+    }
+
+    pub(super) fn import_file(&self, path: &Path) -> Result<Duration> {
+        Ok(self.run_command(self.cluster.build_client_command().arg("import").arg(path))?.wall_time)
+    }
+
+    pub(super) fn get_results_path(&self) -> PathBuf {
+        self.scope.directory().join("results.jsonl")
+    }
+
+    /// Times `meshvm run` on the dataset's inputs while `accompany` runs on this thread. Its second argument tells
+    /// whether the job has ended.
+    pub(super) fn measure_job<T>(
+        &self,
+        accompany: impl FnOnce(&Meter, &(dyn Fn() -> bool + Sync)) -> Result<T>,
+    ) -> Result<(Figures, NodeUsage, T)> {
+        eprintln!("running the job");
+        let mut command = self.cluster.build_client_command();
+        command.args(["run", "--json"]).arg(&self.program_path).arg("--inputs").arg(&self.dataset.inputs_path);
+        command.arg("--output").arg(self.get_results_path());
+        command.args(self.settings.rate.map(|rate| format!("--rate={rate}")));
+        let ((client, output), nodes) = measure_nodes(&self.cluster, |meter| {
+            std::thread::scope(|threads| {
+                let job = threads.spawn(|| self.run_command(&mut command));
+                let output = accompany(meter, &|| job.is_finished());
+                Ok((job.join().expect("the job's thread does not panic")?, output?))
+            })
+        })?;
+        let summary: WorkSummary = serde_json::from_str(client.stderr.lines().last().unwrap_or_default())
+            .with_context(|| format!("`meshvm run` printed no summary: {}", client.stderr))?;
+        Ok((Figures::new(&summary, &client, &nodes), nodes, output))
+    }
+
+    /// Checks the job of `measure_job`.
+    pub(super) fn verify_job(&self, figures: Figures) -> Result<Report> {
+        self.build_report(figures, |export_path| match self.shape {
+            Some(shape) => shape.verify_run(&self.dataset, &self.get_results_path(), export_path),
+            None => verify_run(&self.dataset, &self.get_results_path(), export_path),
+        })
+    }
+
+    /// Exports the records and passes the file to `verify`.
+    pub(super) fn build_report(
+        &self,
+        figures: Figures,
+        verify: impl FnOnce(&Path) -> Result<Verdict>,
+    ) -> Result<Report> {
+        eprintln!("exporting the records and checking every answer");
+        let export_path = self.scope.directory().join("final_records.jsonl");
+        let export =
+            self.run_command(self.cluster.build_client_command().args(["export", "--output"]).arg(&export_path))?;
+        Ok(Report {
+            case: None,
+            seed: self.seed,
+            core_count: self.machine.core_count,
+            node_count: self.cluster.nodes().len(),
+            shard_count: self.cluster.map().data_shard_count(),
+            tls: self.settings.tls,
+            import_seconds: self.import_duration.as_secs_f64(),
+            export_seconds: export.wall_time.as_secs_f64(),
+            figures,
+            details: Default::default(),
+            verdict: verify(&export_path)?,
+            reference: None,
+        })
+    }
+
+    /// Returns the leader of the data shard that has applied the most stops, and its shard.
+    pub(super) fn find_hottest_leader(&self) -> Result<(NodeId, ShardId)> {
+        let shards = self.cluster.get_health().shards.into_iter().filter(|shard| shard.id != ShardId::METADATA);
+        let hottest = shards.filter_map(|shard| Some((shard.stop_count, shard.leader?, shard.id))).max();
+        hottest.map(|(_, leader, shard)| (leader, shard)).context("no data shard has a leader")
+    }
+
+    fn run_command(&self, command: &mut Command) -> Result<ClientUsage> {
+        let usage = run_client(&self.scope, command);
+        // A node's crash explains a client's error, and must not go unnoticed without one.
+        self.cluster.check_processes()?;
+        usage
+    }
+
+    /// Nodes that start late take over their shards a moment after the cluster is healthy.
+    fn wait_for_preferred_leaders(&self) {
+        let is_balanced =
+            || Ok(self.cluster.get_health().shards.iter().all(|shard| shard.leader == Some(shard.replicas[0])));
+        if let Err(error) = wait_until("every shard has its preferred leader", BALANCE_TIMEOUT, is_balanced) {
+            eprintln!("warning: {error}");
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let Some(log_directory) = &self.settings.log_directory else { return };
+        let copy_logs = || {
+            fs_err::create_dir_all(log_directory)?;
+            self.cluster.nodes().iter().try_for_each(|node| {
+                fs_err::copy(&node.log_path, log_directory.join(node.log_path.file_name().unwrap_or_default()))
+                    .map(drop)
+            })
+        };
+        if let Err(error) = copy_logs() {
+            eprintln!("warning: {error}");
+        }
+    }
+}
+
+/// Returns the dataset in `directory`, generated if it is missing, and the seed that it was generated from.
+fn prepare_dataset(options: &DatasetOptions, directory: &Path) -> Result<(Dataset, u64)> {
+    let (dataset, options_path) = (Dataset::in_directory(directory), directory.join(DATASET_OPTIONS_FILE));
+    if !dataset.records_path.exists() && !dataset.inputs_path.exists() {
+        let start = Instant::now();
+        // The files get their names last, so that an interrupted run leaves no partial dataset.
+        fs_err::create_dir_all(directory)?;
+        let staging = TemporaryScope::new_in(directory)?;
+        let staged = generate_dataset(options, staging.directory())?;
+        fs_err::write(&options_path, serde_json::to_string(options)?)?;
+        fs_err::rename(staged.records_path, &dataset.records_path)?;
+        fs_err::rename(staged.inputs_path, &dataset.inputs_path)?;
+        let (record_count, program_count) = (options.record_count(), options.program_count);
+        eprintln!("generated {record_count} records and {program_count} inputs in {:.1?}", start.elapsed());
+    }
+    // `workload/generate.py` leaves no options.
+    if !options_path.exists() {
+        return Ok((dataset, options.seed));
+    }
+    let stored: DatasetOptions = serde_json::from_slice(&fs_err::read(&options_path)?)?;
+    let expected = DatasetOptions { seed: stored.seed, ..options.clone() };
+    ensure!(
+        stored == expected,
+        "{} holds the dataset {stored:?}, but this run needs {expected:?}",
+        directory.display()
+    );
+    Ok((dataset, stored.seed))
+}

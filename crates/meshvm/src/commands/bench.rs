@@ -1,0 +1,35 @@
+//! `meshvm bench`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::benchmark::{Case, Settings};
+use crate::exit_code;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "\
+Examples:
+  meshvm bench main
+  meshvm bench hot --programs 5000 --nodes 4 --seed 7 --json
+  meshvm bench sustained --duration 120
+  meshvm bench memory -- --memory-budget 256MiB
+
+Exit status: 0 if every answer was right, 1 if one was wrong, 2 for any other error.";
+
+/// Measures a workload on a temporary cluster on this machine, and checks every answer
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    case: Case,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+    meshvm_harness::clean_up_on_signal()?;
+    let report = arguments.case.run(&arguments.settings)?;
+    options.print_report(&report)?;
+    Ok(exit_code::from_success(report.is_correct()))
+}

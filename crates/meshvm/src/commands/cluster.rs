@@ -1,0 +1,195 @@
+//! `meshvm cluster`.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use meshvm_harness::{
+    ClusterHealth, ClusterOptions, LocalCluster, Machine, Monitor, NodeHealth, STARTUP_TIMEOUT, choose_node_count,
+};
+use serde::Serialize;
+
+use crate::exit_code;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "\
+Examples:
+  meshvm cluster up --data-dir ./cluster
+  meshvm cluster up --data-dir ./small --nodes 3 -- --memory-budget 128MiB
+  meshvm cluster status --data-dir ./cluster --json
+  meshvm cluster status --address a:7400
+  meshvm cluster down --data-dir ./cluster";
+
+/// Starts and stops a cluster on this machine, and shows the health of any cluster
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts nodes on free loopback ports, or restarts those of DIR that are not running, and waits until they serve
+    #[command(after_help = EXAMPLES)]
+    Up(UpArguments),
+    /// Shows the nodes, and why any shard is degraded or stalled; with --address, exits with 1 if one is stalled
+    Status {
+        /// The directory of a local cluster [default: the cluster at --address]
+        #[arg(long = "data-dir", value_name = "DIR")]
+        directory: Option<PathBuf>,
+    },
+    /// Stops the nodes of DIR and keeps their data
+    Down {
+        #[arg(long = "data-dir", value_name = "DIR")]
+        directory: PathBuf,
+    },
+}
+
+#[derive(Args)]
+struct UpArguments {
+    /// Where the cluster keeps its data and logs
+    #[arg(long = "data-dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// The number of nodes of a new cluster [default: half the cores, at least 3]
+    #[arg(long, value_name = "N")]
+    nodes: Option<usize>,
+    /// The number of data shards of a new cluster [default: 4 per node]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
+    /// How long to wait until the nodes serve
+    #[arg(long, value_name = "SECONDS", default_value_t = STARTUP_TIMEOUT.as_secs())]
+    timeout: u64,
+    /// Settings of `meshvm node start` for the nodes that are started now or later
+    #[arg(last = true, value_name = "NODE_SETTINGS")]
+    node_arguments: Vec<String>,
+}
+
+pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+    match arguments.command {
+        Command::Up(arguments) => {
+            options.print_report(&StatusReport::for_local(&start_cluster(arguments, options)?)?)?
+        }
+        Command::Status { directory: Some(directory) } => {
+            options.print_report(&StatusReport::for_local(&open_cluster(&directory)?)?)?;
+        }
+        Command::Status { directory: None } => {
+            let addresses = options.require_addresses().context("--data-dir is not given")?;
+            let health = Monitor::new(addresses.to_vec(), options.load_client_options()?.credentials)?.get_health()?;
+            let is_available = health.is_available;
+            options.print_report(&StatusReport::new(addresses.join(","), health))?;
+            return Ok(exit_code::from_success(is_available));
+        }
+        Command::Down { directory } => {
+            options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn open_cluster(directory: &Path) -> Result<LocalCluster> {
+    LocalCluster::open(&std::env::current_exe()?, directory)
+}
+
+fn start_cluster(arguments: UpArguments, options: &GlobalOptions) -> Result<LocalCluster> {
+    let UpArguments { directory, nodes, shards, timeout, node_arguments } = arguments;
+    fs_err::create_dir_all(&directory)?;
+    // Two concurrent commands must not both create the cluster.
+    let directory_lock = fs_err::File::open(&directory)?;
+    directory_lock.file().lock().with_context(|| format!("cannot lock {}", directory.display()))?;
+    if !LocalCluster::exists(&directory) {
+        let node_count = nodes.unwrap_or(choose_node_count(&Machine::measure(&directory)?));
+        let credentials = options.credentials.clone();
+        let cluster_options = ClusterOptions { shard_count: shards, credentials, ..ClusterOptions::new(node_count) };
+        LocalCluster::create(&std::env::current_exe()?, &directory, cluster_options)?;
+    }
+    let mut cluster = open_cluster(&directory)?;
+    let (node_count, shard_count) = (cluster.nodes().len(), cluster.map().data_shard_count());
+    ensure!(
+        nodes.is_none_or(|nodes| nodes == node_count) && shards.is_none_or(|shards| shards == shard_count),
+        "the cluster in {} has {node_count} nodes and {shard_count} shards, which --nodes and --shards cannot change",
+        directory.display()
+    );
+    let previous_arguments = cluster.options().node_arguments.clone();
+    if !node_arguments.is_empty() {
+        cluster.set_node_arguments(node_arguments)?;
+    }
+    match cluster.start(Duration::from_secs(timeout)) {
+        Ok(started_nodes) => eprintln!("started {} of {node_count} nodes", started_nodes.len()),
+        // Mistyped settings must not make every later start fail.
+        Err(error) => return cluster.set_node_arguments(previous_arguments).and(Err(error)),
+    }
+    Ok(cluster)
+}
+
+#[derive(Serialize)]
+struct StatusReport {
+    /// The value for `--address`.
+    address: String,
+    nodes: Vec<NodeReport>,
+    #[serde(flatten)]
+    health: ClusterHealth,
+}
+
+#[derive(Serialize)]
+struct NodeReport {
+    #[serde(flatten)]
+    health: NodeHealth,
+    /// `None` if the node is not running, or is not known to be on this machine.
+    pid: Option<u32>,
+    data_dir: Option<PathBuf>,
+}
+
+impl StatusReport {
+    fn new(address: String, health: ClusterHealth) -> Self {
+        let nodes = health.nodes.iter().map(|node| NodeReport { health: node.clone(), pid: None, data_dir: None });
+        Self { address, nodes: nodes.collect(), health }
+    }
+
+    fn for_local(cluster: &LocalCluster) -> Result<Self> {
+        let mut report = Self::new(cluster.format_address_option(), cluster.get_health());
+        for (node_report, node) in report.nodes.iter_mut().zip(cluster.nodes()) {
+            node_report.pid = node.get_pid()?;
+            node_report.data_dir = Some(node.data_directory.clone());
+        }
+        Ok(report)
+    }
+}
+
+impl fmt::Display for StatusReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = self.nodes.iter().map(|node| node.health.address.len()).max().unwrap_or_default();
+        writeln!(formatter, "NODE  {:<width$}  {:>7}  LEADS  {:>10}  STATE", "ADDRESS", "PID", "MEMORY")?;
+        for NodeReport { health, pid, data_dir } in &self.nodes {
+            let state = match (&health.error, pid, data_dir) {
+                (_, None, Some(_)) => "not running",
+                (Some(error), ..) => error,
+                (None, ..) => "serving",
+            };
+            let pid = pid.map_or("-".to_owned(), |pid| pid.to_string());
+            let memory = health.gauges.get("rss_bytes").map_or("-".to_owned(), |&bytes| ByteSize(bytes).to_string());
+            let NodeHealth { id, address, leader_count, .. } = health;
+            writeln!(formatter, "{id:>4}  {address:<width$}  {pid:>7}  {leader_count:>5}  {memory:>10}  {state}")?;
+        }
+        writeln!(formatter, "\n{}", self.health)?;
+        if self.nodes.iter().any(|node| node.pid.is_some()) {
+            write!(formatter, "\nexport MESHVM_ADDRESS={}", self.address)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize)]
+struct DownReport {
+    stopped_node_count: usize,
+}
+
+impl fmt::Display for DownReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "stopped {} nodes; their data is kept", self.stopped_node_count)
+    }
+}

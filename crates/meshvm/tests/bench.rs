@@ -1,0 +1,60 @@
+//! Every case of `meshvm bench` runs at a small size and checks its answers.
+
+mod support;
+
+use serde_json::Value;
+
+use self::support::Sandbox;
+
+fn run_case(sandbox: &Sandbox, case: &str, program_count: u64, options: &str) -> Value {
+    let arguments = format!("bench {case} --json --seed 3 --programs {program_count} {options}");
+    let report = sandbox.run_meshvm(&arguments).assert_success().parse_json();
+    let verdict = &report["verdict"];
+    assert!(verdict["program_count"].as_u64() >= Some(program_count) && verdict["violation_count"] == 0, "{report}");
+    for figure in ["wall_seconds", "latency_p99_ms", "cpu_microseconds_per_stop", "disk_bytes_per_stop"] {
+        assert!(report[figure].as_f64() > Some(0.0), "{figure} of {report}");
+    }
+    report
+}
+
+#[test]
+fn single_job_cases_give_right_answers() {
+    let sandbox = Sandbox::new();
+    let shapes = ["small-objects", "growing-state", "rewritten-state", "read-mostly", "ping-pong", "tiny-state"];
+    for case in ["scan", "hot"].into_iter().chain(shapes) {
+        let report = run_case(&sandbox, case, 30, "--nodes 3");
+        assert_eq!(report["verdict"]["stop_count"], report["stop_count"]);
+    }
+}
+
+#[test]
+fn generated_files_are_reused_only_for_the_same_dataset() {
+    let sandbox = Sandbox::new();
+    let first = run_case(&sandbox, "main", 30, "--nodes 3 --data-directory data --tls");
+    let second = sandbox.run_meshvm("bench main --json --programs 30 --nodes 3 --data-directory data").assert_success();
+    assert!(!second.stderr.contains("generated") && second.parse_json()["stop_count"] == first["stop_count"]);
+    sandbox.run_meshvm("bench hot --programs 30 --data-directory data").assert_error("holds the dataset");
+}
+
+#[test]
+fn latency_and_memory_cases_report_their_figures() {
+    let sandbox = Sandbox::new();
+    for (case, figure) in [
+        ("lone", "hop_p50_ms"),
+        ("isolation", "bystander_p99_ms_on_idle_cluster"),
+        ("memory", "largest_node_with_pause_anonymous_bytes"),
+        ("dense", "ratio_to_default_node_count"),
+    ] {
+        let report = run_case(&sandbox, case, 30, "--nodes 4 --duration 1");
+        assert!(report["details"][figure].as_f64() > Some(0.0), "{report}");
+    }
+}
+
+#[test]
+fn sustained_cases_give_right_answers_under_their_faults() {
+    let sandbox = Sandbox::new();
+    let get_details = |case| run_case(&sandbox, case, 100, "--nodes 4 --duration 2")["details"].take();
+    assert_eq!(get_details("sustained")["windows"].as_array().unwrap().len(), 10);
+    assert_eq!(get_details("pauses")["pause_count"], 1);
+    assert_eq!(get_details("failover")["faults"].as_array().unwrap().len(), 3);
+}

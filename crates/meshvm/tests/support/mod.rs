@@ -1,0 +1,127 @@
+//! Runs the `meshvm` binary against temporary clusters.
+
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
+
+use meshvm_harness::{ClusterOptions, LocalCluster, TemporaryScope};
+use serde_json::Value;
+
+/// Long enough for a loaded machine with two cores. No test measures speed with it.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
+
+pub(crate) fn get_executable() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_meshvm"))
+}
+
+/// Returns a `meshvm` command that ignores any cluster that the environment names.
+pub(crate) fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(get_executable());
+    command.args(arguments).env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS");
+    command
+}
+
+/// The end of a command.
+#[derive(Debug)]
+pub(crate) struct Finished {
+    pub(crate) code: Option<i32>,
+    pub(crate) stdout: String,
+    pub(crate) stderr: String,
+}
+
+impl From<Output> for Finished {
+    fn from(Output { status, stdout, stderr }: Output) -> Self {
+        let decode = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).into_owned();
+        Self { code: status.code(), stdout: decode(stdout), stderr: decode(stderr) }
+    }
+}
+
+impl Finished {
+    #[track_caller]
+    pub(crate) fn assert_success(self) -> Self {
+        assert_eq!(self.code, Some(0), "{}\n{:.2000}", self.stderr, self.stdout);
+        self
+    }
+
+    /// Asserts exit status 2 and a message that contains `expected_text`.
+    #[track_caller]
+    pub(crate) fn assert_error(self, expected_text: &str) {
+        assert!(self.code == Some(2) && self.stderr.contains(expected_text), "expected {expected_text:?}: {self:?}");
+    }
+
+    #[track_caller]
+    pub(crate) fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap()
+    }
+
+    pub(crate) fn parse_json_lines(&self) -> Vec<Value> {
+        self.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+}
+
+/// A temporary directory that is the working directory of commands, and that ends them when it is dropped.
+pub(crate) struct Sandbox {
+    pub(crate) scope: TemporaryScope,
+}
+
+impl Sandbox {
+    pub(crate) fn new() -> Self {
+        Self { scope: TemporaryScope::new().unwrap() }
+    }
+
+    pub(crate) fn get_path(&self, file_name: &str) -> PathBuf {
+        self.scope.directory().join(file_name)
+    }
+
+    pub(crate) fn write_file(&self, file_name: &str, content: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path(file_name), content).unwrap();
+    }
+
+    /// Starts `command` without input and with its output piped.
+    pub(crate) fn spawn_command(&self, command: &mut Command) -> Child {
+        command.current_dir(self.scope.directory()).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        self.scope.spawn_process(command).unwrap()
+    }
+
+    /// Runs `meshvm` with the space-separated `arguments`.
+    pub(crate) fn run_meshvm(&self, arguments: &str) -> Finished {
+        wait_for_exit(self.spawn_command(&mut build_command(arguments.split_whitespace())))
+    }
+}
+
+pub(crate) fn wait_for_exit(child: Child) -> Finished {
+    child.wait_with_output().unwrap().into()
+}
+
+/// A healthy cluster, whose logs are printed if the test fails.
+pub(crate) struct TestCluster {
+    pub(crate) cluster: LocalCluster,
+    pub(crate) sandbox: Sandbox,
+}
+
+impl TestCluster {
+    pub(crate) fn start(options: ClusterOptions) -> Self {
+        let sandbox = Sandbox::new();
+        Self { cluster: LocalCluster::start_temporary(get_executable(), &sandbox.scope, options).unwrap(), sandbox }
+    }
+
+    /// Starts a client command in the sandbox.
+    pub(crate) fn spawn_client(&self, arguments: &[&str]) -> Child {
+        self.sandbox.spawn_command(self.cluster.build_client_command().args(arguments))
+    }
+
+    pub(crate) fn run_client(&self, arguments: &[&str]) -> Finished {
+        wait_for_exit(self.spawn_client(arguments))
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.cluster.nodes().iter().for_each(|node| eprintln!("node {}:\n{}", node.id, node.read_log_tail()));
+        }
+    }
+}
