@@ -1,20 +1,28 @@
 //! The gas-metered bytecode interpreter of meshvm. It knows nothing of shards, networks or disks.
 #![allow(dead_code, unused_imports, unused_macros)]
 
-mod api;
+mod builtins;
 pub mod bytecode;
+mod collector;
 mod document;
 mod fault;
 mod heap;
 mod host;
 mod library;
 pub mod limits;
+mod machine;
+mod module;
 mod native;
 mod objects;
+mod operators;
 mod outcome;
 mod registry;
+mod signature;
+mod subscript;
 mod value;
 
-pub use api::{LoadError, Machine, Module, StateError, Summary, is_attribute, is_builtin, read_summary};
+pub use machine::{Machine, StateError, Summary, read_summary};
+pub use module::{LoadError, Module};
+pub use registry::{is_attribute, is_builtin};
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use outcome::{Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};

@@ -69,7 +69,7 @@ pub(crate) enum Kind {
     Extension = 42,
 }
 
-const KINDS: [Kind; 29] = {
+pub(crate) const KINDS: [Kind; 29] = {
     use Kind::*;
     [
         Unbound, None, Bool, Builtin, ExceptionClass, Function, Str, Bytes, Document, HashIndex, Int, Float, Tuple,

@@ -79,11 +79,16 @@ impl Heap {
         }
     }
 
+    #[inline]
+    pub(crate) fn is_pending_generator(&self, value: Value) -> Result<bool> {
+        Ok(value.has_tag(Kind::Generator) && self.read_fields::<2>(value)?[1] != GENERATOR_FINISHED)
+    }
+
     /// Fails with `PendingGenerator` if one of `values` is a generator that has not run to its end. A native function
     /// that consumes several iterables calls this before it consumes any.
     pub(crate) fn require_drained(&self, values: &[Value]) -> Result<()> {
-        for value in values.iter().filter(|value| value.has_tag(Kind::Generator)) {
-            if self.read_fields::<2>(*value)?[1] != GENERATOR_FINISHED {
+        for value in values {
+            if self.is_pending_generator(*value)? {
                 return Err(Fault::PendingGenerator(*value).into());
             }
         }

@@ -1,0 +1,228 @@
+//! The functions that access the records of the current partition, and `print`.
+
+use std::ops::ControlFlow;
+
+use crate::bytecode::Conversion;
+use crate::fault::{Result, exception, new_overflow_error};
+use crate::heap::Heap;
+use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX};
+use crate::library;
+use crate::limits::{OUTPUT_BYTES_MAX, STOP_WRITE_BYTES_MAX};
+use crate::native::Arguments;
+use crate::value::{Kind, Span, Value};
+
+/// The cost of a request to the host, and of each record that a scan returns, besides their bytes.
+const ACCESS_GAS: usize = 100;
+const SCANNED_RECORD_GAS: usize = 10;
+const TRUNCATION_MARKER: &str = "\n[output truncated]\n";
+
+pub(crate) type StopFunction = fn(&mut Heap, &mut Stop, &mut dyn Host, &Arguments) -> Result<Value>;
+
+pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] = &[
+    ("meshvm.get", "key", |heap, stop, host, &[key, ..]| Ok(read_record(heap, stop, host, key)?.unwrap_or(Value::NONE))),
+    ("meshvm.get_many", "keys", read_records),
+    ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
+    ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
+    ("meshvm.put_many", "records", write_records),
+    ("meshvm.delete", "key", delete_record),
+    ("meshvm.add", "key, field, amount", add_to_field),
+    ("print", "*values, sep=, end=, flush=", print_values),
+];
+
+/// The state of a program outside its heap.
+#[derive(Debug, Default)]
+pub(crate) struct Stop {
+    pub partition: String,
+    pub hop_count: u32,
+    pub write_count: u64,
+    /// The lengths of the keys and values that this stop wrote.
+    pub written_bytes: usize,
+    /// What this stop printed.
+    pub output: String,
+    /// The length of what all stops printed, before truncation.
+    pub output_bytes: usize,
+    key_buffer: String,
+    document_buffer: Vec<u8>,
+    record_buffer: Vec<Value>,
+}
+
+impl Stop {
+    pub(crate) fn get_buffer_bytes(&self) -> usize {
+        self.output.capacity() + self.document_buffer.capacity() + self.record_buffer.capacity() * size_of::<Value>()
+    }
+
+    fn begin_access(&self, heap: &Heap) -> Result<()> {
+        if self.hop_count == 0 {
+            return Err(exception!(RuntimeError, "data access before the first hop; call hop(partition) first"));
+        }
+        heap.charge(ACCESS_GAS)
+    }
+
+    fn count_writes(&mut self, write_count: usize, byte_count: usize) -> Result<()> {
+        self.check_written_bytes(byte_count)?;
+        self.written_bytes += byte_count;
+        self.write_count = self.write_count.saturating_add(write_count as u64);
+        Ok(())
+    }
+
+    fn check_written_bytes(&self, byte_count: usize) -> Result<()> {
+        if self.written_bytes + byte_count > STOP_WRITE_BYTES_MAX {
+            return Err(exception!(ValueError, "the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes"));
+        }
+        Ok(())
+    }
+}
+
+fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
+    if !key.has_tag(Kind::Str) {
+        return Err(exception!(TypeError, "{parameter} must be a str, not {}", heap.get_type_name(key)));
+    }
+    match key.to_span().length {
+        length if length > KEY_BYTES_MAX => {
+            Err(exception!(ValueError, "{parameter} has {length} bytes, and the limit is {KEY_BYTES_MAX}"))
+        }
+        _ => heap.get_str(key),
+    }
+}
+
+fn read_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Option<Value>> {
+    stop.begin_access(heap)?;
+    get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
+    let mut record = None;
+    host.get(&stop.key_buffer, &mut |document| {
+        record = Some(heap.new_span(document).and_then(|span| heap.decode_document(span)));
+    });
+    record.transpose()
+}
+
+/// Returns a list with the record, or `None`, of each key.
+fn read_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[keys, ..]: &Arguments) -> Result<Value> {
+    stop.begin_access(heap)?;
+    if keys.has_tag(Kind::Str) {
+        return Err(exception!(TypeError, "keys must be an iterable of str, not a str"));
+    }
+    let mut records = heap.collect_items(keys)?;
+    for record in &mut records {
+        *record = read_record(heap, stop, host, *record)?.unwrap_or(Value::NONE);
+    }
+    heap.new_list(&records)
+}
+
+fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments: &Arguments) -> Result<Value> {
+    let &[prefix, start_after, limit, end_before, ..] = arguments;
+    stop.begin_access(heap)?;
+    get_key(heap, "prefix", prefix.to_option().unwrap_or(Value::EMPTY_STR))?.clone_into(&mut stop.key_buffer);
+    let get_bound = |parameter, bound: Value| {
+        (!bound.is_missing_or_none()).then(|| get_key(heap, parameter, bound).map(str::to_owned)).transpose()
+    };
+    let (start_after, end_before) = (get_bound("start_after", start_after)?, get_bound("end_before", end_before)?);
+    let limit = if limit.is_missing_or_none() { i64::MAX } else { heap.get_int(limit)? };
+    let limit = usize::try_from(limit).map_err(|_| exception!(ValueError, "limit must not be negative, but is {limit}"))?;
+    let (records, mut result) = (&mut stop.record_buffer, Ok(()));
+    records.clear();
+    if limit > 0 {
+        host.scan(&stop.key_buffer, start_after.as_deref(), &mut |key, document| {
+            if end_before.as_ref().is_some_and(|end| key >= end.as_bytes()) {
+                return ControlFlow::Break(());
+            }
+            match new_scanned_record(heap, key, document) {
+                Ok(record) => records.push(record),
+                Err(fault) => result = Err(fault),
+            }
+            if result.is_ok() && records.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+    }
+    result?;
+    heap.new_list(records)
+}
+
+/// The tuple `(key, value)`.
+#[inline]
+fn new_scanned_record(heap: &mut Heap, key: &[u8], document: &[u8]) -> Result<Value> {
+    heap.charge(SCANNED_RECORD_GAS)?;
+    let span = heap.allocate_span(key.len() + document.len())?;
+    let (key_bytes, document_bytes) = heap.get_heap_bytes_mut()[span.offset..][..span.length].split_at_mut(key.len());
+    key_bytes.copy_from_slice(key);
+    document_bytes.copy_from_slice(document);
+    let value = heap.decode_document(Span { offset: span.offset + key.len(), length: document.len(), ..span })?;
+    heap.new_tuple(&[Value::from_span(Kind::Str, Span { length: key.len(), ..span }), value])
+}
+
+fn write_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value, value: Value) -> Result<Value> {
+    stop.begin_access(heap)?;
+    get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
+    stop.document_buffer.clear();
+    heap.encode_document(value, RECORD_BYTES_MAX, &mut stop.document_buffer)?;
+    heap.charge(stop.document_buffer.len() / 2)?;
+    stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())?;
+    host.put(&stop.key_buffer, &stop.document_buffer);
+    Ok(Value::NONE)
+}
+
+fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[records, ..]: &Arguments) -> Result<Value> {
+    stop.begin_access(heap)?;
+    if !records.has_tag(Kind::Dict) {
+        return Err(exception!(TypeError, "records must be a dict, not {}", heap.get_type_name(records)));
+    }
+    stop.document_buffer.clear();
+    let (mut writes, mut key_bytes) = (Vec::new(), 0);
+    for (key, value) in heap.collect_entries(records)? {
+        heap.charge(ACCESS_GAS)?;
+        let (key, start) = (get_key(heap, "key", key)?.to_owned(), stop.document_buffer.len());
+        heap.encode_document(value, RECORD_BYTES_MAX, &mut stop.document_buffer)?;
+        key_bytes += key.len();
+        stop.check_written_bytes(key_bytes + stop.document_buffer.len())?;
+        writes.push((key, start..stop.document_buffer.len()));
+    }
+    heap.charge(stop.document_buffer.len() / 2)?;
+    stop.count_writes(writes.len(), key_bytes + stop.document_buffer.len())?;
+    writes.into_iter().for_each(|(key, range)| host.put(&key, &stop.document_buffer[range]));
+    Ok(Value::NONE)
+}
+
+fn delete_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, ..]: &Arguments) -> Result<Value> {
+    stop.begin_access(heap)?;
+    let key = get_key(heap, "key", key)?;
+    // An empty key counts as one byte, so that the limit bounds the number of writes too.
+    stop.count_writes(1, key.len().max(1))?;
+    host.delete(key);
+    Ok(Value::NONE)
+}
+
+fn add_to_field(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, field, amount, ..]: &Arguments) -> Result<Value> {
+    let record = read_record(heap, stop, host, key)?.filter(|record| *record != Value::NONE);
+    let record = record.map_or_else(|| heap.new_table(Kind::Dict, 1), Ok)?;
+    let check_kind = |heap: &Heap, value: Value, kind: Kind, subject: &str| {
+        let (expected, actual) = (crate::objects::get_kind_name(kind), heap.get_type_name(value));
+        if value.kind() == kind { Ok(()) } else { Err(exception!(TypeError, "{subject} must be {expected}, not {actual}")) }
+    };
+    check_kind(heap, field, Kind::Str, "field")?;
+    check_kind(heap, amount, Kind::Int, "amount")?;
+    check_kind(heap, record, Kind::Dict, "the record")?;
+    let current = heap.get_dict_item(record, field)?.unwrap_or(Value::ZERO);
+    check_kind(heap, current, Kind::Int, "the value of the field")?;
+    let sum = heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
+    heap.set_dict_item(record, field, sum)?;
+    write_record(heap, stop, host, key, record)
+}
+
+fn print_values(heap: &mut Heap, stop: &mut Stop, _: &mut dyn Host, &[separator, end, _, values, ..]: &Arguments) -> Result<Value> {
+    let get_text = |value: Value, default| if value.is_missing_or_none() { Ok(default) } else { heap.get_str(value) };
+    let (separator, end) = (get_text(separator, " ")?.to_owned(), get_text(end, "\n")?.to_owned());
+    let mut text = String::new();
+    for (index, value) in heap.collect_items(values)?.into_iter().enumerate() {
+        if text.len() > OUTPUT_BYTES_MAX {
+            break;
+        }
+        text.push_str(if index > 0 { &separator } else { "" });
+        library::write_value(heap, value, Conversion::Str, &mut text)?;
+    }
+    text.push_str(&end);
+    heap.charge(20 + text.len() / 4)?;
+    if let Some(room) = OUTPUT_BYTES_MAX.checked_sub(stop.output_bytes) {
+        stop.output.push_str(&text[..text.floor_char_boundary(room)]);
+        stop.output.push_str(if text.len() > room { TRUNCATION_MARKER } else { "" });
+        stop.output_bytes += text.len();
+    }
+    Ok(Value::NONE)
+}

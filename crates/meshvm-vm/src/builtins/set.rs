@@ -1,0 +1,149 @@
+//! The constructors and methods of `set` and `frozenset`. Sets iterate in insertion order.
+
+use super::dict::clear_table;
+use crate::bytecode::BinaryOperator::{self, And, Or, Subtract, Xor};
+use crate::fault::{Result, exception};
+use crate::heap::Heap;
+use crate::native::{Arguments, Native};
+use crate::objects::ExceptionClass;
+use crate::value::{Kind, Value};
+
+pub(super) const NATIVES: &[Native] = &[
+    Native::new("set", "iterable=, /", |heap, &[iterable, ..]| new_set(heap, Kind::Set, iterable)),
+    Native::new("frozenset", "iterable=, /", |heap, &[iterable, ..]| new_set(heap, Kind::FrozenSet, iterable)),
+    Native::new("set.add", "self, item, /", |heap, &[set, item, ..]| heap.add_set_item(set, item).map(|()| Value::NONE)),
+    Native::new("set.clear", "self, /", clear_table),
+    Native::new("set.discard", "self, item, /", |heap, &[set, item, ..]| remove_item(heap, set, item).map(|_| Value::NONE)),
+    Native::new("set.remove", "self, item, /", |heap, &[set, item, ..]| {
+        if remove_item(heap, set, item)? { Ok(Value::NONE) } else { Err(heap.raise(ExceptionClass::KeyError, &[item])) }
+    }),
+    Native::new("set.pop", "self, /", |heap, &[set, ..]| {
+        heap.pop_last_entry(set)?.map(|(item, _)| item).ok_or_else(|| exception!(KeyError, "pop from an empty set"))
+    }),
+    Native::new("set.update", "self, /, *others", |heap, arguments| apply_method(heap, Or, true, arguments)),
+    Native::new("set.intersection_update", "self, /, *others", |heap, arguments| apply_method(heap, And, true, arguments)),
+    Native::new("set.difference_update", "self, /, *others", |heap, arguments| apply_method(heap, Subtract, true, arguments)),
+    Native::new("set.symmetric_difference_update", "self, other, /", |heap, &[set, other, ..]| {
+        combine_sets(heap, Xor, true, set, &[other]).map(|_| Value::NONE)
+    }),
+    Native::new("dict_keys.isdisjoint", "self, other, /", is_disjoint),
+    Native::new("dict_items.isdisjoint", "self, other, /", is_disjoint),
+];
+
+macro_rules! define_queries {
+    ($type:literal) => {
+        &[
+            Native::new(concat!($type, ".copy"), "self, /", |heap, &[set, ..]| heap.copy_table(set.kind(), set)),
+            Native::new(concat!($type, ".union"), "self, /, *others", |heap, arguments| {
+                apply_method(heap, Or, false, arguments)
+            }),
+            Native::new(concat!($type, ".intersection"), "self, /, *others", |heap, arguments| {
+                apply_method(heap, And, false, arguments)
+            }),
+            Native::new(concat!($type, ".difference"), "self, /, *others", |heap, arguments| {
+                apply_method(heap, Subtract, false, arguments)
+            }),
+            Native::new(concat!($type, ".symmetric_difference"), "self, other, /", |heap, &[set, other, ..]| {
+                combine_sets(heap, Xor, false, set, &[other])
+            }),
+            Native::new(concat!($type, ".isdisjoint"), "self, other, /", is_disjoint),
+            Native::new(concat!($type, ".issubset"), "self, other, /", |heap, &[set, other, ..]| {
+                let other = convert_to_set(heap, other)?;
+                heap.is_subset(set, other, 0).map(Value::from_bool)
+            }),
+            Native::new(concat!($type, ".issuperset"), "self, other, /", |heap, &[set, other, ..]| {
+                let other = convert_to_set(heap, other)?;
+                heap.is_subset(other, set, 0).map(Value::from_bool)
+            }),
+        ]
+    };
+}
+
+pub(super) const SET_QUERIES: &[Native] = define_queries!("set");
+pub(super) const FROZENSET_QUERIES: &[Native] = define_queries!("frozenset");
+
+fn is_set(value: Value) -> bool {
+    matches!(value.kind(), Kind::Set | Kind::FrozenSet)
+}
+
+fn new_set(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
+    if is_set(iterable) {
+        return heap.copy_table(kind, iterable);
+    }
+    let set = heap.new_table(kind, 0)?;
+    if iterable != Value::UNBOUND {
+        heap.collect_items(iterable)?.into_iter().try_for_each(|item| heap.add_set_item(set, item))?;
+    }
+    Ok(set)
+}
+
+fn convert_to_set(heap: &mut Heap, iterable: Value) -> Result<Value> {
+    if is_set(iterable) || iterable.has_tag(Kind::DictKeys) { Ok(iterable) } else { new_set(heap, Kind::Set, iterable) }
+}
+
+fn remove_item(heap: &mut Heap, set: Value, item: Value) -> Result<bool> {
+    let item = if item.has_tag(Kind::Set) { item.with_kind(Kind::FrozenSet) } else { item };
+    Ok(heap.remove_dict_item(set, item)?.is_some())
+}
+
+fn is_disjoint(heap: &mut Heap, &[set, other, ..]: &Arguments) -> Result<Value> {
+    let iterator = heap.get_iterator(other)?;
+    while let Some(item) = heap.advance_iterator(iterator)? {
+        if heap.contains(set, item)? {
+            return Ok(Value::FALSE);
+        }
+    }
+    Ok(Value::TRUE)
+}
+
+fn apply_method(heap: &mut Heap, operator: BinaryOperator, in_place: bool, &[set, others, ..]: &Arguments) -> Result<Value> {
+    let others = heap.collect_items(others)?;
+    combine_sets(heap, operator, in_place, set, &others).map(|result| if in_place { Value::NONE } else { result })
+}
+
+/// Applies `|`, `&`, `-` or `^` to the iterables `left` and each of `others`. With `in_place`, `left` is a set.
+pub(crate) fn combine_sets(
+    heap: &mut Heap,
+    operator: BinaryOperator,
+    in_place: bool,
+    left: Value,
+    others: &[Value],
+) -> Result<Value> {
+    heap.require_drained(&[left])?;
+    heap.require_drained(others)?;
+    let kind = if left.has_tag(Kind::FrozenSet) { Kind::FrozenSet } else { Kind::Set };
+    // An intersection builds a new set anyway, in time proportional to the smaller operand.
+    let needs_copy = !in_place && (operator != And || others.is_empty());
+    let mut result = if needs_copy { new_set(heap, kind, left)? } else { convert_to_set(heap, left)? };
+    for &other in others {
+        if operator == And {
+            result = intersect(heap, kind, result, other)?;
+            continue;
+        }
+        let other = if operator == Xor { convert_to_set(heap, other)? } else { other };
+        for item in heap.collect_items(other)? {
+            let was_removed = operator != Or && heap.remove_dict_item(result, item)?.is_some();
+            if operator != Subtract && !was_removed {
+                heap.add_set_item(result, item)?;
+            }
+        }
+    }
+    if in_place && result != left {
+        heap.move_table(result, left)?;
+        return Ok(left);
+    }
+    Ok(result)
+}
+
+fn intersect(heap: &mut Heap, kind: Kind, left: Value, right: Value) -> Result<Value> {
+    let right = convert_to_set(heap, right)?;
+    let is_left_smaller = heap.get_dict_length(left)? < heap.get_dict_length(right)?;
+    let (smaller, larger) = if is_left_smaller { (left, right) } else { (right, left) };
+    let intersection = heap.new_table(kind, 0)?;
+    for (item, _) in heap.collect_entries(smaller)? {
+        if heap.get_dict_item(larger, item)?.is_some() {
+            heap.add_set_item(intersection, item)?;
+        }
+    }
+    Ok(intersection)
+}

@@ -1,0 +1,52 @@
+//! The builtins that inspect any object.
+
+use crate::fault::{Result, exception};
+use crate::heap::Heap;
+use crate::limits::NESTING_MAX;
+use crate::native::{Arguments, Native, get_builtin_value};
+use crate::registry::REGISTRY;
+use crate::value::{Kind, Value};
+
+const OBJECT_TYPE: Value = get_builtin_value("object");
+const BOOL_TYPE: Value = get_builtin_value("bool");
+const INT_TYPE: Value = get_builtin_value("int");
+
+pub(super) const NATIVES: &[Native] = &[
+    Native::new("bool", "x=, /", |heap, &[value, ..]| heap.is_truthy(value).map(Value::from_bool)),
+    Native::new("len", "obj, /", |heap, &[value, ..]| heap.new_int(heap.get_length(value)?)),
+    Native::new("object", "", |heap, _| heap.new_object(Kind::Extension, &[OBJECT_TYPE])),
+    Native::new("type", "object, /", |heap, &[value, ..]| Ok(REGISTRY.get_type(heap, value))),
+    Native::new("callable", "obj, /", is_callable),
+    Native::new("isinstance", "obj, class_or_tuple, /", |heap, &[value, classes, ..]| {
+        is_subtype(heap, REGISTRY.get_type(heap, value), classes, 0).map(Value::from_bool)
+    }),
+    Native::new("issubclass", "cls, class_or_tuple, /", |heap, &[class, classes, ..]| {
+        heap.get_name_of_type(class).ok_or_else(|| exception!(TypeError, "issubclass() arg 1 must be a class"))?;
+        is_subtype(heap, class, classes, 0).map(Value::from_bool)
+    }),
+    Native::new("BaseException.args", "@property", |heap, &[exception, ..]| Ok(heap.get_exception_parts(exception)?.1)),
+];
+
+fn is_callable(_: &mut Heap, &[value, ..]: &Arguments) -> Result<Value> {
+    use Kind::{BoundMethod, Builtin, Closure, ExceptionClass, Function};
+    Ok(Value::from_bool(matches!(value.kind(), Builtin | ExceptionClass | Function | Closure | BoundMethod)))
+}
+
+fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result<bool> {
+    heap.charge(4)?;
+    if classes.has_tag(Kind::Tuple) && depth < NESTING_MAX {
+        for candidate in heap.read(classes.to_block())? {
+            if is_subtype(heap, class, *candidate, depth + 1)? {
+                return Ok(true);
+            }
+        }
+        return Ok(false);
+    }
+    if heap.get_name_of_type(classes).is_none() {
+        return Err(exception!(TypeError, "isinstance() arg 2 must be a type, a tuple of types, or a union"));
+    }
+    Ok(class == classes
+        || classes == OBJECT_TYPE
+        || (class, classes) == (BOOL_TYPE, INT_TYPE)
+        || (class.has_tag(Kind::ExceptionClass) && heap.is_subclass(class, classes)?))
+}

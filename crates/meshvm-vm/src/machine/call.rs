@@ -1,0 +1,189 @@
+//! Calls and returns.
+
+use smallvec::SmallVec;
+
+use super::{FRAME_HEADER_LENGTH, Flow, Frame, Interpreter, WINDOW_LENGTH};
+use crate::Host;
+use crate::bytecode::{ConstantIndex, ParameterDefault, Register, Window};
+use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
+use crate::limits::CALL_DEPTH_MAX;
+use crate::module::Module;
+use crate::native::NATIVE_PARAMETER_COUNT_MAX;
+use crate::registry::{Builtin, Implementation};
+use crate::signature::Keywords;
+use crate::value::{Block, Kind, Value};
+
+const NATIVE_CALL_GAS: usize = 6;
+
+type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
+
+impl Interpreter {
+    /// Executes `Call` or `CallMethod`.
+    #[expect(clippy::too_many_arguments, reason = "they are the operands of the instruction")]
+    #[inline]
+    pub(super) fn call_with_window(
+        &mut self,
+        module: &Module,
+        host: &mut dyn Host,
+        destination: Register,
+        callee: Value,
+        receiver: Option<Value>,
+        window: Window,
+        keyword_names: Option<ConstantIndex>,
+    ) -> Result<Flow> {
+        self.get_frame_mut().result_register = destination.into();
+        let mut arguments = ArgumentList::new();
+        if let Some(receiver) = receiver {
+            arguments.push(receiver);
+        }
+        for argument in &self.stack[self.get_frame().base..][window.to_range()] {
+            arguments.push(*argument);
+        }
+        let Some(names) = keyword_names else { return self.call_value(module, host, callee, &arguments, &[]) };
+        let names = self.heap.read(module.constants[usize::from(names)].to_block())?;
+        let (positional, values) = arguments.split_at(arguments.len() - names.len());
+        let keywords: SmallVec<[_; 4]> = names.iter().copied().zip(values.iter().copied()).collect();
+        self.call_value(module, host, callee, positional, &keywords)
+    }
+
+    /// Calls `callee` for the current instruction, whose `result_register` is set.
+    pub(super) fn call_value(
+        &mut self,
+        module: &Module,
+        host: &mut dyn Host,
+        callee: Value,
+        positional: &[Value],
+        keywords: &Keywords,
+    ) -> Result<Flow> {
+        self.heap.charge(positional.len() / 2)?;
+        let get_builtin = |value| module.registry.get_builtin(value).ok_or_else(new_corruption_error);
+        match callee.kind() {
+            Kind::Builtin => self.call_builtin(module, host, get_builtin(callee)?, positional, keywords),
+            Kind::Function => self.call_function(module, callee.to_payload() as usize, Block::default(), positional, keywords),
+            Kind::Closure => {
+                let ([index], fields) = (self.heap.read_fields(callee)?, callee.to_block());
+                let values = Block { offset: fields.offset + 1, length: fields.length.saturating_sub(1) };
+                self.call_function(module, index.to_usize(), values, positional, keywords)
+            }
+            Kind::BoundMethod => {
+                let [method, receiver] = self.heap.read_fields(callee)?;
+                let arguments: ArgumentList = [receiver].iter().chain(positional).copied().collect();
+                self.call_builtin(module, host, get_builtin(method)?, &arguments, keywords)
+            }
+            Kind::ExceptionClass if keywords.is_empty() => {
+                let exception = self.heap.new_exception(callee, positional)?;
+                Ok(self.complete_call(exception))
+            }
+            Kind::ExceptionClass => Err(exception!(TypeError, "{}() takes no keyword arguments", self.heap.get_class_name(callee))),
+            _ => Err(exception!(TypeError, "'{}' object is not callable", self.heap.get_type_name(callee))),
+        }
+    }
+
+    #[inline]
+    fn call_builtin(
+        &mut self,
+        module: &Module,
+        host: &mut dyn Host,
+        builtin: &Builtin,
+        positional: &[Value],
+        keywords: &Keywords,
+    ) -> Result<Flow> {
+        let heap = &mut self.heap;
+        heap.charge(NATIVE_CALL_GAS)?;
+        let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
+        builtin.signature.bind(heap, positional, keywords, &mut arguments)?;
+        if builtin.receiver_type.is_some_and(|expected| expected != module.registry.get_attribute_owner(heap, arguments[0])) {
+            let ((owner, name), actual) = (builtin.name.rsplit_once('.').unwrap_or_default(), heap.get_type_name(arguments[0]));
+            return Err(exception!(TypeError, "descriptor '{name}' for '{owner}' objects doesn't apply to a '{actual}' object"));
+        }
+        let result = match builtin.implementation {
+            Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
+            Implementation::StopFunction(function) => function(heap, &mut self.stop, host, &arguments),
+            Implementation::Hop => return Ok(Flow::Hop { partition: arguments[0] }),
+            Implementation::Abstract => Err(exception!(TypeError, "cannot create '{}' instances", builtin.name)),
+        };
+        let fault = match result {
+            Ok(value) => return Ok(self.complete_call(value)),
+            Err(fault) => fault,
+        };
+        match (&*fault, module.fallbacks.get(&builtin.value)) {
+            (Fault::PendingGenerator(_) | Fault::NeedsFallback, Some(fallback)) => {
+                self.call_function(module, *fallback, Block::default(), positional, keywords)
+            }
+            (Fault::NeedsFallback, None) => Err(unsupported!("{}() cannot call a function in this module", builtin.name)),
+            _ => Err(fault),
+        }
+    }
+
+    /// Enters a bytecode function, or creates its generator. `closure` holds the values of `MakeFunction`.
+    fn call_function(
+        &mut self,
+        module: &Module,
+        index: usize,
+        closure: Block,
+        positional: &[Value],
+        keywords: &Keywords,
+    ) -> Result<Flow> {
+        let function = module.functions.get(index).filter(|function| function.closure_length == closure.length);
+        let function = function.ok_or_else(new_corruption_error)?;
+        let base = self.prepare_frame(module, self.get_stack_length(module), index)?;
+        let registers = &mut self.stack[base..base + function.register_count];
+        function.signature.bind(&mut self.heap, positional, keywords, registers)?;
+        let mut closure_values = self.heap.read(closure)?.iter().copied();
+        for (register, parameter) in registers.iter_mut().zip(&function.code.parameters) {
+            let default = match parameter.default {
+                ParameterDefault::Required => None,
+                ParameterDefault::Constant(index) => Some(module.constants[usize::from(index)]),
+                ParameterDefault::Computed => closure_values.next(),
+            };
+            *register = register.to_option().or(default).unwrap_or(Value::UNBOUND);
+        }
+        let captures = &mut registers[function.signature.get_slot_count()..];
+        captures.iter_mut().zip(closure_values).for_each(|(register, value)| *register = value);
+        if function.code.is_generator {
+            let generator = super::generator::new_generator(&mut self.heap, index, registers)?;
+            return Ok(self.complete_call(generator));
+        }
+        self.frames.push(Frame { function: index, address: 0, base, result_register: 0 });
+        Ok(Flow::Continue)
+    }
+
+    /// Makes the slots of a frame of the function `index` unbound from `start` on, and returns the frame's base.
+    #[inline]
+    pub(super) fn prepare_frame(&mut self, module: &Module, start: usize, index: usize) -> Result<usize> {
+        if self.frames.len() >= CALL_DEPTH_MAX {
+            return Err(exception!(RecursionError, "maximum recursion depth exceeded"));
+        }
+        let (base, register_count) = (start + FRAME_HEADER_LENGTH, module.functions[index].register_count);
+        self.heap.charge(4 + register_count / 4)?;
+        let length = base + register_count.max(WINDOW_LENGTH);
+        if self.stack.len() < length {
+            self.stack.resize(length, Value::UNBOUND);
+        }
+        self.stack[start..base + register_count].fill(Value::UNBOUND);
+        Ok(base)
+    }
+
+    /// Ends the call that the current frame is executing.
+    #[inline]
+    pub(super) fn complete_call(&mut self, result: Value) -> Flow {
+        let frame = self.get_frame();
+        self.stack[frame.base + frame.result_register] = result;
+        self.get_frame_mut().address += 1;
+        Flow::Continue
+    }
+
+    pub(super) fn return_from_function(&mut self, module: &Module, result: Value) -> Result<Flow> {
+        if self.frames.len() == 1 {
+            return Ok(Flow::Finish { result });
+        }
+        if module.functions[self.get_frame().function].code.is_generator {
+            // The instruction that resumed the generator runs again, and finds it finished.
+            self.finish_generator(true)?;
+            self.frames.pop();
+            return Ok(Flow::Continue);
+        }
+        self.frames.pop();
+        Ok(self.complete_call(result))
+    }
+}

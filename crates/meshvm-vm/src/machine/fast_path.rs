@@ -1,0 +1,297 @@
+//! The inner loop of the interpreter, which executes [`Operation`](crate::module::specialize::Operation)s.
+
+use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
+use crate::fault::{Result, new_corruption_error};
+use crate::heap::Heap;
+use crate::limits::CALL_DEPTH_MAX;
+use crate::module::Module;
+use crate::module::specialize::{IF_EQUAL, IF_GREATER, IF_LESS, Opcode};
+use crate::subscript::resolve_index;
+use crate::value::{Kind, Value};
+
+/// The longest strs that are compared for the cost of one instruction.
+const FREE_COMPARISON_BYTES_MAX: usize = 64;
+
+pub(super) enum Exit {
+    /// The current instruction is paid for, and has no fast path for its operands.
+    Generic,
+    HeapFull,
+    SliceEnd,
+}
+
+/// Applies `on_ints` to the doubled values of two immediate ints, or `on_floats` to other immediate numbers.
+#[inline(always)]
+fn compute(
+    left: Value,
+    right: Value,
+    on_ints: impl FnOnce(i64, i64) -> Option<i64>,
+    on_floats: impl FnOnce(f64, f64) -> Option<f64>,
+) -> Option<Value> {
+    match left.to_doubled_ints(right) {
+        Some((left, right)) => on_ints(left, right).map(Value::from_doubled_int),
+        None => Value::from_immediate_float(on_floats(to_exact_float(left)?, to_exact_float(right)?)?),
+    }
+}
+
+#[inline(always)]
+fn compute_ints(left: Value, right: Value, on_ints: impl FnOnce(i64, i64) -> Option<i64>) -> Option<Value> {
+    left.to_doubled_ints(right).and_then(|(left, right)| on_ints(left, right)).map(Value::from_doubled_int)
+}
+
+/// The value of an immediate float, which is never NaN, or of an int that converts without rounding.
+#[inline(always)]
+fn to_exact_float(value: Value) -> Option<f64> {
+    let convert_int = || value.to_small_int().filter(|int| int.unsigned_abs() < 1 << 53).map(|int| int as f64);
+    value.to_immediate_float().or_else(convert_int)
+}
+
+#[inline(always)]
+fn get_ordering_bit<T: PartialOrd>((left, right): (T, T)) -> u8 {
+    if left < right {
+        IF_LESS
+    } else if left > right {
+        IF_GREATER
+    } else {
+        IF_EQUAL
+    }
+}
+
+#[inline(always)]
+fn test_equality(heap: &Heap, left: Value, right: Value) -> Option<bool> {
+    if left.to_doubled_ints(right).is_some() {
+        return Some(left == right);
+    }
+    if !left.has_tag(Kind::Str) || !right.has_tag(Kind::Str) {
+        return None;
+    }
+    let (left, right) = (left.to_span(), right.to_span());
+    if left.length != right.length {
+        return Some(false);
+    }
+    (left.length <= FREE_COMPARISON_BYTES_MAX).then_some(())?;
+    Some(heap.try_read_span(left)? == heap.try_read_span(right)?)
+}
+
+#[inline(always)]
+fn test_truth(heap: &Heap, value: Value) -> Option<bool> {
+    match value {
+        Value::TRUE => Some(true),
+        Value::FALSE | Value::NONE | Value::ZERO => Some(false),
+        _ if value.to_small_int().is_some() => Some(true),
+        _ if value.has_tag(Kind::Str) => Some(value.to_span().length != 0),
+        _ => heap.try_get_item_block(value).map(|items| items.length != 0),
+    }
+}
+
+/// The heap offset of `sequence[index]`.
+#[inline(always)]
+fn locate_item(heap: &Heap, sequence: Value, index: Value) -> Option<usize> {
+    let items = heap.try_get_item_block(sequence)?;
+    Some(items.offset + resolve_index(index.to_small_int()?, items.length)?)
+}
+
+impl Interpreter {
+    /// Executes operations until the remaining gas is down to `slice_end` or an instruction needs the generic path.
+    #[inline]
+    pub(super) fn run_fast_paths(&mut self, module: &Module, slice_end: u64) -> Result<Exit> {
+        let Self { heap, stack, frames, collection_threshold, .. } = self;
+        let mut slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
+        let mut frame = *frames.last().ok_or_else(new_corruption_error)?;
+        let mut address = frame.address;
+        let exit = 'frames: loop {
+            let function = &module.functions[frame.function];
+            let operations = function.operations.as_slice();
+            let (globals, window) = stack.split_at_mut(frame.base);
+            let registers: &mut [Value; WINDOW_LENGTH] = window.first_chunk_mut().ok_or_else(new_corruption_error)?;
+            loop {
+                if slice_gas <= 0 {
+                    break 'frames Ok(Exit::SliceEnd);
+                }
+                slice_gas -= 1;
+                let operation = &operations[address];
+                macro_rules! left {
+                    () => {
+                        registers[usize::from(operation.left)]
+                    };
+                }
+                macro_rules! right {
+                    () => {
+                        if operation.constant == Value::UNBOUND { registers[usize::from(operation.right)] } else { operation.constant }
+                    };
+                }
+                /// Unwraps an option, or leaves the instruction to the generic path.
+                macro_rules! require {
+                    ($option:expr) => {
+                        match $option {
+                            Some(value) => value,
+                            None => break 'frames Ok(Exit::Generic),
+                        }
+                    };
+                }
+                macro_rules! assign {
+                    ($option:expr) => {{
+                        registers[usize::from(operation.destination)] = require!($option);
+                        address += 1;
+                    }};
+                }
+                macro_rules! branch {
+                    ($condition:expr) => {
+                        address = usize::from(if $condition { operation.target } else { operation.next })
+                    };
+                }
+                /// Calls a heap method that charges gas, and may fail or allocate. `check_heap!` has to follow.
+                macro_rules! call_heap {
+                    ($call:expr) => {{
+                        heap.gas_remaining.set(slice_end.wrapping_add_signed(slice_gas));
+                        let result = $call;
+                        slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
+                        match result {
+                            Ok(value) => value,
+                            Err(fault) => break 'frames Err(fault),
+                        }
+                    }};
+                }
+                macro_rules! check_heap {
+                    () => {
+                        if heap.words.len() > *collection_threshold {
+                            break 'frames Ok(Exit::HeapFull);
+                        }
+                    };
+                }
+                match operation.opcode {
+                    Opcode::Generic => break 'frames Ok(Exit::Generic),
+                    Opcode::Move => assign!(Some(right!())),
+                    Opcode::LoadGlobal => assign!(globals[GLOBALS_START + usize::from(operation.target)].to_option()),
+                    Opcode::StoreGlobal => {
+                        globals[GLOBALS_START + usize::from(operation.target)] = right!();
+                        address += 1;
+                    }
+                    Opcode::LoadCell => {
+                        let cell = require!(left!().has_tag(Kind::Cell).then_some(left!()));
+                        assign!(heap.try_read_fields(cell).and_then(|[value]| value.to_option()));
+                    }
+                    Opcode::CheckBound => {
+                        require!(left!().to_option());
+                        address += 1;
+                    }
+                    Opcode::Negate => assign!(compute(left!(), Value::ZERO, |a, _| a.checked_neg(), |a, _| Some(-a))),
+                    Opcode::Add => assign!(compute(left!(), right!(), i64::checked_add, |a, b| Some(a + b))),
+                    Opcode::Subtract => assign!(compute(left!(), right!(), i64::checked_sub, |a, b| Some(a - b))),
+                    Opcode::SubtractFrom => assign!(compute(right!(), left!(), i64::checked_sub, |a, b| Some(a - b))),
+                    Opcode::Multiply => assign!(compute(left!(), right!(), |a, b| a.checked_mul(b >> 1), |a, b| Some(a * b))),
+                    Opcode::Divide => {
+                        // A division by zero yields an infinity or NaN, neither of which is immediate.
+                        let quotient = require!(to_exact_float(left!())) / require!(to_exact_float(right!()));
+                        assign!(Value::from_immediate_float(quotient));
+                    }
+                    Opcode::FloorDivide => assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.div_euclid(b) * 2))),
+                    Opcode::Modulo => assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.rem_euclid(b)))),
+                    Opcode::ShiftLeft => assign!(compute_ints(left!(), right!(), |a, b| {
+                        (0..124).contains(&b).then(|| a.checked_mul(1 << (b / 2)))?
+                    })),
+                    Opcode::ShiftRight => {
+                        assign!(compute_ints(left!(), right!(), |a, b| (0..128).contains(&b).then(|| a >> (b / 2) & !1)));
+                    }
+                    Opcode::And => assign!(compute_ints(left!(), right!(), |a, b| Some(a & b))),
+                    Opcode::Or => assign!(compute_ints(left!(), right!(), |a, b| Some(a | b))),
+                    Opcode::Xor => assign!(compute_ints(left!(), right!(), |a, b| Some(a ^ b))),
+                    Opcode::Jump => address = operation.target.into(),
+                    Opcode::Branch => branch!(require!(test_truth(heap, right!()))),
+                    Opcode::BranchOnOrder => {
+                        let ordering_bit = match left!().to_doubled_ints(right!()) {
+                            Some(ints) => get_ordering_bit(ints),
+                            None => get_ordering_bit(require!(to_exact_float(left!()).zip(to_exact_float(right!())))),
+                        };
+                        branch!(ordering_bit & operation.destination != 0);
+                    }
+                    Opcode::BranchOnEqual => branch!(require!(test_equality(heap, left!(), right!()))),
+                    Opcode::BranchOnSingleton => branch!(left!() == operation.constant),
+                    Opcode::BranchOnMember => {
+                        require!(matches!(left!().kind(), Kind::Dict | Kind::Set | Kind::List | Kind::Tuple).then_some(()));
+                        branch!(call_heap!(heap.contains(left!(), right!())));
+                        check_heap!();
+                    }
+                    Opcode::ForNext => {
+                        registers[usize::from(operation.destination)] = require!(heap.try_advance_iterator(left!()));
+                        address = operation.next.into();
+                    }
+                    Opcode::Unpack => {
+                        let items = heap.try_get_item_block(left!()).filter(|items| items.length == operation.target.into());
+                        let items = require!(items.and_then(|items| heap.words.get(items.to_range())));
+                        for (index, item) in items.iter().enumerate() {
+                            registers[usize::from(operation.destination.wrapping_add(index as u8))] = *item;
+                        }
+                        address += 1;
+                    }
+                    Opcode::GetItem if left!().has_tag(Kind::Dict) => {
+                        assign!(call_heap!(heap.get_dict_item(left!(), right!())));
+                        check_heap!();
+                    }
+                    Opcode::GetItem => assign!(locate_item(heap, left!(), right!()).and_then(|offset| heap.words.get(offset)).copied()),
+                    Opcode::SetItem => {
+                        let (object, value) = (left!(), registers[usize::from(operation.destination)]);
+                        if object.has_tag(Kind::Dict) {
+                            call_heap!(heap.set_dict_item(object, right!(), value));
+                        } else {
+                            let offset = require!(locate_item(heap, object, right!()).filter(|_| object.has_tag(Kind::List)));
+                            require!(heap.store(offset, value).ok());
+                        }
+                        address += 1;
+                        check_heap!();
+                    }
+                    Opcode::GetOrDefault => {
+                        require!(left!().has_tag(Kind::Dict).then_some(()));
+                        let has_default = operation.target == 2;
+                        let default = if has_default { registers[usize::from(operation.right.wrapping_add(1))] } else { Value::NONE };
+                        assign!(call_heap!(heap.get_dict_item(left!(), right!())).or(Some(default)));
+                        check_heap!();
+                    }
+                    Opcode::Append => {
+                        require!(heap.try_append_item(left!(), right!()));
+                        address += 1;
+                    }
+                    Opcode::CallAppend => assign!(heap.try_append_item(left!(), right!()).map(|()| Value::NONE)),
+                    Opcode::Length if left!().has_tag(Kind::Str) && left!().to_span().is_known_ascii => {
+                        assign!(Some(Value::from_usize(left!().to_span().length)));
+                    }
+                    Opcode::Length => assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length))),
+                    Opcode::Call => {
+                        let callee_index = require!(right!().has_tag(Kind::Function).then_some(right!().to_payload() as usize));
+                        let (callee, argument_count) = (require!(module.functions.get(callee_index)), usize::from(operation.target));
+                        let is_plain = callee.plain_argument_count == argument_count && callee.register_count <= WINDOW_LENGTH;
+                        require!((is_plain && frames.len() < CALL_DEPTH_MAX).then_some(()));
+                        let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
+                        if stack.len() < base + WINDOW_LENGTH {
+                            stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
+                        }
+                        let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
+                        for chunk in slots.as_chunks_mut::<4>().0.iter_mut().take(callee.register_count.div_ceil(4) + 1) {
+                            *chunk = [Value::UNBOUND; 4];
+                        }
+                        slots[WINDOW_LENGTH..WINDOW_LENGTH + FRAME_HEADER_LENGTH].fill(Value::UNBOUND);
+                        let arguments = &caller_slots[frame.base + usize::from(operation.left)..];
+                        for index in 0..argument_count {
+                            slots[FRAME_HEADER_LENGTH + index] = arguments[index];
+                        }
+                        let caller = require!(frames.last_mut());
+                        (caller.address, caller.result_register) = (address, operation.destination.into());
+                        (frame, address) = (Frame { function: callee_index, address: 0, base, result_register: 0 }, 0);
+                        frames.push(frame);
+                        continue 'frames;
+                    }
+                    Opcode::Return => {
+                        let result = right!();
+                        frame = *require!(frames.get(frames.len().wrapping_sub(2)));
+                        frames.pop();
+                        globals[frame.base + frame.result_register] = result;
+                        address = frame.address + 1;
+                        continue 'frames;
+                    }
+                }
+            }
+        };
+        heap.gas_remaining.set(slice_end.wrapping_add_signed(slice_gas));
+        self.get_frame_mut().address = address;
+        exit
+    }
+}

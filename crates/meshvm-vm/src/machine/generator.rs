@@ -1,0 +1,99 @@
+//! Generators. A running generator is an ordinary frame, and a suspended one keeps its registers in the heap.
+//!
+//! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, and any
+//! other instruction is waiting for all items, which are buffered in the generator.
+
+use super::instruction::read_operand;
+use super::{Frame, Interpreter};
+use crate::bytecode::{CompareOperator, Instruction};
+use crate::fault::{Result, exception, new_corruption_error};
+use crate::heap::Heap;
+use crate::module::Module;
+use crate::objects::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING};
+use crate::value::{Block, Kind, Value};
+
+const STATUS_FIELD: usize = 1;
+const BUFFER_FIELD: usize = 2;
+
+pub(super) fn new_generator(heap: &mut Heap, function: usize, registers: &[Value]) -> Result<Value> {
+    let block = heap.allocate(GENERATOR_HEADER_LENGTH + registers.len())?;
+    let (header, saved_registers) = heap.modify(block)?.split_at_mut(GENERATOR_HEADER_LENGTH);
+    header.copy_from_slice(&[Value::from_usize(function), Value::ZERO, Value::NONE]);
+    saved_registers.copy_from_slice(registers);
+    Ok(Value::from_block(Kind::Generator, block))
+}
+
+fn get_saved_registers(generator: Value, register_count: usize) -> Block {
+    Block { offset: generator.to_block().offset + GENERATOR_HEADER_LENGTH, length: register_count }
+}
+
+impl Interpreter {
+    pub(super) fn resume_generator(&mut self, module: &Module, generator: Value) -> Result<()> {
+        let [index, status] = self.heap.read_fields(generator)?;
+        if status == GENERATOR_RUNNING {
+            return Err(exception!(ValueError, "generator already executing"));
+        }
+        let (index, address) = (index.to_usize(), status.to_usize());
+        let function = module.functions.get(index).filter(|function| function.code.is_generator && address < function.operations.len());
+        let register_count = function.ok_or_else(new_corruption_error)?.register_count;
+        let base = self.prepare_frame(module, self.get_stack_length(module), index)?;
+        let saved_registers = self.heap.modify(get_saved_registers(generator, register_count))?;
+        self.stack[base..base + register_count].copy_from_slice(saved_registers);
+        saved_registers.fill(Value::ZERO);
+        self.stack[base - 1] = generator;
+        self.heap.store_field(generator, STATUS_FIELD, GENERATOR_RUNNING)?;
+        self.frames.push(Frame { function: index, address, base, result_register: 0 });
+        Ok(())
+    }
+
+    pub(super) fn yield_item(&mut self, module: &Module, item: Value) -> Result<()> {
+        let [.., consumer, frame] = self.frames[..] else { return Err(new_corruption_error()) };
+        let (destination, result) = match module.functions[consumer.function].code.instructions[consumer.address] {
+            Instruction::ForNext { destination, .. } => {
+                self.suspend_generator(module)?;
+                (destination, item)
+            }
+            Instruction::Compare { operator, destination, left, .. } => {
+                self.suspend_generator(module)?;
+                if !self.heap.is_same_item(item, read_operand(module, &self.stack[consumer.base..], left), 0)? {
+                    return Ok(());
+                }
+                (destination, Value::from_bool(operator == CompareOperator::In))
+            }
+            _ => {
+                let generator = self.stack[frame.base - 1];
+                let [_, _, mut buffer] = self.heap.read_fields(generator)?;
+                if !buffer.has_tag(Kind::List) {
+                    buffer = self.heap.new_list(&[])?;
+                    self.heap.store_field(generator, BUFFER_FIELD, buffer)?;
+                }
+                self.heap.append_item(buffer, item)?;
+                self.get_frame_mut().address += 1;
+                return Ok(());
+            }
+        };
+        self.get_frame_mut().result_register = destination.into();
+        self.complete_call(result);
+        Ok(())
+    }
+
+    /// Moves the current frame, which is at a `Yield`, into its generator.
+    fn suspend_generator(&mut self, module: &Module) -> Result<()> {
+        let frame = self.get_frame();
+        let (generator, register_count) = (self.stack[frame.base - 1], module.functions[frame.function].register_count);
+        let saved_registers = self.heap.modify(get_saved_registers(generator, register_count))?;
+        saved_registers.copy_from_slice(&self.stack[frame.base..frame.base + register_count]);
+        self.heap.store_field(generator, STATUS_FIELD, Value::from_usize(frame.address + 1))?;
+        self.frames.pop();
+        Ok(())
+    }
+
+    /// Marks the generator of the current frame as finished. Its buffered items are dropped unless `has_returned`.
+    pub(super) fn finish_generator(&mut self, has_returned: bool) -> Result<()> {
+        let generator = self.stack[self.get_frame().base - 1];
+        let [_, _, buffer] = self.heap.read_fields(generator)?;
+        let items = if has_returned && buffer.has_tag(Kind::List) { self.heap.get_iterator(buffer)? } else { Value::NONE };
+        self.heap.store_field(generator, BUFFER_FIELD, items)?;
+        self.heap.store_field(generator, STATUS_FIELD, GENERATOR_FINISHED)
+    }
+}

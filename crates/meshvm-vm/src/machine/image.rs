@@ -1,0 +1,194 @@
+//! The format of an image: a [`Header`], followed by the objects of the heap at their own offsets.
+//!
+//! One of the objects is the root area, which holds the stack and then the name of the destination. It is rewritten in
+//! place at each hop, so consecutive images differ only where the program changed something.
+
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+
+use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
+use crate::bytecode::Instruction;
+use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
+use crate::limits::{CALL_DEPTH_MAX, INPUT_BYTES_MAX, STATE_BYTES_MAX};
+use crate::module::Module;
+use crate::value::Value;
+use crate::{State, Usage};
+
+const _: () = assert!(cfg!(target_endian = "little") && usize::BITS == 64, "images are little-endian 64-bit words");
+
+/// The last byte is the format version.
+const MAGIC: [u8; 4] = *b"MSI\x01";
+pub(super) const HEADER_WORDS: usize = size_of::<Header>() / WORD_BYTES;
+/// A frame's position is its address, shifted by this, plus its function index.
+const ADDRESS_SHIFT: u32 = 16;
+
+/// Why a program cannot start or resume.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error("the input has {length} bytes, and the limit is {INPUT_BYTES_MAX}")]
+    InputTooLong { length: usize },
+    #[error("the input is not a document")]
+    MalformedInput,
+    #[error("the state is not an image of format version {}", MAGIC[3])]
+    UnknownFormat,
+    #[error("the state belongs to another module")]
+    ModuleMismatch,
+    #[error("the state refers to an input of {expected_length} bytes, but its input has {actual_length}")]
+    InputMismatch { expected_length: usize, actual_length: usize },
+    #[error("the state has used {gas_used} gas, which exceeds the budget of {gas_budget}")]
+    BudgetExceeded { gas_used: u64, gas_budget: u64 },
+    #[error("the state is corrupt: its {part} is invalid")]
+    Corrupt { part: &'static str },
+}
+
+/// What an image tells without its module.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary<'a> {
+    /// The destination of the pending hop.
+    pub partition: &'a str,
+    /// The counters, including the pending hop.
+    pub usage: Usage,
+}
+
+/// The fields of the header that only garbage collection changes. Offsets and lengths count words of the image.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Layout {
+    pub root_offset: u32,
+    /// Zero if there is no root area.
+    pub root_capacity: u32,
+    /// The image length beyond which the garbage among old objects is measured.
+    pub census_threshold: u32,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 4],
+    module_fingerprint: u32,
+    gas_used: u64,
+    write_count: u64,
+    hop_count: u32,
+    image_bytes: u32,
+    input_bytes: u32,
+    output_bytes: u32,
+    partition_bytes: u32,
+    stack_length: u32,
+    layout: Layout,
+    reserved: u32,
+}
+
+/// Offsets in an image also depend on the length of the constants that precede it.
+fn get_fingerprint(module: &Module) -> u32 {
+    let [first, second, third, fourth, ..] = module.hash();
+    u32::from_le_bytes([first, second, third, fourth]) ^ module.constant_words.len() as u32
+}
+
+/// The header of `image`, its destination and its stack.
+fn read_roots(image: &[u8]) -> Result<(Header, &str, &[u8]), StateError> {
+    let header = image.get(..size_of::<Header>()).map(bytemuck::pod_read_unaligned::<Header>);
+    let header = header.filter(|header| header.magic == MAGIC).ok_or(StateError::UnknownFormat)?;
+    if header.image_bytes as usize != image.len() || image.len() > STATE_BYTES_MAX || !image.len().is_multiple_of(WORD_BYTES) {
+        return Err(StateError::Corrupt { part: "length" });
+    }
+    let split_roots = || {
+        let Layout { root_offset, root_capacity, .. } = header.layout;
+        let roots = image.get(root_offset as usize * WORD_BYTES..)?.get(..root_capacity as usize * WORD_BYTES)?;
+        let (stack, rest) = roots.split_at_checked(header.stack_length as usize * WORD_BYTES)?;
+        Some((header, std::str::from_utf8(rest.get(..header.partition_bytes as usize)?).ok()?, stack))
+    };
+    split_roots().ok_or(StateError::Corrupt { part: "root area" })
+}
+
+/// Reads the destination and the counters of an image, in constant time.
+pub fn read_summary(image: &[u8]) -> Result<Summary<'_>, StateError> {
+    let (Header { gas_used, hop_count, write_count, .. }, partition, _) = read_roots(image)?;
+    Ok(Summary { partition, usage: Usage { gas_used, hop_count, write_count } })
+}
+
+impl Interpreter {
+    /// Writes the root area, which is large enough, and the header, and copies the image out.
+    pub(super) fn write_image(&mut self, module: &Module, partition: &str) -> Bytes {
+        for frame in &self.frames {
+            self.stack[frame.base - FRAME_HEADER_LENGTH] = Value::from_usize(frame.address << ADDRESS_SHIFT | frame.function);
+        }
+        let (usage, stack_length) = (self.get_usage(), self.get_stack_length(module));
+        let image = &mut self.heap.words[module.constant_words.len()..];
+        let roots = &mut image[self.layout.root_offset as usize..][..self.layout.root_capacity as usize];
+        let (stack, rest) = roots.split_at_mut(stack_length);
+        stack.copy_from_slice(&self.stack[..stack_length]);
+        bytemuck::cast_slice_mut(rest)[..partition.len()].copy_from_slice(partition.as_bytes());
+        let header = Header {
+            magic: MAGIC,
+            module_fingerprint: get_fingerprint(module),
+            gas_used: usage.gas_used,
+            write_count: usage.write_count,
+            hop_count: usage.hop_count,
+            image_bytes: size_of_val(image) as u32,
+            input_bytes: self.heap.input.len() as u32,
+            output_bytes: self.stop.output_bytes as u32,
+            partition_bytes: partition.len() as u32,
+            stack_length: stack_length as u32,
+            layout: self.layout,
+            reserved: 0,
+        };
+        image[..HEADER_WORDS].copy_from_slice(bytemuck::cast_slice(&[header]));
+        Bytes::copy_from_slice(bytemuck::cast_slice(image))
+    }
+
+    /// Copies an image in. Only the header and the frames are checked; objects are checked when they are accessed.
+    pub(super) fn load_image(&mut self, module: &Module, state: &State) -> Result<(), StateError> {
+        let (header, partition, stack) = read_roots(&state.image)?;
+        let image_start = module.constant_words.len();
+        let heap_length = image_start + state.image.len() / WORD_BYTES;
+        if header.module_fingerprint != get_fingerprint(module) || heap_length > HEAP_WORDS_MAX {
+            return Err(StateError::ModuleMismatch);
+        }
+        let (expected_length, actual_length) = (header.input_bytes as usize, state.input.len());
+        if expected_length != actual_length {
+            return Err(StateError::InputMismatch { expected_length, actual_length });
+        }
+        let (gas_used, gas_budget) = (header.gas_used, self.budget.gas);
+        let gas_remaining = gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
+
+        self.heap.words.resize(heap_length, Value::ZERO);
+        self.heap.words[..image_start].copy_from_slice(&module.constant_words);
+        bytemuck::cast_slice_mut(&mut self.heap.words[image_start..]).copy_from_slice(&state.image);
+        self.begin_stop(state.input.clone(), gas_remaining);
+        self.layout = header.layout;
+        partition.clone_into(&mut self.stop.partition);
+        (self.stop.hop_count, self.stop.write_count) = (header.hop_count, header.write_count);
+        self.stop.output_bytes = header.output_bytes as usize;
+
+        let stack_length = header.stack_length as usize;
+        self.stack.resize(self.stack.len().max(stack_length + WINDOW_LENGTH), Value::UNBOUND);
+        bytemuck::cast_slice_mut(&mut self.stack[..stack_length]).copy_from_slice(stack);
+        self.load_frames(module, stack_length).ok_or(StateError::Corrupt { part: "call stack" })?;
+        self.complete_call(Value::NONE);
+        Ok(())
+    }
+
+    /// Rebuilds `frames`, and checks that each one that will get a result is at a call.
+    fn load_frames(&mut self, module: &Module, stack_length: usize) -> Option<()> {
+        let mut start = GLOBALS_START + module.global_names.len();
+        // Whether the previous frame is at a call. The first frame cannot be a generator.
+        let mut is_at_call = true;
+        while start < stack_length && self.frames.len() < CALL_DEPTH_MAX {
+            let position = self.stack[start].to_usize();
+            let (index, address) = (position & ((1 << ADDRESS_SHIFT) - 1), position >> ADDRESS_SHIFT);
+            let function = module.functions.get(index)?;
+            let is_caller_valid = if function.code.is_generator { !self.frames.is_empty() } else { is_at_call };
+            let destination = match *function.code.instructions.get(address).filter(|_| is_caller_valid)? {
+                Instruction::Call { destination, .. }
+                | Instruction::CallMethod { destination, .. }
+                | Instruction::CallStarred { destination, .. } => Some(destination),
+                _ => None,
+            };
+            is_at_call = destination.is_some();
+            let base = start + FRAME_HEADER_LENGTH;
+            self.frames.push(Frame { function: index, address, base, result_register: destination.unwrap_or(0).into() });
+            start = base + function.register_count;
+        }
+        (start == stack_length && is_at_call && !self.frames.is_empty()).then_some(())
+    }
+}

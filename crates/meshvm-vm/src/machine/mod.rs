@@ -1,0 +1,245 @@
+//! The execution of one stop of one program.
+
+mod attribute;
+mod call;
+mod fast_path;
+mod generator;
+mod image;
+mod instruction;
+mod suspend;
+mod unwind;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use image::{StateError, Summary, read_summary};
+
+use crate::builtins::Stop;
+use crate::collector::Collector;
+use crate::fault::{Fault, Result, new_fatal};
+use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
+use crate::limits::INPUT_BYTES_MAX;
+use crate::module::Module;
+use crate::value::{Span, Value};
+use crate::{Budget, Host, State, Step, Usage};
+
+/// The stack starts with the output of earlier stops, followed by the globals and the frames.
+const OUTPUT_SLOT: usize = 0;
+const GLOBALS_START: usize = 1;
+/// The slots before the registers of a frame: its position while it is in an image, and its generator.
+const FRAME_HEADER_LENGTH: usize = 2;
+/// The stack extends at least this far beyond the start of the current registers.
+const WINDOW_LENGTH: usize = 256;
+/// The least growth of the heap, in words, between two collections within a stop.
+const COLLECTION_INTERVAL_MIN: usize = 32 << 10;
+/// The size of the buffers that an idle machine may keep for the next stop.
+const IDLE_BYTES_MAX: usize = 2 << 20;
+
+/// Runs programs, one stop at a time. Reusing a machine recycles its buffers and affects no result.
+#[derive(Debug, Default)]
+pub struct Machine {
+    /// Kept between stops, so that the next stop of the same module does not touch the shared reference count.
+    module: Option<Arc<Module>>,
+    interpreter: Interpreter,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Frame {
+    function: usize,
+    /// The address of the instruction that is executing, or is about to.
+    address: usize,
+    /// The stack index of register 0.
+    base: usize,
+    /// The register that receives the result of the call in progress.
+    result_register: usize,
+}
+
+#[derive(Debug, Default)]
+struct Interpreter {
+    heap: Heap,
+    stack: Vec<Value>,
+    /// Empty while the machine is idle.
+    frames: Vec<Frame>,
+    stop: Stop,
+    collector: Collector,
+    budget: Budget,
+    layout: image::Layout,
+    /// The heap length beyond which garbage is collected after the current instruction.
+    collection_threshold: usize,
+}
+
+/// What follows an instruction.
+enum Flow {
+    /// The current frame holds the address of the next instruction.
+    Continue,
+    Hop { partition: Value },
+    Finish { result: Value },
+}
+
+impl Machine {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    fn prepare(&mut self, module: &Arc<Module>, budget: Budget) {
+        if !self.module.as_ref().is_some_and(|current| Arc::ptr_eq(current, module)) {
+            self.module = Some(Arc::clone(module));
+        }
+        let Interpreter { heap, stop, frames, .. } = &mut self.interpreter;
+        if !Arc::ptr_eq(&heap.symbols, &module.symbols) {
+            heap.symbols = Arc::clone(&module.symbols);
+        }
+        frames.clear();
+        stop.output.clear();
+        stop.written_bytes = 0;
+        // The interpreter loop counts gas in an `i64`.
+        self.interpreter.budget = Budget { gas: budget.gas.min(i64::MAX as u64), ..budget };
+    }
+
+    /// Prepares to run the top level of `module` and then `main(request)`, where `input` is the request's document.
+    /// Any stop in progress is discarded.
+    pub fn start(&mut self, module: &Arc<Module>, budget: Budget, input: Bytes) -> Result<(), StateError> {
+        self.prepare(module, budget);
+        if input.len() > INPUT_BYTES_MAX {
+            return Err(StateError::InputTooLong { length: input.len() });
+        }
+        self.interpreter.start(module, input).map_err(|_| StateError::MalformedInput)
+    }
+
+    /// Prepares to continue after the `hop()` that produced `state`. Any stop in progress is discarded.
+    pub fn resume(&mut self, module: &Arc<Module>, budget: Budget, state: &State) -> Result<(), StateError> {
+        self.prepare(module, budget);
+        self.interpreter.load_image(module, state).inspect_err(|_| self.interpreter.frames.clear())
+    }
+
+    /// Executes instructions until the stop ends or they have used at least `slice_gas`.
+    ///
+    /// # Panics
+    /// If no stop is in progress.
+    pub fn run(&mut self, host: &mut dyn Host, slice_gas: u64) -> Step {
+        let module = self.module.as_deref().filter(|_| !self.interpreter.frames.is_empty());
+        let module = module.expect("Machine::run needs a successful call of start or resume for each stop");
+        let step = self.interpreter.run(module, host, slice_gas);
+        if !matches!(step, Step::Yielded) {
+            self.interpreter.frames.clear();
+            self.interpreter.heap.input = Bytes::new();
+            if self.memory_bytes() > IDLE_BYTES_MAX {
+                self.interpreter = Interpreter::default();
+            }
+        }
+        step
+    }
+
+    /// The size of the buffers that this machine owns.
+    pub fn memory_bytes(&self) -> usize {
+        let Interpreter { heap, stack, frames, stop, collector, .. } = &self.interpreter;
+        (heap.words.capacity() + heap.remembered.capacity() + stack.capacity()) * WORD_BYTES
+            + frames.capacity() * size_of::<Frame>()
+            + stop.get_buffer_bytes()
+            + collector.get_buffer_bytes()
+    }
+}
+
+impl Interpreter {
+    fn start(&mut self, module: &Module, input: Bytes) -> Result<()> {
+        self.heap.words.clone_from(&module.constant_words);
+        self.heap.words.resize(module.constant_words.len() + image::HEADER_WORDS, Value::ZERO);
+        self.layout = image::Layout::default();
+        (self.stop.hop_count, self.stop.write_count, self.stop.output_bytes) = (0, 0, 0);
+        self.stop.partition.clear();
+        let document = Span { offset: 0, length: input.len(), is_in_input: true, is_known_ascii: false };
+        // The setup is free, so that even a budget of zero ends in an exhaustion result.
+        self.begin_stop(input, u64::MAX);
+        let request = self.heap.decode_document(document)?;
+        self.stack.clear();
+        self.stack.resize(GLOBALS_START + module.global_names.len(), Value::UNBOUND);
+        let base = self.prepare_frame(module, self.stack.len(), 0)?;
+        self.stack[base] = request;
+        self.frames.push(Frame { function: 0, address: 0, base, result_register: 0 });
+        self.heap.gas_remaining.set(self.budget.gas);
+        Ok(())
+    }
+
+    /// Makes all objects of the heap old.
+    fn begin_stop(&mut self, input: Bytes, gas_remaining: u64) {
+        let heap = &mut self.heap;
+        (heap.input, heap.nursery_start, heap.append_room) = (input, heap.words.len(), 0..0);
+        heap.gas_remaining.set(gas_remaining);
+        heap.remembered.clear();
+        heap.remembered.resize(heap.nursery_start.div_ceil(64), 0);
+        self.collection_threshold = heap.words.len() + COLLECTION_INTERVAL_MIN;
+    }
+
+    fn run(&mut self, module: &Module, host: &mut dyn Host, slice_gas: u64) -> Step {
+        let slice_end = self.heap.gas_remaining.get().saturating_sub(slice_gas.max(1));
+        loop {
+            let step = match self.execute_until_flow(module, host, slice_end) {
+                Ok(Flow::Continue) => Ok(Step::Yielded),
+                Ok(Flow::Hop { partition }) => self.suspend(module, partition).map(Step::Hopped),
+                Ok(Flow::Finish { result }) => return Step::Finished(self.finish(module, result)),
+                Err(fault) => Err(fault),
+            };
+            match step.map_err(|fault| self.handle_fault(module, *fault)) {
+                Ok(step) => return step,
+                Err(Ok(())) => {}
+                Err(Err(fault)) => return Step::Finished(self.fail(module, *fault)),
+            }
+        }
+    }
+
+    /// Returns `Flow::Continue` once the remaining gas is down to `slice_end`.
+    fn execute_until_flow(&mut self, module: &Module, host: &mut dyn Host, slice_end: u64) -> Result<Flow> {
+        loop {
+            if self.heap.words.len() > self.collection_threshold {
+                self.collect_garbage(module)?;
+            }
+            match self.run_fast_paths(module, slice_end)? {
+                fast_path::Exit::Generic => match self.execute_instruction(module, host)? {
+                    Flow::Continue => {}
+                    flow => return Ok(flow),
+                },
+                fast_path::Exit::HeapFull => {}
+                fast_path::Exit::SliceEnd if self.heap.gas_remaining.get() == 0 => return Err(Fault::GasExhausted.into()),
+                fast_path::Exit::SliceEnd => return Ok(Flow::Continue),
+            }
+        }
+    }
+
+    fn collect_garbage(&mut self, module: &Module) -> Result<()> {
+        let stack_length = self.get_stack_length(module);
+        self.collector.collect_nursery(&mut self.heap, &mut self.stack[..stack_length])?;
+        // The next collection waits for as much allocation as this one did work.
+        let work = self.heap.words.len() - self.heap.nursery_start + self.heap.nursery_start / 4 + stack_length;
+        self.collection_threshold = (self.heap.words.len() + work.max(COLLECTION_INTERVAL_MIN)).min(HEAP_WORDS_MAX / 4 * 3);
+        Ok(())
+    }
+
+    #[inline]
+    fn get_frame(&self) -> Frame {
+        self.frames[self.frames.len() - 1]
+    }
+
+    #[inline]
+    fn get_frame_mut(&mut self) -> &mut Frame {
+        let index = self.frames.len() - 1;
+        &mut self.frames[index]
+    }
+
+    /// The number of stack slots in use.
+    #[inline]
+    fn get_stack_length(&self, module: &Module) -> usize {
+        let frame = self.get_frame();
+        frame.base + module.functions[frame.function].register_count
+    }
+
+    fn get_usage(&self) -> Usage {
+        let gas_used = self.budget.gas - self.heap.gas_remaining.get();
+        Usage { gas_used, hop_count: self.stop.hop_count, write_count: self.stop.write_count }
+    }
+}
+
+#[cold]
+fn new_limit_error(subject: &str, length: usize, limit: usize) -> Box<Fault> {
+    new_fatal("MemoryError", format_args!("{subject} has {length} bytes, and the limit is {limit}"))
+}

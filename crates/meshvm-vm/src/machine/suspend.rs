@@ -1,0 +1,123 @@
+//! `hop()`: deciding what travels.
+
+use bytes::Bytes;
+
+use super::image::HEADER_WORDS;
+use super::{Interpreter, OUTPUT_SLOT, new_limit_error};
+use crate::fault::{Fault, Result, exception};
+use crate::heap::WORD_BYTES;
+use crate::limits::STATE_BYTES_MAX;
+use crate::module::Module;
+use crate::value::{Kind, Value};
+use crate::{PARTITION_BYTES_MAX, State};
+
+const HOP_GAS: usize = 200;
+const IMAGE_BYTES_PER_GAS: usize = 64;
+/// Less garbage than this, in words, is not worth the large difference between two images that compaction causes.
+const GARBAGE_WORDS_MIN: usize = 256;
+/// Besides growth, these hop counts and the powers of two trigger a census, which finds objects that were dropped.
+const CENSUS_HOP_INTERVAL: u32 = 64;
+/// The input stops travelling once the referenced parts, which are then copied, are at most this fraction of it.
+const INPUT_COPY_DIVISOR: usize = 4;
+
+impl Interpreter {
+    pub(super) fn suspend(&mut self, module: &Module, partition: Value) -> Result<State> {
+        if !partition.has_tag(Kind::Str) {
+            return Err(exception!(TypeError, "partition must be a str, not {}", self.heap.get_type_name(partition)));
+        }
+        let partition_bytes = partition.to_span().length;
+        if partition_bytes > PARTITION_BYTES_MAX {
+            return Err(exception!(ValueError, "partition has {partition_bytes} bytes, and the limit is {PARTITION_BYTES_MAX}"));
+        }
+        if self.stop.hop_count >= self.budget.hops {
+            return Err(Fault::HopsExhausted.into());
+        }
+        let mut buffer = [0; PARTITION_BYTES_MAX];
+        buffer[..partition_bytes].copy_from_slice(self.heap.get_bytes(partition)?);
+        let partition = std::str::from_utf8(&buffer[..partition_bytes]).map_err(|_| crate::fault::new_corruption_error())?;
+
+        let stack_length = self.get_stack_length(module);
+        self.heap.charge(HOP_GAS + stack_length)?;
+        self.save_output()?;
+        self.clear_dead_registers(module);
+        self.collector.collect_nursery(&mut self.heap, &mut self.stack[..stack_length])?;
+        let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES);
+        let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.constant_words.len();
+        let is_too_long = (get_image_length(self) + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
+        let hop_count = self.stop.hop_count + 1;
+        if is_too_long
+            || get_image_length(self) > self.layout.census_threshold as usize
+            || hop_count.is_power_of_two()
+            || hop_count.is_multiple_of(CENSUS_HOP_INTERVAL)
+        {
+            self.take_census(module, is_too_long)?;
+        }
+        if root_length > self.layout.root_capacity as usize {
+            let capacity = root_length + root_length / 4;
+            (self.layout.root_offset, self.layout.root_capacity) = (get_image_length(self) as u32, capacity as u32);
+            self.heap.words.resize(self.heap.words.len() + capacity, Value::ZERO);
+        }
+        let image_bytes = get_image_length(self) * WORD_BYTES;
+        if image_bytes > STATE_BYTES_MAX {
+            return Err(new_limit_error("the state of the program at this hop", image_bytes, STATE_BYTES_MAX));
+        }
+        self.heap.charge(image_bytes / IMAGE_BYTES_PER_GAS)?;
+        self.stop.hop_count = hop_count;
+        Ok(State { image: self.write_image(module, partition), input: std::mem::take(&mut self.heap.input) })
+    }
+
+    fn save_output(&mut self) -> Result<()> {
+        if !self.stop.output.is_empty() {
+            let text = self.heap.new_str(&self.stop.output)?;
+            self.stack[OUTPUT_SLOT] = self.heap.new_tuple(&[text, self.stack[OUTPUT_SLOT]])?;
+            self.stop.output.clear();
+        }
+        Ok(())
+    }
+
+    fn clear_dead_registers(&mut self, module: &Module) {
+        for (depth, frame) in self.frames.iter().enumerate() {
+            let function = &module.functions[frame.function];
+            let is_live = |address: usize, register| function.liveness.is_live(address, register);
+            let handler = function.get_handler(frame.address);
+            // An instruction that waits for a generator may run again, so it still needs its operands.
+            let may_repeat = self.frames.get(depth + 1).is_some_and(|callee| module.functions[callee.function].code.is_generator);
+            for (register, value) in self.stack[frame.base..][..function.register_count].iter_mut().enumerate() {
+                let is_needed = if may_repeat {
+                    is_live(frame.address, register)
+                } else {
+                    (register != frame.result_register && is_live(frame.address + 1, register))
+                        || handler.is_some_and(|handler| is_live(handler.target as usize, register))
+                };
+                if !is_needed {
+                    *value = Value::UNBOUND;
+                }
+            }
+        }
+    }
+
+    /// Measures what is reachable, and compacts the heap if garbage dominates or the input can be dropped.
+    fn take_census(&mut self, module: &Module, must_compact: bool) -> Result<()> {
+        let (image_start, stack_length) = (module.constant_words.len(), self.get_stack_length(module));
+        let mut roots = self.stack[..stack_length].to_vec();
+        self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, false, &mut roots)?;
+        let drops_input = self.collector.input_bytes <= self.heap.input.len() / INPUT_COPY_DIVISOR;
+        let copies_input = drops_input && self.collector.input_bytes > 0;
+        if copies_input {
+            roots.copy_from_slice(&self.stack[..stack_length]);
+            self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, true, &mut roots)?;
+        }
+        let live_length = self.collector.get_end() - image_start + stack_length;
+        let garbage_length = (self.heap.words.len() - image_start).saturating_sub(live_length);
+        if must_compact || copies_input || garbage_length > live_length.max(GARBAGE_WORDS_MIN) {
+            self.collector.commit(&mut self.heap);
+            self.stack[..stack_length].copy_from_slice(&roots);
+            self.layout.root_capacity = 0;
+        }
+        if drops_input {
+            self.heap.input = Bytes::new();
+        }
+        self.layout.census_threshold = (self.heap.words.len() - image_start + live_length / 2 + GARBAGE_WORDS_MIN) as u32;
+        Ok(())
+    }
+}

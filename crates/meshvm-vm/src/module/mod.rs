@@ -1,0 +1,157 @@
+//! Loading: decoding, verification, and the analyses that the interpreter relies on.
+
+mod constants;
+mod liveness;
+mod operands;
+pub(crate) mod specialize;
+mod verify;
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use crate::bytecode::{self, Constant, Handler, Instruction, MAGIC, PROGRAM_BYTES_MAX, ParameterDefault, Program};
+use crate::heap::Symbols;
+use crate::registry::{self, Attributes, REGISTRY, Registry};
+use crate::signature::Signature;
+use crate::value::Value;
+use liveness::Liveness;
+use specialize::Operation;
+
+/// Why bytes are not a valid module.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LoadError {
+    #[error("the module has {length} bytes, and the limit is {PROGRAM_BYTES_MAX}")]
+    TooLong { length: usize },
+    #[error("the bytes are not a meshvm module of format version {}", MAGIC[4])]
+    UnknownFormat,
+    #[error("the module is malformed: {reason}")]
+    Malformed { reason: String },
+    #[error("the module uses the unknown builtin {name:?}")]
+    UnknownBuiltin { name: String },
+    #[error("constant {index} is invalid: {reason}")]
+    InvalidConstant { index: usize, reason: &'static str },
+    #[error("function {function:?} is invalid: {reason}")]
+    InvalidFunction { function: String, reason: &'static str },
+    #[error("instruction {address} of function {function:?} has an invalid operand: {instruction:?}")]
+    InvalidInstruction { function: String, address: usize, instruction: Instruction },
+    #[error("function {function:?} is too large to analyze; split it into smaller functions")]
+    TooComplex { function: String },
+}
+
+/// A verified program, shared by all its executions.
+#[derive(Debug)]
+pub struct Module {
+    hash: [u8; 32],
+    is_atomic: bool,
+    pub(crate) functions: Vec<Function>,
+    pub(crate) constants: Vec<Value>,
+    /// The objects that `constants` refer to: the first words of every heap.
+    pub(crate) constant_words: Vec<Value>,
+    /// For each constant that is a str, the attributes with that name.
+    pub(crate) attributes: Vec<&'static Attributes>,
+    pub(crate) global_names: Vec<String>,
+    /// The index of the function that replaces a builtin.
+    pub(crate) fallbacks: FxHashMap<Value, usize>,
+    pub(crate) symbols: Arc<Symbols>,
+    pub(crate) registry: &'static Registry,
+}
+
+#[derive(Debug)]
+pub(crate) struct Function {
+    /// The fast path of each instruction.
+    pub operations: Vec<Operation>,
+    pub register_count: usize,
+    /// The number of arguments with which a call only has to copy them; `usize::MAX` if there is none.
+    pub plain_argument_count: usize,
+    /// The number of values of `MakeFunction`.
+    pub closure_length: usize,
+    pub signature: Signature,
+    pub code: bytecode::Function,
+    pub liveness: Liveness,
+}
+
+impl Function {
+    pub(crate) fn get_handler(&self, address: usize) -> Option<&Handler> {
+        self.liveness.get_handler(&self.code, address)
+    }
+}
+
+impl Module {
+    /// Decodes and verifies the output of [`Program::encode`].
+    pub fn load(bytes: &[u8]) -> Result<Self, LoadError> {
+        if bytes.len() > PROGRAM_BYTES_MAX {
+            return Err(LoadError::TooLong { length: bytes.len() });
+        }
+        let payload = bytes.strip_prefix(&MAGIC).ok_or(LoadError::UnknownFormat)?;
+        let program = match postcard::take_from_bytes::<Program>(payload) {
+            Ok((program, [])) => program,
+            Ok((_, rest)) => return Err(LoadError::Malformed { reason: format!("{} trailing bytes", rest.len()) }),
+            Err(error) => return Err(LoadError::Malformed { reason: error.to_string() }),
+        };
+        verify::verify_program(&program)?;
+        let pool = constants::build_constants(&program.constants)?;
+        let function_names = program.functions.iter().map(|function| function.name.clone()).collect();
+        let get_attributes = |constant: &Constant| match constant {
+            Constant::Str(name) => registry::get_attributes(name),
+            _ => &[],
+        };
+        let find_fallback = |(name, index): &(String, u16)| Some((registry::find_builtin(name)?, usize::from(*index)));
+        let mut work_budget = liveness::WORK_MAX;
+        let mut functions = Vec::with_capacity(program.functions.len());
+        for code in program.functions {
+            let liveness = Liveness::compute(&code, &mut work_budget);
+            let liveness = liveness.ok_or_else(|| LoadError::TooComplex { function: code.name.clone() })?;
+            let signature = build_signature(&code);
+            let is_plain = signature.positional_count == signature.get_slot_count() && !code.is_generator;
+            functions.push(Function {
+                operations: specialize::specialize(&code, &liveness, &program.constants, &pool.values),
+                register_count: code.register_count.into(),
+                plain_argument_count: if is_plain { signature.positional_count } else { usize::MAX },
+                closure_length: get_closure_length(&code),
+                signature,
+                code,
+                liveness,
+            });
+        }
+        Ok(Self {
+            hash: blake3::hash(bytes).into(),
+            is_atomic: program.is_atomic,
+            functions,
+            attributes: program.constants.iter().map(get_attributes).collect(),
+            constants: pool.values,
+            constant_words: pool.words,
+            global_names: program.global_names,
+            fallbacks: program.fallbacks.iter().filter_map(find_fallback).collect(),
+            symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes }),
+            registry: &REGISTRY,
+        })
+    }
+
+    /// The BLAKE3 hash of the encoded module.
+    pub fn hash(&self) -> [u8; 32] {
+        self.hash
+    }
+
+    /// Whether `main` is decorated with `@atomic`.
+    pub fn is_atomic(&self) -> bool {
+        self.is_atomic
+    }
+}
+
+fn build_signature(code: &bytecode::Function) -> Signature {
+    let describe = |parameter: &bytecode::Parameter| (parameter.name.clone(), parameter.default == ParameterDefault::Required);
+    Signature {
+        function_name: code.name.clone(),
+        parameters: code.parameters.iter().map(describe).collect(),
+        positional_only_count: code.positional_only_count.into(),
+        positional_count: code.positional_count.into(),
+        has_variadic_positional: code.has_variadic_positional,
+        has_variadic_keyword: code.has_variadic_keyword,
+    }
+}
+
+fn get_closure_length(code: &bytecode::Function) -> usize {
+    let computed_defaults = code.parameters.iter().filter(|parameter| parameter.default == ParameterDefault::Computed);
+    computed_defaults.count() + usize::from(code.capture_count)
+}

@@ -1,0 +1,239 @@
+//! The selection of a fast path for each instruction.
+//!
+//! An [`Operation`] handles the common operand types of the instruction at its address, sometimes together with the
+//! instructions that follow. For any other types the interpreter executes the original instruction, so a fast path
+//! never defines semantics and needs no addresses of its own.
+
+use super::liveness::Liveness;
+use crate::bytecode::{BinaryOperator, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window};
+use crate::native::get_builtin_value;
+use crate::value::Value;
+
+/// The bits of [`Operation::destination`] that make a comparison jump.
+pub(crate) const IF_LESS: u8 = 1;
+pub(crate) const IF_EQUAL: u8 = 2;
+pub(crate) const IF_GREATER: u8 = 4;
+const IF_ANY: u8 = IF_LESS | IF_EQUAL | IF_GREATER;
+
+/// In these comments, `left` is a register and `right` is the register or the constant of the operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Opcode {
+    Generic,
+    /// `destination = right`.
+    Move,
+    /// `destination = globals[target]`.
+    LoadGlobal,
+    /// `globals[target] = right`.
+    StoreGlobal,
+    LoadCell,
+    CheckBound,
+    Negate,
+    Add,
+    Subtract,
+    /// `destination = right - left`.
+    SubtractFrom,
+    Multiply,
+    Divide,
+    FloorDivide,
+    Modulo,
+    ShiftLeft,
+    ShiftRight,
+    And,
+    Or,
+    Xor,
+    Jump,
+    /// Continues at `target` if `right` is true, and otherwise at `next`.
+    Branch,
+    /// Continues at `target` if the ordering of `left` and `right` is among the bits of `destination`, else at `next`.
+    BranchOnOrder,
+    /// Continues at `target` if `left == right`, and otherwise at `next`.
+    BranchOnEqual,
+    /// Continues at `target` if `left` is the singleton `right`, and otherwise at `next`.
+    BranchOnSingleton,
+    /// Continues at `target` if the dict or set `left` contains `right`, and otherwise at `next`.
+    BranchOnMember,
+    /// Advances the iterator `left`, and continues at `next`.
+    ForNext,
+    /// Unpacks `left` into `target` registers from `destination` on.
+    Unpack,
+    GetItem,
+    /// `left[right] = destination`.
+    SetItem,
+    /// `destination = left.get(right, default)`, where `target` is the number of arguments.
+    GetOrDefault,
+    Append,
+    /// `destination = left.append(right)`.
+    CallAppend,
+    Length,
+    /// Calls `right` with `target` arguments from `left` on.
+    Call,
+    Return,
+}
+
+/// Registers are bytes, so that indexing a 256-register window needs no bounds check.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Operation {
+    pub opcode: Opcode,
+    pub destination: u8,
+    pub left: u8,
+    pub right: u8,
+    pub target: u16,
+    pub next: u16,
+    /// The right operand, unless this is unbound.
+    pub constant: Value,
+}
+
+const GENERIC: Operation =
+    Operation { opcode: Opcode::Generic, destination: 0, left: 0, right: 0, target: 0, next: 0, constant: Value::UNBOUND };
+
+struct Specializer<'a> {
+    function: &'a Function,
+    liveness: &'a Liveness,
+    constants: &'a [Constant],
+    values: &'a [Value],
+}
+
+pub(super) fn specialize(function: &Function, liveness: &Liveness, constants: &[Constant], values: &[Value]) -> Vec<Operation> {
+    let specializer = Specializer { function, liveness, constants, values };
+    let addresses = 0..function.instructions.len();
+    let mut operations: Vec<_> = addresses.clone().map(|address| specializer.select(address).unwrap_or(GENERIC)).collect();
+    for address in addresses {
+        // The jump at the end of a loop does the work of the loop's head, if that cannot raise an exception.
+        use Opcode::{Branch, BranchOnEqual, BranchOnOrder, BranchOnSingleton, ForNext};
+        if let Instruction::Jump { target } = function.instructions[address]
+            && let head = operations[target as usize]
+            && matches!(head.opcode, ForNext | Branch | BranchOnOrder | BranchOnEqual | BranchOnSingleton)
+        {
+            operations[address] = head;
+        }
+    }
+    operations
+}
+
+impl Specializer<'_> {
+    fn build(&self, opcode: Opcode, destination: u16, left: Operand, right: Operand) -> Option<Operation> {
+        let Operand::Register(left) = left else { return None };
+        let (right, constant) = match right {
+            Operand::Register(register) => (register.try_into().ok()?, Value::UNBOUND),
+            Operand::Constant(index) => (0, self.values[usize::from(index)]),
+        };
+        Some(Operation { opcode, destination: destination.try_into().ok()?, left: left.try_into().ok()?, right, constant, ..GENERIC })
+    }
+
+    fn select(&self, address: usize) -> Option<Operation> {
+        use Operand::Register;
+        const UNUSED: Operand = Register(0);
+        let with_target = |operation: Option<Operation>, target: u16| Some(Operation { target, ..operation? });
+        match self.function.instructions[address] {
+            Instruction::Move { destination, source } => self.build(Opcode::Move, destination, UNUSED, source),
+            Instruction::LoadGlobal { destination, global } => {
+                with_target(self.build(Opcode::LoadGlobal, destination, UNUSED, UNUSED), global)
+            }
+            Instruction::StoreGlobal { global, source } => with_target(self.build(Opcode::StoreGlobal, 0, UNUSED, source), global),
+            Instruction::LoadCell { destination, cell, .. } => self.build(Opcode::LoadCell, destination, Register(cell), UNUSED),
+            Instruction::CheckBound { register, .. } => self.build(Opcode::CheckBound, 0, Register(register), UNUSED),
+            Instruction::Unary { operator: UnaryOperator::Negate, destination, source } => {
+                self.build(Opcode::Negate, destination, source, UNUSED)
+            }
+            Instruction::Binary { operator, destination, left, right, .. } => self.select_binary(operator, destination, left, right),
+            Instruction::Compare { operator, destination, left, right } => {
+                self.select_comparison(address, operator, destination, left, right)
+            }
+            Instruction::Jump { target } => Some(Operation { opcode: Opcode::Jump, target: target.try_into().ok()?, ..GENERIC }),
+            Instruction::JumpIf { condition, expected, target } => {
+                set_branch_targets(self.build(Opcode::Branch, 0, UNUSED, condition)?, expected, target, address + 1)
+            }
+            Instruction::ForNext { destination, iterator, .. } => {
+                let operation = self.build(Opcode::ForNext, destination, Register(iterator), UNUSED)?;
+                Some(Operation { next: (address + 1).try_into().ok()?, ..operation })
+            }
+            Instruction::Unpack { targets, source, starred: None } if targets.to_range().end <= 256 => {
+                with_target(self.build(Opcode::Unpack, targets.first, source, UNUSED), targets.count)
+            }
+            Instruction::GetItem { destination, object, key } => self.build(Opcode::GetItem, destination, object, key),
+            Instruction::SetItem { object, key, source: Register(source) } => {
+                self.build(Opcode::SetItem, source, Register(object), key)
+            }
+            Instruction::Append { collection, item } => self.build(Opcode::Append, 0, Register(collection), item),
+            Instruction::Call { destination, callee: Operand::Constant(callee), arguments, keywords: None } => {
+                let is_length = self.values[usize::from(callee)] == get_builtin_value("len") && arguments.count == 1;
+                self.build(Opcode::Length, destination, Register(arguments.first), UNUSED).filter(|_| is_length)
+            }
+            Instruction::Call { destination, callee, arguments, keywords: None } if arguments.to_range().end <= 256 => {
+                let first = Register(arguments.to_range().start as u16);
+                with_target(self.build(Opcode::Call, destination, first, callee), arguments.count)
+            }
+            Instruction::CallMethod { destination, receiver, name, arguments: Window { first, count }, keywords: None } => {
+                let opcode = match (&self.constants[usize::from(name)], count) {
+                    (Constant::Str(name), 1) if name == "append" => Opcode::CallAppend,
+                    (Constant::Str(name), 1 | 2) if name == "get" && first < 255 => Opcode::GetOrDefault,
+                    _ => return None,
+                };
+                with_target(self.build(opcode, destination, receiver, Register(first)), count)
+            }
+            Instruction::Return { source } if !self.function.is_generator => self.build(Opcode::Return, 0, UNUSED, source),
+            _ => None,
+        }
+    }
+
+    fn select_binary(&self, operator: BinaryOperator, destination: u16, left: Operand, right: Operand) -> Option<Operation> {
+        // The fast paths are for numbers only, so they may swap the operands of a commutative operator.
+        let (opcode, swapped_opcode) = match operator {
+            BinaryOperator::Add => (Opcode::Add, Some(Opcode::Add)),
+            BinaryOperator::Subtract => (Opcode::Subtract, Some(Opcode::SubtractFrom)),
+            BinaryOperator::Multiply => (Opcode::Multiply, Some(Opcode::Multiply)),
+            BinaryOperator::And => (Opcode::And, Some(Opcode::And)),
+            BinaryOperator::Or => (Opcode::Or, Some(Opcode::Or)),
+            BinaryOperator::Xor => (Opcode::Xor, Some(Opcode::Xor)),
+            BinaryOperator::Divide => (Opcode::Divide, None),
+            BinaryOperator::FloorDivide => (Opcode::FloorDivide, None),
+            BinaryOperator::Modulo => (Opcode::Modulo, None),
+            BinaryOperator::ShiftLeft => (Opcode::ShiftLeft, None),
+            BinaryOperator::ShiftRight => (Opcode::ShiftRight, None),
+            BinaryOperator::Power => return None,
+        };
+        self.build(opcode, destination, left, right).or_else(|| self.build(swapped_opcode?, destination, right, left))
+    }
+
+    /// Fuses a comparison with the `JumpIf` that is the only reader of its result.
+    fn select_comparison(
+        &self,
+        address: usize,
+        operator: CompareOperator,
+        result: u16,
+        left: Operand,
+        right: Operand,
+    ) -> Option<Operation> {
+        use CompareOperator::*;
+        let Instruction::JumpIf { condition, expected, target } = self.function.instructions[address + 1] else {
+            return None;
+        };
+        let is_read_at = |address: usize| self.liveness.is_live(address, result.into());
+        if condition != Operand::Register(result) || is_read_at(target as usize) || is_read_at(address + 2) {
+            return None;
+        }
+        let build_order = |mask: u8| {
+            let swapped_mask = if mask & IF_EQUAL == 0 { mask ^ IF_ANY ^ IF_EQUAL } else { mask ^ IF_ANY | IF_EQUAL };
+            let operation = self.build(Opcode::BranchOnOrder, mask.into(), left, right);
+            operation.or_else(|| self.build(Opcode::BranchOnOrder, swapped_mask.into(), right, left))
+        };
+        let operation = match operator {
+            Less => build_order(IF_LESS),
+            LessEqual => build_order(IF_LESS | IF_EQUAL),
+            Greater => build_order(IF_GREATER),
+            GreaterEqual => build_order(IF_GREATER | IF_EQUAL),
+            Equal | NotEqual => self.build(Opcode::BranchOnEqual, 0, left, right),
+            Is | IsNot => self
+                .build(Opcode::BranchOnSingleton, 0, left, right)
+                .filter(|operation| [Value::NONE, Value::TRUE, Value::FALSE].contains(&operation.constant)),
+            In | NotIn => self.build(Opcode::BranchOnMember, 0, right, left),
+        };
+        set_branch_targets(operation?, expected != matches!(operator, NotEqual | IsNot | NotIn), target, address + 2)
+    }
+}
+
+/// Makes `operation` continue at `target` if its condition equals `expected`, and otherwise at `next`.
+fn set_branch_targets(operation: Operation, expected: bool, target: u32, next: usize) -> Option<Operation> {
+    let (target, next) = (target.try_into().ok()?, next.try_into().ok()?);
+    Some(if expected { Operation { target, next, ..operation } } else { Operation { target: next, next: target, ..operation } })
+}

@@ -1,0 +1,119 @@
+//! The binding of call arguments to parameters, for bytecode functions and native functions alike.
+
+use crate::fault::{Result, exception};
+use crate::heap::Heap;
+use crate::value::{Kind, Value};
+
+/// The names and the values of keyword arguments.
+pub(crate) type Keywords = [(Value, Value)];
+
+#[derive(Debug, Default)]
+pub(crate) struct Signature {
+    pub function_name: String,
+    /// The name of each parameter, and whether it is required.
+    pub parameters: Vec<(String, bool)>,
+    pub positional_only_count: usize,
+    pub positional_count: usize,
+    pub has_variadic_positional: bool,
+    pub has_variadic_keyword: bool,
+}
+
+impl Signature {
+    /// Parses the parameter list of a [`Native`](crate::native::Native).
+    pub(crate) fn parse(function_name: &str, parameter_list: &str) -> Self {
+        let mut signature = Self { function_name: function_name.to_owned(), ..Self::default() };
+        let mut is_keyword_only = false;
+        for parameter in parameter_list.split(',').map(str::trim).filter(|parameter| !parameter.is_empty()) {
+            if parameter == "/" {
+                signature.positional_only_count = signature.parameters.len();
+            } else if parameter.starts_with("**") {
+                signature.has_variadic_keyword = true;
+            } else if parameter.starts_with('*') {
+                signature.has_variadic_positional = parameter != "*";
+                is_keyword_only = true;
+            } else {
+                signature.parameters.push((parameter.trim_end_matches('=').to_owned(), !parameter.ends_with('=')));
+                signature.positional_count += usize::from(!is_keyword_only);
+            }
+        }
+        signature
+    }
+
+    /// The number of values that [`Self::bind`] assigns.
+    pub(crate) fn get_slot_count(&self) -> usize {
+        self.parameters.len() + usize::from(self.has_variadic_positional) + usize::from(self.has_variadic_keyword)
+    }
+
+    /// Assigns the arguments to `slots`, which are unbound. Omitted optional parameters stay unbound.
+    pub(crate) fn bind(&self, heap: &mut Heap, positional: &[Value], keywords: &Keywords, slots: &mut [Value]) -> Result<()> {
+        let (named, extra) = positional.split_at(positional.len().min(self.positional_count));
+        slots[..named.len()].copy_from_slice(named);
+        if self.has_variadic_positional {
+            slots[self.parameters.len()] = heap.new_tuple(extra)?;
+        }
+        if self.has_variadic_keyword {
+            slots[self.get_slot_count() - 1] = heap.new_table(Kind::Dict, 0)?;
+        }
+        for (name, value) in keywords {
+            self.bind_keyword(heap, *name, *value, slots)?;
+        }
+        if !extra.is_empty() && !self.has_variadic_positional {
+            return Err(exception!(TypeError, "{}", self.describe_excess(positional.len())));
+        }
+        let is_missing = |((_, is_required), slot): (&(String, bool), &Value)| *is_required && *slot == Value::UNBOUND;
+        if self.parameters.iter().zip(&*slots).skip(named.len()).any(is_missing) {
+            return Err(exception!(TypeError, "{}", self.describe_missing(slots)));
+        }
+        Ok(())
+    }
+
+    fn bind_keyword(&self, heap: &mut Heap, name: Value, value: Value, slots: &mut [Value]) -> Result<()> {
+        if !name.has_tag(Kind::Str) {
+            return Err(exception!(TypeError, "keywords must be strings"));
+        }
+        heap.charge(4 + self.parameters.len())?;
+        let (function_name, text) = (&self.function_name, heap.get_str(name)?);
+        match self.parameters.iter().position(|(parameter, _)| parameter == text) {
+            Some(index) if index >= self.positional_only_count => {
+                if std::mem::replace(&mut slots[index], value) != Value::UNBOUND {
+                    return Err(exception!(TypeError, "{function_name}() got multiple values for argument '{text}'"));
+                }
+                Ok(())
+            }
+            _ if self.has_variadic_keyword => heap.set_dict_item(slots[self.get_slot_count() - 1], name, value),
+            Some(_) => Err(exception!(
+                TypeError,
+                "{function_name}() got some positional-only arguments passed as keyword arguments: '{text}'"
+            )),
+            None => Err(exception!(TypeError, "{function_name}() got an unexpected keyword argument '{text}'")),
+        }
+    }
+
+    fn describe_excess(&self, given_count: usize) -> String {
+        let required_count = self.parameters[..self.positional_count].iter().filter(|parameter| parameter.1).count();
+        let accepted = match self.positional_count {
+            count if count != required_count => format!("from {required_count} to {count} positional arguments"),
+            1 => "1 positional argument".to_owned(),
+            count => format!("{count} positional arguments"),
+        };
+        let verb = if given_count == 1 { "was" } else { "were" };
+        format!("{}() takes {accepted} but {given_count} {verb} given", self.function_name)
+    }
+
+    fn describe_missing(&self, slots: &[Value]) -> String {
+        let find_missing = |indexes: std::ops::Range<usize>| -> Vec<String> {
+            let missing = indexes.filter(|index| self.parameters[*index].1 && slots[*index] == Value::UNBOUND);
+            missing.map(|index| format!("'{}'", self.parameters[index].0)).collect()
+        };
+        let (kind, names) = match find_missing(0..self.positional_count) {
+            names if names.is_empty() => ("keyword-only", find_missing(self.positional_count..self.parameters.len())),
+            names => ("positional", names),
+        };
+        let list = match names.as_slice() {
+            [first, last] => format!("s: {first} and {last}"),
+            [others @ .., last] if !others.is_empty() => format!("s: {}, and {last}", others.join(", ")),
+            names => format!(": {}", names.concat()),
+        };
+        format!("{}() missing {} required {kind} argument{list}", self.function_name, names.len())
+    }
+}
