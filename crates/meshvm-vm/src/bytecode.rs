@@ -84,7 +84,10 @@ pub enum Constant {
     /// A builtin function, type, exception class or number (`math.pi`).
     Builtin(String),
     /// `class name(base): pass`. `base` is an earlier constant that is an exception class.
-    ExceptionClass { name: String, base: ConstantIndex },
+    ExceptionClass {
+        name: String,
+        base: ConstantIndex,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -206,62 +209,177 @@ pub enum Conversion {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Instruction {
     /// `destination = source`.
-    Move { destination: Register, source: Operand },
+    Move {
+        destination: Register,
+        source: Operand,
+    },
     /// Makes `register` unbound. Storing it in a global or a cell afterwards deletes that variable.
-    Clear { register: Register },
+    Clear {
+        register: Register,
+    },
     /// Raises `UnboundLocalError` if `register` is unbound. `name` is a `Str`.
-    CheckBound { register: Register, name: ConstantIndex },
+    CheckBound {
+        register: Register,
+        name: ConstantIndex,
+    },
     /// Raises `NameError` if the global is unbound.
-    LoadGlobal { destination: Register, global: GlobalIndex },
-    StoreGlobal { global: GlobalIndex, source: Operand },
+    LoadGlobal {
+        destination: Register,
+        global: GlobalIndex,
+    },
+    StoreGlobal {
+        global: GlobalIndex,
+        source: Operand,
+    },
     /// Replaces the value of `register`, which may be unbound, with a new cell that holds it.
-    MakeCell { register: Register },
+    MakeCell {
+        register: Register,
+    },
     /// Raises `UnboundLocalError` (for a captured cell, `NameError`) if the cell is unbound. `name` is a `Str`.
-    LoadCell { destination: Register, cell: Register, name: ConstantIndex },
-    StoreCell { cell: Register, source: Operand },
+    LoadCell {
+        destination: Register,
+        cell: Register,
+        name: ConstantIndex,
+    },
+    StoreCell {
+        cell: Register,
+        source: Operand,
+    },
     /// `values` holds the `Computed` defaults in parameter order, then `capture_count` values (cells, or any value
     /// that is never reassigned), which every call copies into its frame.
-    MakeFunction { destination: Register, function: FunctionIndex, values: Window },
+    MakeFunction {
+        destination: Register,
+        function: FunctionIndex,
+        values: Window,
+    },
 
-    Unary { operator: UnaryOperator, destination: Register, source: Operand },
+    Unary {
+        operator: UnaryOperator,
+        destination: Register,
+        source: Operand,
+    },
     /// `destination = left operator right`; with `in_place`, the augmented form, which mutates a list, set or dict.
-    Binary { operator: BinaryOperator, in_place: bool, destination: Register, left: Operand, right: Operand },
-    Compare { operator: CompareOperator, destination: Register, left: Operand, right: Operand },
+    Binary {
+        operator: BinaryOperator,
+        in_place: bool,
+        destination: Register,
+        left: Operand,
+        right: Operand,
+    },
+    Compare {
+        operator: CompareOperator,
+        destination: Register,
+        left: Operand,
+        right: Operand,
+    },
 
     /// A new collection of `items`.
-    Build { collection: Collection, destination: Register, items: Window },
+    Build {
+        collection: Collection,
+        destination: Register,
+        items: Window,
+    },
     /// `collection.append(item)` for a list, `collection.add(item)` for a set.
-    Append { collection: Register, item: Operand },
+    Append {
+        collection: Register,
+        item: Operand,
+    },
     /// `[*source]` into a list, `{*source}` into a set, `{**source}` into a dict. With `reject_duplicates` (for
     /// `f(**source)`), a key that is already in the dict raises `TypeError`.
-    Extend { collection: Register, source: Operand, reject_duplicates: bool },
+    Extend {
+        collection: Register,
+        source: Operand,
+        reject_duplicates: bool,
+    },
     /// Assigns the items of the iterable `source` to `targets`. `starred` is the position of a `*target`.
-    Unpack { targets: Window, source: Operand, starred: Option<u16> },
-    GetItem { destination: Register, object: Operand, key: Operand },
-    SetItem { object: Register, key: Operand, source: Operand },
-    DeleteItem { object: Register, key: Operand },
+    Unpack {
+        targets: Window,
+        source: Operand,
+        starred: Option<u16>,
+    },
+    GetItem {
+        destination: Register,
+        object: Operand,
+        key: Operand,
+    },
+    SetItem {
+        object: Register,
+        key: Operand,
+        source: Operand,
+    },
+    DeleteItem {
+        object: Register,
+        key: Operand,
+    },
     /// `destination = object[start:stop:step]`. An omitted bound is the constant `None`.
-    GetSlice { destination: Register, object: Operand, start: Operand, stop: Operand, step: Operand },
-    SetSlice { object: Register, start: Operand, stop: Operand, step: Operand, source: Operand },
-    DeleteSlice { object: Register, start: Operand, stop: Operand, step: Operand },
+    GetSlice {
+        destination: Register,
+        object: Operand,
+        start: Operand,
+        stop: Operand,
+        step: Operand,
+    },
+    SetSlice {
+        object: Register,
+        start: Operand,
+        stop: Operand,
+        step: Operand,
+        source: Operand,
+    },
+    DeleteSlice {
+        object: Register,
+        start: Operand,
+        stop: Operand,
+        step: Operand,
+    },
     /// `object.name`: a bound method, a method of a type (`str.lower`), `args` of an exception, `__name__` of a type
     /// or function, or `start`, `stop`, `step` of a range. `name` is a `Str`.
-    GetAttribute { destination: Register, object: Operand, name: ConstantIndex },
+    GetAttribute {
+        destination: Register,
+        object: Operand,
+        name: ConstantIndex,
+    },
     /// One f-string field. `specification` is a str, and empty if the field has none.
-    Format { destination: Register, source: Operand, conversion: Conversion, specification: Operand },
+    Format {
+        destination: Register,
+        source: Operand,
+        conversion: Conversion,
+        specification: Operand,
+    },
     /// The concatenation of `parts`, which are strs.
-    Concatenate { destination: Register, parts: Window },
+    Concatenate {
+        destination: Register,
+        parts: Window,
+    },
 
-    Jump { target: Address },
+    Jump {
+        target: Address,
+    },
     /// Jumps if `bool(condition) == expected`.
-    JumpIf { condition: Operand, expected: bool, target: Address },
+    JumpIf {
+        condition: Operand,
+        expected: bool,
+        target: Address,
+    },
     /// `destination = iter(source)`.
-    GetIterator { destination: Register, source: Operand },
+    GetIterator {
+        destination: Register,
+        source: Operand,
+    },
     /// `destination = next(iterator)`, or jumps to `exit` if it is exhausted. Resumes a generator.
-    ForNext { destination: Register, iterator: Register, exit: Address },
+    ForNext {
+        destination: Register,
+        iterator: Register,
+        exit: Address,
+    },
 
     /// `destination = callee(*arguments)`. `keywords` is a `Tuple` of distinct `Str`s that name the last arguments.
-    Call { destination: Register, callee: Operand, arguments: Window, keywords: Option<ConstantIndex> },
+    Call {
+        destination: Register,
+        callee: Operand,
+        arguments: Window,
+        keywords: Option<ConstantIndex>,
+    },
     /// `destination = receiver.name(*arguments)`. `name` is a `Str`, and `keywords` is as in `Call`.
     CallMethod {
         destination: Register,
@@ -271,17 +389,34 @@ pub enum Instruction {
         keywords: Option<ConstantIndex>,
     },
     /// `destination = callee(*positional, **keywords)`, where `positional` is a list and `keywords` is a dict.
-    CallStarred { destination: Register, callee: Operand, positional: Register, keywords: Option<Register> },
+    CallStarred {
+        destination: Register,
+        callee: Operand,
+        positional: Register,
+        keywords: Option<Register>,
+    },
     /// In a generator, ends the iteration and ignores `source`.
-    Return { source: Operand },
+    Return {
+        source: Operand,
+    },
     /// Suspends a generator. Generators have no `send`, `throw` or `close`, and an abandoned one runs no `finally`.
-    Yield { source: Operand },
+    Yield {
+        source: Operand,
+    },
 
     /// Raises an exception, or a new instance of an exception class.
-    Raise { source: Operand },
+    Raise {
+        source: Operand,
+    },
     /// Raises a caught exception again, without adding this line to its traceback.
-    Reraise { exception: Register },
+    Reraise {
+        exception: Register,
+    },
     /// `destination = isinstance(exception, classes)` for an `except` clause: `classes` is an exception class or a
     /// tuple of them.
-    MatchException { destination: Register, exception: Register, classes: Operand },
+    MatchException {
+        destination: Register,
+        exception: Register,
+        classes: Operand,
+    },
 }

@@ -54,7 +54,13 @@ impl Collector {
 
     /// Copies the objects from `start` on that `roots` reach, and updates `roots`, but not `heap`. With
     /// `copies_input`, the referenced parts of the input are copied too.
-    pub(crate) fn copy_reachable(&mut self, heap: &Heap, start: usize, copies_input: bool, roots: &mut [Value]) -> Result<()> {
+    pub(crate) fn copy_reachable(
+        &mut self,
+        heap: &Heap,
+        start: usize,
+        copies_input: bool,
+        roots: &mut [Value],
+    ) -> Result<()> {
         (self.start, self.copies_input, self.input_bytes) = (start, copies_input, 0);
         self.survivors.clear();
         self.pending_blocks.clear();
@@ -96,7 +102,11 @@ impl Collector {
 
     /// The offset of `word_count` more survivors.
     fn reserve(&self, word_count: usize) -> Result<usize> {
-        if self.get_end() + word_count > MEMORY_BYTES_MAX / WORD_BYTES { Err(new_memory_error()) } else { Ok(self.get_end()) }
+        if self.get_end() + word_count > MEMORY_BYTES_MAX / WORD_BYTES {
+            Err(new_memory_error())
+        } else {
+            Ok(self.get_end())
+        }
     }
 
     fn forward_block(&mut self, heap: &Heap, value: Value) -> Result<Value> {

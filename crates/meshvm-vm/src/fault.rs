@@ -8,11 +8,17 @@ pub(crate) type Result<T, E = Box<Fault>> = std::result::Result<T, E>;
 #[derive(Debug)]
 pub(crate) enum Fault {
     /// An exception whose object has not been allocated yet.
-    Exception { class: ExceptionClass, message: String },
+    Exception {
+        class: ExceptionClass,
+        message: String,
+    },
     /// An exception object.
     Raised(Value),
     /// An error that ends the program. It cannot be caught, because CPython would not have raised it.
-    Fatal { type_name: &'static str, message: String },
+    Fatal {
+        type_name: &'static str,
+        message: String,
+    },
     GasExhausted,
     HopsExhausted,
     /// A native function needs the items of this generator. It has had no effect, and is called again.

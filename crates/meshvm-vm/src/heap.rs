@@ -42,7 +42,10 @@ pub(crate) struct Heap {
 
 #[cold]
 pub(crate) fn new_memory_error() -> Box<Fault> {
-    new_fatal("MemoryError", format_args!("the program needs more than the limit of {MEMORY_BYTES_MAX} bytes of memory"))
+    new_fatal(
+        "MemoryError",
+        format_args!("the program needs more than the limit of {MEMORY_BYTES_MAX} bytes of memory"),
+    )
 }
 
 impl Heap {

@@ -1,5 +1,4 @@
 //! The gas-metered bytecode interpreter of meshvm. It knows nothing of shards, networks or disks.
-#![allow(dead_code, unused_imports, unused_macros)]
 
 mod builtins;
 pub mod bytecode;
@@ -21,8 +20,8 @@ mod signature;
 mod subscript;
 mod value;
 
+pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use machine::{Machine, StateError, Summary, read_summary};
 pub use module::{LoadError, Module};
-pub use registry::{is_attribute, is_builtin};
-pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use outcome::{Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};
+pub use registry::{is_attribute, is_builtin};

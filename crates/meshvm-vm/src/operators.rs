@@ -98,7 +98,8 @@ pub(crate) fn apply_binary(
             combine_sets(heap, operator, false, left, &[right]).map(|set| set.with_kind(Kind::Set))
         }
         _ => {
-            let (symbol, left, right) = (operator.get_symbol(in_place), heap.get_type_name(left), heap.get_type_name(right));
+            let (symbol, left, right) =
+                (operator.get_symbol(in_place), heap.get_type_name(left), heap.get_type_name(right));
             Err(exception!(TypeError, "unsupported operand type(s) for {symbol}: '{left}' and '{right}'"))
         }
     }
@@ -106,7 +107,11 @@ pub(crate) fn apply_binary(
 
 fn repeat_sequence(heap: &mut Heap, sequence: Value, count: Value, in_place: bool) -> Result<Value> {
     let Some(Number::Int(count)) = heap.get_number(count) else {
-        return Err(exception!(TypeError, "can't multiply sequence by non-int of type '{}'", heap.get_type_name(count)));
+        return Err(exception!(
+            TypeError,
+            "can't multiply sequence by non-int of type '{}'",
+            heap.get_type_name(count)
+        ));
     };
     let count = count.max(0) as usize;
     if matches!(sequence.kind(), Kind::Str | Kind::Bytes) {

@@ -86,7 +86,12 @@ impl Registry {
     }
 
     /// Returns the name of the type of `self`, if there is such a parameter.
-    fn add_builtin(&mut self, name: &'static str, parameters: &str, implementation: Implementation) -> Option<&'static str> {
+    fn add_builtin(
+        &mut self,
+        name: &'static str,
+        parameters: &str,
+        implementation: Implementation,
+    ) -> Option<&'static str> {
         let signature = Signature::parse(name, parameters);
         assert!(signature.get_slot_count() <= NATIVE_PARAMETER_COUNT_MAX, "{name} has too many parameters");
         let has_receiver = signature.parameters.first().is_some_and(|(parameter, _)| parameter == "self");

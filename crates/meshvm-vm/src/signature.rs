@@ -45,7 +45,13 @@ impl Signature {
     }
 
     /// Assigns the arguments to `slots`, which are unbound. Omitted optional parameters stay unbound.
-    pub(crate) fn bind(&self, heap: &mut Heap, positional: &[Value], keywords: &Keywords, slots: &mut [Value]) -> Result<()> {
+    pub(crate) fn bind(
+        &self,
+        heap: &mut Heap,
+        positional: &[Value],
+        keywords: &Keywords,
+        slots: &mut [Value],
+    ) -> Result<()> {
         let (named, extra) = positional.split_at(positional.len().min(self.positional_count));
         slots[..named.len()].copy_from_slice(named);
         if self.has_variadic_positional {

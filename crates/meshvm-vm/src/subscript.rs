@@ -26,7 +26,11 @@ fn get_position(heap: &Heap, sequence: Value, key: Value, length: usize, operati
         return Err(match sequence.kind() {
             Kind::Str => exception!(TypeError, "string indices must be integers, not '{key_type}'"),
             Kind::Bytes => exception!(TypeError, "byte indices must be integers or slices, not {key_type}"),
-            _ => exception!(TypeError, "{} indices must be integers or slices, not {key_type}", heap.get_type_name(sequence)),
+            _ => exception!(
+                TypeError,
+                "{} indices must be integers or slices, not {key_type}",
+                heap.get_type_name(sequence)
+            ),
         });
     };
     resolve_index(index, length).ok_or_else(|| match sequence.kind() {
@@ -150,7 +154,11 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
             let range = heap.get_range(object)?;
             let scale = |index: i64| range.step.checked_mul(index).ok_or_else(new_overflow_error);
             let locate = |index| range.start.checked_add(scale(index)?).ok_or_else(new_overflow_error);
-            heap.new_range(IntRange { start: locate(indexes.start)?, stop: locate(indexes.stop)?, step: scale(indexes.step)? })
+            heap.new_range(IntRange {
+                start: locate(indexes.start)?,
+                stop: locate(indexes.stop)?,
+                step: scale(indexes.step)?,
+            })
         }
         _ => {
             let source = heap.get_item_block(object)?;
@@ -179,7 +187,10 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     }
     if replacement.len() != length {
         let count = replacement.len();
-        return Err(exception!(ValueError, "attempt to assign sequence of size {count} to extended slice of size {length}"));
+        return Err(exception!(
+            ValueError,
+            "attempt to assign sequence of size {count} to extended slice of size {length}"
+        ));
     }
     iterate_indexes(indexes).zip(replacement).try_for_each(|(index, item)| heap.store(items.offset + index, item))
 }
@@ -202,7 +213,9 @@ pub(crate) fn delete_slice(heap: &mut Heap, list: Value, bounds: SliceBounds) ->
 pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, targets: &mut [Value]) -> Result<()> {
     let iterator = heap.get_iterator(source);
     let iterator = iterator.map_err(|fault| match *fault {
-        Fault::Exception { .. } => exception!(TypeError, "cannot unpack non-iterable {} object", heap.get_type_name(source)),
+        Fault::Exception { .. } => {
+            exception!(TypeError, "cannot unpack non-iterable {} object", heap.get_type_name(source))
+        }
         _ => fault,
     })?;
     let target_count = targets.len();
@@ -215,7 +228,11 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
             items.push(item);
         }
         if items.len() < target_count {
-            return Err(exception!(ValueError, "not enough values to unpack (expected {target_count}, got {})", items.len()));
+            return Err(exception!(
+                ValueError,
+                "not enough values to unpack (expected {target_count}, got {})",
+                items.len()
+            ));
         }
         targets.copy_from_slice(&items);
         return Ok(());
@@ -224,7 +241,10 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
     let expected_count = target_count.checked_sub(1).ok_or_else(new_corruption_error)?;
     let Some(starred_count) = items.len().checked_sub(expected_count) else {
         let count = items.len();
-        return Err(exception!(ValueError, "not enough values to unpack (expected at least {expected_count}, got {count})"));
+        return Err(exception!(
+            ValueError,
+            "not enough values to unpack (expected at least {expected_count}, got {count})"
+        ));
     };
     targets[starred] = heap.new_list(&items[starred..starred + starred_count])?;
     targets[..starred].copy_from_slice(&items[..starred]);

@@ -72,9 +72,35 @@ pub(crate) enum Kind {
 pub(crate) const KINDS: [Kind; 29] = {
     use Kind::*;
     [
-        Unbound, None, Bool, Builtin, ExceptionClass, Function, Str, Bytes, Document, HashIndex, Int, Float, Tuple,
-        List, Dict, Set, FrozenSet, DictKeys, DictValues, DictItems, Storage, Range, Cell, Closure, BoundMethod,
-        Exception, Generator, Iterator, Extension,
+        Unbound,
+        None,
+        Bool,
+        Builtin,
+        ExceptionClass,
+        Function,
+        Str,
+        Bytes,
+        Document,
+        HashIndex,
+        Int,
+        Float,
+        Tuple,
+        List,
+        Dict,
+        Set,
+        FrozenSet,
+        DictKeys,
+        DictValues,
+        DictItems,
+        Storage,
+        Range,
+        Cell,
+        Closure,
+        BoundMethod,
+        Exception,
+        Generator,
+        Iterator,
+        Extension,
     ]
 };
 

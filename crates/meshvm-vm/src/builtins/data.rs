@@ -18,16 +18,19 @@ const TRUNCATION_MARKER: &str = "\n[output truncated]\n";
 
 pub(crate) type StopFunction = fn(&mut Heap, &mut Stop, &mut dyn Host, &Arguments) -> Result<Value>;
 
-pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] = &[
-    ("meshvm.get", "key", |heap, stop, host, &[key, ..]| Ok(read_record(heap, stop, host, key)?.unwrap_or(Value::NONE))),
-    ("meshvm.get_many", "keys", read_records),
-    ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
-    ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
-    ("meshvm.put_many", "records", write_records),
-    ("meshvm.delete", "key", delete_record),
-    ("meshvm.add", "key, field, amount", add_to_field),
-    ("print", "*values, sep=, end=, flush=", print_values),
-];
+pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] =
+    &[
+        ("meshvm.get", "key", |heap, stop, host, &[key, ..]| {
+            Ok(read_record(heap, stop, host, key)?.unwrap_or(Value::NONE))
+        }),
+        ("meshvm.get_many", "keys", read_records),
+        ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
+        ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
+        ("meshvm.put_many", "records", write_records),
+        ("meshvm.delete", "key", delete_record),
+        ("meshvm.add", "key, field, amount", add_to_field),
+        ("print", "*values, sep=, end=, flush=", print_values),
+    ];
 
 /// The state of a program outside its heap.
 #[derive(Debug, Default)]
@@ -67,7 +70,10 @@ impl Stop {
 
     fn check_written_bytes(&self, byte_count: usize) -> Result<()> {
         if self.written_bytes + byte_count > STOP_WRITE_BYTES_MAX {
-            return Err(exception!(ValueError, "the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes"));
+            return Err(exception!(
+                ValueError,
+                "the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes"
+            ));
         }
         Ok(())
     }
@@ -117,7 +123,8 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
     };
     let (start_after, end_before) = (get_bound("start_after", start_after)?, get_bound("end_before", end_before)?);
     let limit = if limit.is_missing_or_none() { i64::MAX } else { heap.get_int(limit)? };
-    let limit = usize::try_from(limit).map_err(|_| exception!(ValueError, "limit must not be negative, but is {limit}"))?;
+    let limit =
+        usize::try_from(limit).map_err(|_| exception!(ValueError, "limit must not be negative, but is {limit}"))?;
     let (records, mut result) = (&mut stop.record_buffer, Ok(()));
     records.clear();
     if limit > 0 {
@@ -189,24 +196,39 @@ fn delete_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, .
     Ok(Value::NONE)
 }
 
-fn add_to_field(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, field, amount, ..]: &Arguments) -> Result<Value> {
+fn add_to_field(
+    heap: &mut Heap,
+    stop: &mut Stop,
+    host: &mut dyn Host,
+    &[key, field, amount, ..]: &Arguments,
+) -> Result<Value> {
     let record = read_record(heap, stop, host, key)?.filter(|record| *record != Value::NONE);
     let record = record.map_or_else(|| heap.new_table(Kind::Dict, 1), Ok)?;
     let check_kind = |heap: &Heap, value: Value, kind: Kind, subject: &str| {
         let (expected, actual) = (crate::objects::get_kind_name(kind), heap.get_type_name(value));
-        if value.kind() == kind { Ok(()) } else { Err(exception!(TypeError, "{subject} must be {expected}, not {actual}")) }
+        if value.kind() == kind {
+            Ok(())
+        } else {
+            Err(exception!(TypeError, "{subject} must be {expected}, not {actual}"))
+        }
     };
     check_kind(heap, field, Kind::Str, "field")?;
     check_kind(heap, amount, Kind::Int, "amount")?;
     check_kind(heap, record, Kind::Dict, "the record")?;
     let current = heap.get_dict_item(record, field)?.unwrap_or(Value::ZERO);
     check_kind(heap, current, Kind::Int, "the value of the field")?;
-    let sum = heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
+    let sum =
+        heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
     heap.set_dict_item(record, field, sum)?;
     write_record(heap, stop, host, key, record)
 }
 
-fn print_values(heap: &mut Heap, stop: &mut Stop, _: &mut dyn Host, &[separator, end, _, values, ..]: &Arguments) -> Result<Value> {
+fn print_values(
+    heap: &mut Heap,
+    stop: &mut Stop,
+    _: &mut dyn Host,
+    &[separator, end, _, values, ..]: &Arguments,
+) -> Result<Value> {
     let get_text = |value: Value, default| if value.is_missing_or_none() { Ok(default) } else { heap.get_str(value) };
     let (separator, end) = (get_text(separator, " ")?.to_owned(), get_text(end, "\n")?.to_owned());
     let mut text = String::new();

@@ -62,13 +62,18 @@ fn update_from_arguments(heap: &mut Heap, dict: Value, source: Value, keywords: 
 /// `dict.update(source)`, where `source` is a dict or an iterable of pairs.
 pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result<()> {
     if source.has_tag(Kind::Dict) {
-        return heap.collect_entries(source)?.into_iter().try_for_each(|(key, value)| heap.set_dict_item(dict, key, value));
+        return heap
+            .collect_entries(source)?
+            .into_iter()
+            .try_for_each(|(key, value)| heap.set_dict_item(dict, key, value));
     }
     let iterator = heap.get_iterator(source)?;
     let mut index = 0;
     while let Some(pair) = heap.advance_iterator(iterator)? {
         let items = heap.collect_items(pair).map_err(|fault| match *fault {
-            Fault::PendingGenerator(_) => unsupported!("dictionary update sequence element #{index} is a generator; use a tuple"),
+            Fault::PendingGenerator(_) => {
+                unsupported!("dictionary update sequence element #{index} is a generator; use a tuple")
+            }
             Fault::Exception { class: ExceptionClass::TypeError, .. } => {
                 exception!(TypeError, "cannot convert dictionary update sequence element #{index} to a sequence")
             }
@@ -76,7 +81,10 @@ pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result
         })?;
         let [key, value] = items[..] else {
             let length = items.len();
-            return Err(exception!(ValueError, "dictionary update sequence element #{index} has length {length}; 2 is required"));
+            return Err(exception!(
+                ValueError,
+                "dictionary update sequence element #{index} has length {length}; 2 is required"
+            ));
         };
         heap.set_dict_item(dict, key, value)?;
         index += 1;

@@ -19,7 +19,8 @@ pub(super) const NATIVES: &[Native] = &[
     }),
     Native::new("range.index", "self, value, /", |heap, &[range, item, ..]| {
         let item = heap.get_int(item)?;
-        let index = heap.get_range(range)?.find_item(item).ok_or_else(|| exception!(ValueError, "{item} is not in range"))?;
+        let index =
+            heap.get_range(range)?.find_item(item).ok_or_else(|| exception!(ValueError, "{item} is not in range"))?;
         heap.new_int(index.try_into().map_err(|_| new_overflow_error())?)
     }),
     Native::new("iter", "iterable, /", |heap, &[iterable, ..]| heap.get_iterator(iterable)),
@@ -31,10 +32,16 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("zip", "*iterables, strict=", new_zip),
     Native::new("reversed", "sequence, /", new_reversed),
     Native::new("any", "iterable, /", |heap, &[iterable, ..]| Ok(Value::from_bool(find_truth(heap, iterable, true)?))),
-    Native::new("all", "iterable, /", |heap, &[iterable, ..]| Ok(Value::from_bool(!find_truth(heap, iterable, false)?))),
+    Native::new("all", "iterable, /", |heap, &[iterable, ..]| {
+        Ok(Value::from_bool(!find_truth(heap, iterable, false)?))
+    }),
     Native::new("sum", "iterable, /, start=", compute_sum),
-    Native::new("min", "*args, key=, default=", |heap, arguments| find_extreme(heap, "min", CompareOperator::Less, arguments)),
-    Native::new("max", "*args, key=, default=", |heap, arguments| find_extreme(heap, "max", CompareOperator::Greater, arguments)),
+    Native::new("min", "*args, key=, default=", |heap, arguments| {
+        find_extreme(heap, "min", CompareOperator::Less, arguments)
+    }),
+    Native::new("max", "*args, key=, default=", |heap, arguments| {
+        find_extreme(heap, "max", CompareOperator::Greater, arguments)
+    }),
 ];
 
 fn new_range(heap: &mut Heap, &[first, second, step, ..]: &Arguments) -> Result<Value> {
@@ -114,12 +121,22 @@ fn compute_sum(heap: &mut Heap, &[iterable, start, ..]: &Arguments) -> Result<Va
     Ok(total)
 }
 
-fn find_extreme(heap: &mut Heap, name: &str, operator: CompareOperator, &[key, default, values, ..]: &Arguments) -> Result<Value> {
+fn find_extreme(
+    heap: &mut Heap,
+    name: &str,
+    operator: CompareOperator,
+    &[key, default, values, ..]: &Arguments,
+) -> Result<Value> {
     let iterable = match heap.read(values.to_block())? {
         [] => return Err(exception!(TypeError, "{name} expected at least 1 argument, got 0")),
         [iterable] => *iterable,
         _ if default == Value::UNBOUND => values,
-        _ => return Err(exception!(TypeError, "Cannot specify a default for {name}() with multiple positional arguments")),
+        _ => {
+            return Err(exception!(
+                TypeError,
+                "Cannot specify a default for {name}() with multiple positional arguments"
+            ));
+        }
     };
     if !key.is_missing_or_none() {
         return Err(Fault::NeedsFallback.into());

@@ -10,11 +10,15 @@ use crate::value::{Kind, Value};
 
 pub(super) const NATIVES: &[Native] = &[
     Native::new("list", "iterable=, /", |heap, &[iterable, ..]| copy_sequence(heap, Kind::List, iterable)),
-    Native::new("list.append", "self, object, /", |heap, &[list, item, ..]| heap.append_item(list, item).map(|()| Value::NONE)),
+    Native::new("list.append", "self, object, /", |heap, &[list, item, ..]| {
+        heap.append_item(list, item).map(|()| Value::NONE)
+    }),
     Native::new("list.clear", "self, /", clear_list),
     Native::new("list.copy", "self, /", |heap, &[list, ..]| copy_sequence(heap, Kind::List, list)),
     Native::new("list.count", "self, value, /", count_items),
-    Native::new("list.extend", "self, iterable, /", |heap, &[list, items, ..]| extend_list(heap, list, items).map(|()| Value::NONE)),
+    Native::new("list.extend", "self, iterable, /", |heap, &[list, items, ..]| {
+        extend_list(heap, list, items).map(|()| Value::NONE)
+    }),
     Native::new("list.index", "self, value, start=, stop=, /", find_index),
     Native::new("list.insert", "self, index, object, /", insert_item),
     Native::new("list.pop", "self, index=, /", pop_item),
@@ -60,7 +64,8 @@ fn count_items(heap: &mut Heap, &[sequence, item, ..]: &Arguments) -> Result<Val
 
 fn find_index(heap: &mut Heap, &[sequence, item, start, stop, ..]: &Arguments) -> Result<Value> {
     let length = heap.get_item_block(sequence)?.length;
-    let indexes = clamp_index(heap.get_int_or(start, 0)?, length)..clamp_index(heap.get_int_or(stop, i64::MAX)?, length);
+    let indexes =
+        clamp_index(heap.get_int_or(start, 0)?, length)..clamp_index(heap.get_int_or(stop, i64::MAX)?, length);
     match heap.find_item(sequence, item, indexes)? {
         Some(index) => Ok(Value::from_usize(index)),
         None if sequence.has_tag(Kind::Tuple) => Err(exception!(ValueError, "tuple.index(x): x not in tuple")),

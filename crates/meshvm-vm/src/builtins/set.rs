@@ -11,9 +11,13 @@ use crate::value::{Kind, Value};
 pub(super) const NATIVES: &[Native] = &[
     Native::new("set", "iterable=, /", |heap, &[iterable, ..]| new_set(heap, Kind::Set, iterable)),
     Native::new("frozenset", "iterable=, /", |heap, &[iterable, ..]| new_set(heap, Kind::FrozenSet, iterable)),
-    Native::new("set.add", "self, item, /", |heap, &[set, item, ..]| heap.add_set_item(set, item).map(|()| Value::NONE)),
+    Native::new("set.add", "self, item, /", |heap, &[set, item, ..]| {
+        heap.add_set_item(set, item).map(|()| Value::NONE)
+    }),
     Native::new("set.clear", "self, /", clear_table),
-    Native::new("set.discard", "self, item, /", |heap, &[set, item, ..]| remove_item(heap, set, item).map(|_| Value::NONE)),
+    Native::new("set.discard", "self, item, /", |heap, &[set, item, ..]| {
+        remove_item(heap, set, item).map(|_| Value::NONE)
+    }),
     Native::new("set.remove", "self, item, /", |heap, &[set, item, ..]| {
         if remove_item(heap, set, item)? { Ok(Value::NONE) } else { Err(heap.raise(ExceptionClass::KeyError, &[item])) }
     }),
@@ -21,8 +25,12 @@ pub(super) const NATIVES: &[Native] = &[
         heap.pop_last_entry(set)?.map(|(item, _)| item).ok_or_else(|| exception!(KeyError, "pop from an empty set"))
     }),
     Native::new("set.update", "self, /, *others", |heap, arguments| apply_method(heap, Or, true, arguments)),
-    Native::new("set.intersection_update", "self, /, *others", |heap, arguments| apply_method(heap, And, true, arguments)),
-    Native::new("set.difference_update", "self, /, *others", |heap, arguments| apply_method(heap, Subtract, true, arguments)),
+    Native::new("set.intersection_update", "self, /, *others", |heap, arguments| {
+        apply_method(heap, And, true, arguments)
+    }),
+    Native::new("set.difference_update", "self, /, *others", |heap, arguments| {
+        apply_method(heap, Subtract, true, arguments)
+    }),
     Native::new("set.symmetric_difference_update", "self, other, /", |heap, &[set, other, ..]| {
         combine_sets(heap, Xor, true, set, &[other]).map(|_| Value::NONE)
     }),
@@ -96,7 +104,12 @@ fn is_disjoint(heap: &mut Heap, &[set, other, ..]: &Arguments) -> Result<Value> 
     Ok(Value::TRUE)
 }
 
-fn apply_method(heap: &mut Heap, operator: BinaryOperator, in_place: bool, &[set, others, ..]: &Arguments) -> Result<Value> {
+fn apply_method(
+    heap: &mut Heap,
+    operator: BinaryOperator,
+    in_place: bool,
+    &[set, others, ..]: &Arguments,
+) -> Result<Value> {
     let others = heap.collect_items(others)?;
     combine_sets(heap, operator, in_place, set, &others).map(|result| if in_place { Value::NONE } else { result })
 }

@@ -67,9 +67,13 @@ fn sort_pairs(heap: &mut Heap, pairs: &mut [Pair]) -> Result<()> {
         }
         pairs.sort_by_key(|(key, _)| heap.try_read_span(key.to_span()));
     } else {
-        let is_unordered = |key: Value| is_set_like(key) || heap.get_number(key).is_some_and(|key| key.to_float().is_nan());
+        let is_unordered =
+            |key: Value| is_set_like(key) || heap.get_number(key).is_some_and(|key| key.to_float().is_nan());
         if pairs.len() >= MERGE_LENGTH_MIN && pairs.iter().any(|(key, _)| is_unordered(*key)) {
-            return Err(unsupported!("cannot sort {} items that include NaN or sets, which have no total order", pairs.len()));
+            return Err(unsupported!(
+                "cannot sort {} items that include NaN or sets, which have no total order",
+                pairs.len()
+            ));
         }
         merge_sort(heap, pairs, &mut Vec::new())?;
     }

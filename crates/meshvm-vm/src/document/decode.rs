@@ -66,7 +66,8 @@ impl Heap {
                 let extent = skip_value(self.get_bytes(encoding)?, offset).ok_or_else(new_corruption_error)?;
                 self.charge(extent.token_count)?;
                 end = extent.end;
-                child = self.decode_document(Span { offset: document.offset + offset, length: end - offset, ..document })?;
+                child =
+                    self.decode_document(Span { offset: document.offset + offset, length: end - offset, ..document })?;
             }
             self.words[child_offset] = child;
             offset = end;

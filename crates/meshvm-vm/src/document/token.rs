@@ -7,9 +7,15 @@ pub(super) enum Token {
     Int(i64),
     Float(f64),
     /// The content is the `length` bytes before the end of the token.
-    Str { length: usize },
-    Array { length: usize },
-    Map { length: usize },
+    Str {
+        length: usize,
+    },
+    Array {
+        length: usize,
+    },
+    Map {
+        length: usize,
+    },
 }
 
 #[inline(always)]

@@ -10,7 +10,12 @@ use crate::value::{Kind, Value};
 
 /// The callee of `object.name(..)`, and the receiver to pass before the arguments.
 #[inline]
-pub(super) fn find_method(heap: &mut Heap, module: &Module, object: Value, name: ConstantIndex) -> Result<(Value, Option<Value>)> {
+pub(super) fn find_method(
+    heap: &mut Heap,
+    module: &Module,
+    object: Value,
+    name: ConstantIndex,
+) -> Result<(Value, Option<Value>)> {
     let is_type = object.has_tag(Kind::Builtin);
     let owner = if is_type { object } else { module.registry.get_attribute_owner(heap, object) };
     let attribute = module.attributes[usize::from(name)].iter().find(|(candidate, _)| *candidate == owner);
@@ -21,7 +26,9 @@ pub(super) fn find_method(heap: &mut Heap, module: &Module, object: Value, name:
         Implementation::Property(_) if is_type && receiver_type.is_some() => {
             Ok((get_special_attribute(heap, module, object, name)?, None))
         }
-        Implementation::Property(get_property) => Ok((get_property(heap, &[object; NATIVE_PARAMETER_COUNT_MAX])?, None)),
+        Implementation::Property(get_property) => {
+            Ok((get_property(heap, &[object; NATIVE_PARAMETER_COUNT_MAX])?, None))
+        }
         _ => Ok((*value, (!is_type && receiver_type.is_some()).then_some(object))),
     }
 }

@@ -59,7 +59,9 @@ impl Interpreter {
         let get_builtin = |value| module.registry.get_builtin(value).ok_or_else(new_corruption_error);
         match callee.kind() {
             Kind::Builtin => self.call_builtin(module, host, get_builtin(callee)?, positional, keywords),
-            Kind::Function => self.call_function(module, callee.to_payload() as usize, Block::default(), positional, keywords),
+            Kind::Function => {
+                self.call_function(module, callee.to_payload() as usize, Block::default(), positional, keywords)
+            }
             Kind::Closure => {
                 let ([index], fields) = (self.heap.read_fields(callee)?, callee.to_block());
                 let values = Block { offset: fields.offset + 1, length: fields.length.saturating_sub(1) };
@@ -74,7 +76,9 @@ impl Interpreter {
                 let exception = self.heap.new_exception(callee, positional)?;
                 Ok(self.complete_call(exception))
             }
-            Kind::ExceptionClass => Err(exception!(TypeError, "{}() takes no keyword arguments", self.heap.get_class_name(callee))),
+            Kind::ExceptionClass => {
+                Err(exception!(TypeError, "{}() takes no keyword arguments", self.heap.get_class_name(callee)))
+            }
             _ => Err(exception!(TypeError, "'{}' object is not callable", self.heap.get_type_name(callee))),
         }
     }
@@ -92,9 +96,16 @@ impl Interpreter {
         heap.charge(NATIVE_CALL_GAS)?;
         let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
         builtin.signature.bind(heap, positional, keywords, &mut arguments)?;
-        if builtin.receiver_type.is_some_and(|expected| expected != module.registry.get_attribute_owner(heap, arguments[0])) {
-            let ((owner, name), actual) = (builtin.name.rsplit_once('.').unwrap_or_default(), heap.get_type_name(arguments[0]));
-            return Err(exception!(TypeError, "descriptor '{name}' for '{owner}' objects doesn't apply to a '{actual}' object"));
+        if builtin
+            .receiver_type
+            .is_some_and(|expected| expected != module.registry.get_attribute_owner(heap, arguments[0]))
+        {
+            let ((owner, name), actual) =
+                (builtin.name.rsplit_once('.').unwrap_or_default(), heap.get_type_name(arguments[0]));
+            return Err(exception!(
+                TypeError,
+                "descriptor '{name}' for '{owner}' objects doesn't apply to a '{actual}' object"
+            ));
         }
         let result = match builtin.implementation {
             Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
@@ -110,7 +121,9 @@ impl Interpreter {
             (Fault::PendingGenerator(_) | Fault::NeedsFallback, Some(fallback)) => {
                 self.call_function(module, *fallback, Block::default(), positional, keywords)
             }
-            (Fault::NeedsFallback, None) => Err(unsupported!("{}() cannot call a function in this module", builtin.name)),
+            (Fault::NeedsFallback, None) => {
+                Err(unsupported!("{}() cannot call a function in this module", builtin.name))
+            }
             _ => Err(fault),
         }
     }

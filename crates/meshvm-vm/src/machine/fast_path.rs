@@ -116,7 +116,11 @@ impl Interpreter {
                 }
                 macro_rules! right {
                     () => {
-                        if operation.constant == Value::UNBOUND { registers[usize::from(operation.right)] } else { operation.constant }
+                        if operation.constant == Value::UNBOUND {
+                            registers[usize::from(operation.right)]
+                        } else {
+                            operation.constant
+                        }
                     };
                 }
                 /// Unwraps an option, or leaves the instruction to the generic path.
@@ -178,19 +182,25 @@ impl Interpreter {
                     Opcode::Add => assign!(compute(left!(), right!(), i64::checked_add, |a, b| Some(a + b))),
                     Opcode::Subtract => assign!(compute(left!(), right!(), i64::checked_sub, |a, b| Some(a - b))),
                     Opcode::SubtractFrom => assign!(compute(right!(), left!(), i64::checked_sub, |a, b| Some(a - b))),
-                    Opcode::Multiply => assign!(compute(left!(), right!(), |a, b| a.checked_mul(b >> 1), |a, b| Some(a * b))),
+                    Opcode::Multiply => {
+                        assign!(compute(left!(), right!(), |a, b| a.checked_mul(b >> 1), |a, b| Some(a * b)))
+                    }
                     Opcode::Divide => {
                         // A division by zero yields an infinity or NaN, neither of which is immediate.
                         let quotient = require!(to_exact_float(left!())) / require!(to_exact_float(right!()));
                         assign!(Value::from_immediate_float(quotient));
                     }
-                    Opcode::FloorDivide => assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.div_euclid(b) * 2))),
+                    Opcode::FloorDivide => {
+                        assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.div_euclid(b) * 2)))
+                    }
                     Opcode::Modulo => assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.rem_euclid(b)))),
                     Opcode::ShiftLeft => assign!(compute_ints(left!(), right!(), |a, b| {
                         (0..124).contains(&b).then(|| a.checked_mul(1 << (b / 2)))?
                     })),
                     Opcode::ShiftRight => {
-                        assign!(compute_ints(left!(), right!(), |a, b| (0..128).contains(&b).then(|| a >> (b / 2) & !1)));
+                        assign!(compute_ints(left!(), right!(), |a, b| (0..128)
+                            .contains(&b)
+                            .then(|| a >> (b / 2) & !1)));
                     }
                     Opcode::And => assign!(compute_ints(left!(), right!(), |a, b| Some(a & b))),
                     Opcode::Or => assign!(compute_ints(left!(), right!(), |a, b| Some(a | b))),
@@ -207,7 +217,9 @@ impl Interpreter {
                     Opcode::BranchOnEqual => branch!(require!(test_equality(heap, left!(), right!()))),
                     Opcode::BranchOnSingleton => branch!(left!() == operation.constant),
                     Opcode::BranchOnMember => {
-                        require!(matches!(left!().kind(), Kind::Dict | Kind::Set | Kind::List | Kind::Tuple).then_some(()));
+                        require!(
+                            matches!(left!().kind(), Kind::Dict | Kind::Set | Kind::List | Kind::Tuple).then_some(())
+                        );
                         branch!(call_heap!(heap.contains(left!(), right!())));
                         check_heap!();
                     }
@@ -216,7 +228,9 @@ impl Interpreter {
                         address = operation.next.into();
                     }
                     Opcode::Unpack => {
-                        let items = heap.try_get_item_block(left!()).filter(|items| items.length == operation.target.into());
+                        let items = heap
+                            .try_get_item_block(left!())
+                            .filter(|items| items.length == usize::from(operation.target));
                         let items = require!(items.and_then(|items| heap.words.get(items.to_range())));
                         for (index, item) in items.iter().enumerate() {
                             registers[usize::from(operation.destination.wrapping_add(index as u8))] = *item;
@@ -227,13 +241,16 @@ impl Interpreter {
                         assign!(call_heap!(heap.get_dict_item(left!(), right!())));
                         check_heap!();
                     }
-                    Opcode::GetItem => assign!(locate_item(heap, left!(), right!()).and_then(|offset| heap.words.get(offset)).copied()),
+                    Opcode::GetItem => {
+                        assign!(locate_item(heap, left!(), right!()).and_then(|offset| heap.words.get(offset)).copied())
+                    }
                     Opcode::SetItem => {
                         let (object, value) = (left!(), registers[usize::from(operation.destination)]);
                         if object.has_tag(Kind::Dict) {
                             call_heap!(heap.set_dict_item(object, right!(), value));
                         } else {
-                            let offset = require!(locate_item(heap, object, right!()).filter(|_| object.has_tag(Kind::List)));
+                            let offset =
+                                require!(locate_item(heap, object, right!()).filter(|_| object.has_tag(Kind::List)));
                             require!(heap.store(offset, value).ok());
                         }
                         address += 1;
@@ -242,7 +259,11 @@ impl Interpreter {
                     Opcode::GetOrDefault => {
                         require!(left!().has_tag(Kind::Dict).then_some(()));
                         let has_default = operation.target == 2;
-                        let default = if has_default { registers[usize::from(operation.right.wrapping_add(1))] } else { Value::NONE };
+                        let default = if has_default {
+                            registers[usize::from(operation.right.wrapping_add(1))]
+                        } else {
+                            Value::NONE
+                        };
                         assign!(call_heap!(heap.get_dict_item(left!(), right!())).or(Some(default)));
                         check_heap!();
                     }
@@ -254,18 +275,24 @@ impl Interpreter {
                     Opcode::Length if left!().has_tag(Kind::Str) && left!().to_span().is_known_ascii => {
                         assign!(Some(Value::from_usize(left!().to_span().length)));
                     }
-                    Opcode::Length => assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length))),
+                    Opcode::Length => {
+                        assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length)))
+                    }
                     Opcode::Call => {
-                        let callee_index = require!(right!().has_tag(Kind::Function).then_some(right!().to_payload() as usize));
-                        let (callee, argument_count) = (require!(module.functions.get(callee_index)), usize::from(operation.target));
-                        let is_plain = callee.plain_argument_count == argument_count && callee.register_count <= WINDOW_LENGTH;
+                        let callee_index =
+                            require!(right!().has_tag(Kind::Function).then_some(right!().to_payload() as usize));
+                        let (callee, argument_count) =
+                            (require!(module.functions.get(callee_index)), usize::from(operation.target));
+                        let is_plain =
+                            callee.plain_argument_count == argument_count && callee.register_count <= WINDOW_LENGTH;
                         require!((is_plain && frames.len() < CALL_DEPTH_MAX).then_some(()));
                         let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
                         if stack.len() < base + WINDOW_LENGTH {
                             stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
                         }
                         let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
-                        for chunk in slots.as_chunks_mut::<4>().0.iter_mut().take(callee.register_count.div_ceil(4) + 1) {
+                        for chunk in slots.as_chunks_mut::<4>().0.iter_mut().take(callee.register_count.div_ceil(4) + 1)
+                        {
                             *chunk = [Value::UNBOUND; 4];
                         }
                         slots[WINDOW_LENGTH..WINDOW_LENGTH + FRAME_HEADER_LENGTH].fill(Value::UNBOUND);

@@ -34,7 +34,10 @@ impl Interpreter {
             return Err(exception!(ValueError, "generator already executing"));
         }
         let (index, address) = (index.to_usize(), status.to_usize());
-        let function = module.functions.get(index).filter(|function| function.code.is_generator && address < function.operations.len());
+        let function = module
+            .functions
+            .get(index)
+            .filter(|function| function.code.is_generator && address < function.operations.len());
         let register_count = function.ok_or_else(new_corruption_error)?.register_count;
         let base = self.prepare_frame(module, self.get_stack_length(module), index)?;
         let saved_registers = self.heap.modify(get_saved_registers(generator, register_count))?;
@@ -92,7 +95,8 @@ impl Interpreter {
     pub(super) fn finish_generator(&mut self, has_returned: bool) -> Result<()> {
         let generator = self.stack[self.get_frame().base - 1];
         let [_, _, buffer] = self.heap.read_fields(generator)?;
-        let items = if has_returned && buffer.has_tag(Kind::List) { self.heap.get_iterator(buffer)? } else { Value::NONE };
+        let items =
+            if has_returned && buffer.has_tag(Kind::List) { self.heap.get_iterator(buffer)? } else { Value::NONE };
         self.heap.store_field(generator, BUFFER_FIELD, items)?;
         self.heap.store_field(generator, STATUS_FIELD, GENERATOR_FINISHED)
     }

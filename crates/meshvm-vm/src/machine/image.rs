@@ -88,7 +88,10 @@ fn get_fingerprint(module: &Module) -> u32 {
 fn read_roots(image: &[u8]) -> Result<(Header, &str, &[u8]), StateError> {
     let header = image.get(..size_of::<Header>()).map(bytemuck::pod_read_unaligned::<Header>);
     let header = header.filter(|header| header.magic == MAGIC).ok_or(StateError::UnknownFormat)?;
-    if header.image_bytes as usize != image.len() || image.len() > STATE_BYTES_MAX || !image.len().is_multiple_of(WORD_BYTES) {
+    if header.image_bytes as usize != image.len()
+        || image.len() > STATE_BYTES_MAX
+        || !image.len().is_multiple_of(WORD_BYTES)
+    {
         return Err(StateError::Corrupt { part: "length" });
     }
     let split_roots = || {
@@ -110,7 +113,8 @@ impl Interpreter {
     /// Writes the root area, which is large enough, and the header, and copies the image out.
     pub(super) fn write_image(&mut self, module: &Module, partition: &str) -> Bytes {
         for frame in &self.frames {
-            self.stack[frame.base - FRAME_HEADER_LENGTH] = Value::from_usize(frame.address << ADDRESS_SHIFT | frame.function);
+            self.stack[frame.base - FRAME_HEADER_LENGTH] =
+                Value::from_usize(frame.address << ADDRESS_SHIFT | frame.function);
         }
         let (usage, stack_length) = (self.get_usage(), self.get_stack_length(module));
         let image = &mut self.heap.words[module.constant_words.len()..];
@@ -149,7 +153,8 @@ impl Interpreter {
             return Err(StateError::InputMismatch { expected_length, actual_length });
         }
         let (gas_used, gas_budget) = (header.gas_used, self.budget.gas);
-        let gas_remaining = gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
+        let gas_remaining =
+            gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
 
         self.heap.words.resize(heap_length, Value::ZERO);
         self.heap.words[..image_start].copy_from_slice(&module.constant_words);
@@ -186,7 +191,12 @@ impl Interpreter {
             };
             is_at_call = destination.is_some();
             let base = start + FRAME_HEADER_LENGTH;
-            self.frames.push(Frame { function: index, address, base, result_register: destination.unwrap_or(0).into() });
+            self.frames.push(Frame {
+                function: index,
+                address,
+                base,
+                result_register: destination.unwrap_or(0).into(),
+            });
             start = base + function.register_count;
         }
         (start == stack_length && is_at_call && !self.frames.is_empty()).then_some(())

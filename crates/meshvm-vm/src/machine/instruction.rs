@@ -35,19 +35,28 @@ impl Interpreter {
                 None
             }
             Instruction::LoadGlobal { destination, global } => {
-                let (value, name) = (globals[GLOBALS_START + usize::from(global)], &module.global_names[usize::from(global)]);
-                Some((destination, value.to_option().ok_or_else(|| exception!(NameError, "name '{name}' is not defined"))?))
+                let (value, name) =
+                    (globals[GLOBALS_START + usize::from(global)], &module.global_names[usize::from(global)]);
+                Some((
+                    destination,
+                    value.to_option().ok_or_else(|| exception!(NameError, "name '{name}' is not defined"))?,
+                ))
             }
             Instruction::StoreGlobal { global, source } => {
                 globals[GLOBALS_START + usize::from(global)] = read(source);
                 None
             }
-            Instruction::MakeCell { register } => Some((register, heap.new_object(Kind::Cell, &[read_register(register)])?)),
+            Instruction::MakeCell { register } => {
+                Some((register, heap.new_object(Kind::Cell, &[read_register(register)])?))
+            }
             Instruction::LoadCell { destination, cell, name } => {
                 let [value] = heap.read_fields(expect_kind(read_register(cell), Kind::Cell)?)?;
                 let capture_index = usize::from(cell).wrapping_sub(function.signature.get_slot_count());
                 let is_captured = capture_index < function.code.capture_count.into();
-                Some((destination, value.to_option().ok_or_else(|| new_unbound_error(heap, get_name(name), is_captured))?))
+                Some((
+                    destination,
+                    value.to_option().ok_or_else(|| new_unbound_error(heap, get_name(name), is_captured))?,
+                ))
             }
             Instruction::StoreCell { cell, source } => {
                 heap.store_field(expect_kind(read_register(cell), Kind::Cell)?, 0, read(source)).map(|()| None)?
@@ -60,7 +69,9 @@ impl Interpreter {
                 fields.extend_from_slice(read_window(values));
                 Some((destination, heap.new_object(Kind::Closure, &fields)?))
             }
-            Instruction::Unary { operator, destination, source } => Some((destination, apply_unary(heap, operator, read(source))?)),
+            Instruction::Unary { operator, destination, source } => {
+                Some((destination, apply_unary(heap, operator, read(source))?))
+            }
             Instruction::Binary { operator, in_place, destination, left, right } => {
                 Some((destination, apply_binary(heap, operator, in_place, read(left), read(right))?))
             }
@@ -82,18 +93,24 @@ impl Interpreter {
             }
             Instruction::Unpack { targets, source, starred } => {
                 let source = read(source);
-                subscript::unpack(heap, source, starred.map(usize::from), &mut registers[targets.to_range()]).map(|()| None)?
+                subscript::unpack(heap, source, starred.map(usize::from), &mut registers[targets.to_range()])
+                    .map(|()| None)?
             }
-            Instruction::GetItem { destination, object, key } => Some((destination, subscript::get_item(heap, read(object), read(key))?)),
+            Instruction::GetItem { destination, object, key } => {
+                Some((destination, subscript::get_item(heap, read(object), read(key))?))
+            }
             Instruction::SetItem { object, key, source } => {
                 subscript::set_item(heap, read_register(object), read(key), read(source)).map(|()| None)?
             }
-            Instruction::DeleteItem { object, key } => subscript::delete_item(heap, read_register(object), read(key)).map(|()| None)?,
+            Instruction::DeleteItem { object, key } => {
+                subscript::delete_item(heap, read_register(object), read(key)).map(|()| None)?
+            }
             Instruction::GetSlice { destination, object, start, stop, step } => {
                 Some((destination, subscript::get_slice(heap, read(object), [read(start), read(stop), read(step)])?))
             }
             Instruction::SetSlice { object, start, stop, step, source } => {
-                subscript::set_slice(heap, read_register(object), [start, stop, step].map(read), read(source)).map(|()| None)?
+                subscript::set_slice(heap, read_register(object), [start, stop, step].map(read), read(source))
+                    .map(|()| None)?
             }
             Instruction::DeleteSlice { object, start, stop, step } => {
                 subscript::delete_slice(heap, read_register(object), [start, stop, step].map(read)).map(|()| None)?
@@ -156,8 +173,12 @@ impl Interpreter {
                 let item = read(source);
                 return self.yield_item(module, item).map(|()| Flow::Continue);
             }
-            Instruction::Raise { source: exception } => return Err(Fault::Raised(instantiate_exception(heap, read(exception))?).into()),
-            Instruction::Reraise { exception } => return Err(Fault::Raised(expect_kind(read_register(exception), Kind::Exception)?).into()),
+            Instruction::Raise { source: exception } => {
+                return Err(Fault::Raised(instantiate_exception(heap, read(exception))?).into());
+            }
+            Instruction::Reraise { exception } => {
+                return Err(Fault::Raised(expect_kind(read_register(exception), Kind::Exception)?).into());
+            }
             Instruction::MatchException { destination, exception, classes } => {
                 Some((destination, Value::from_bool(matches_exception(heap, read_register(exception), read(classes))?)))
             }
@@ -187,7 +208,9 @@ fn expect_kind(value: Value, kind: Kind) -> Result<Value> {
 fn new_unbound_error(heap: &Heap, name: Value, is_captured: bool) -> Box<Fault> {
     const PROBLEM: &str = "where it is not associated with a value";
     match heap.get_str(name) {
-        Ok(name) if is_captured => exception!(NameError, "cannot access free variable '{name}' {PROBLEM} in enclosing scope"),
+        Ok(name) if is_captured => {
+            exception!(NameError, "cannot access free variable '{name}' {PROBLEM} in enclosing scope")
+        }
         Ok(name) => exception!(UnboundLocalError, "cannot access local variable '{name}' {PROBLEM}"),
         Err(fault) => fault,
     }
@@ -212,12 +235,18 @@ fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_d
     match collection.kind() {
         Kind::List => extend_list(heap, collection, source),
         Kind::Set => combine_sets(heap, BinaryOperator::Or, true, collection, &[source]).map(drop),
-        _ if !source.has_tag(Kind::Dict) => Err(exception!(TypeError, "'{}' object is not a mapping", heap.get_type_name(source))),
+        _ if !source.has_tag(Kind::Dict) => {
+            Err(exception!(TypeError, "'{}' object is not a mapping", heap.get_type_name(source)))
+        }
         _ => {
             let dict = expect_kind(collection, Kind::Dict)?;
             for (key, value) in heap.collect_entries(source)? {
                 if reject_duplicates && heap.get_dict_item(dict, key)?.is_some() {
-                    return Err(exception!(TypeError, "got multiple values for keyword argument '{}'", heap.get_str(key)?));
+                    return Err(exception!(
+                        TypeError,
+                        "got multiple values for keyword argument '{}'",
+                        heap.get_str(key)?
+                    ));
                 }
                 heap.set_dict_item(dict, key, value)?;
             }
@@ -236,7 +265,8 @@ fn instantiate_exception(heap: &mut Heap, exception: Value) -> Result<Value> {
 
 fn matches_exception(heap: &Heap, exception: Value, classes: Value) -> Result<bool> {
     let (class, _) = heap.get_exception_parts(expect_kind(exception, Kind::Exception)?)?;
-    let classes = if classes.has_tag(Kind::Tuple) { heap.read(classes.to_block())? } else { std::slice::from_ref(&classes) };
+    let classes =
+        if classes.has_tag(Kind::Tuple) { heap.read(classes.to_block())? } else { std::slice::from_ref(&classes) };
     heap.charge(classes.len())?;
     if !classes.iter().all(|class| class.has_tag(Kind::ExceptionClass)) {
         return Err(exception!(TypeError, "catching classes that do not inherit from BaseException is not allowed"));

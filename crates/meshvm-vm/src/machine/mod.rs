@@ -73,8 +73,12 @@ struct Interpreter {
 enum Flow {
     /// The current frame holds the address of the next instruction.
     Continue,
-    Hop { partition: Value },
-    Finish { result: Value },
+    Hop {
+        partition: Value,
+    },
+    Finish {
+        result: Value,
+    },
 }
 
 impl Machine {
@@ -200,18 +204,23 @@ impl Interpreter {
                     flow => return Ok(flow),
                 },
                 fast_path::Exit::HeapFull => {}
-                fast_path::Exit::SliceEnd if self.heap.gas_remaining.get() == 0 => return Err(Fault::GasExhausted.into()),
+                fast_path::Exit::SliceEnd if self.heap.gas_remaining.get() == 0 => {
+                    return Err(Fault::GasExhausted.into());
+                }
                 fast_path::Exit::SliceEnd => return Ok(Flow::Continue),
             }
         }
     }
 
     fn collect_garbage(&mut self, module: &Module) -> Result<()> {
-        let stack_length = self.get_stack_length(module);
-        self.collector.collect_nursery(&mut self.heap, &mut self.stack[..stack_length])?;
+        let (stack_length, output) = (self.get_stack_length(module), self.stack[OUTPUT_SLOT]);
+        // A failed collection ends the program and moves nothing, and the outcome still needs the output.
+        let result = self.collector.collect_nursery(&mut self.heap, &mut self.stack[..stack_length]);
+        result.inspect_err(|_| self.stack[OUTPUT_SLOT] = output)?;
         // The next collection waits for as much allocation as this one did work.
         let work = self.heap.words.len() - self.heap.nursery_start + self.heap.nursery_start / 4 + stack_length;
-        self.collection_threshold = (self.heap.words.len() + work.max(COLLECTION_INTERVAL_MIN)).min(HEAP_WORDS_MAX / 4 * 3);
+        self.collection_threshold =
+            (self.heap.words.len() + work.max(COLLECTION_INTERVAL_MIN)).min(HEAP_WORDS_MAX / 4 * 3);
         Ok(())
     }
 

@@ -27,20 +27,24 @@ impl Interpreter {
         }
         let partition_bytes = partition.to_span().length;
         if partition_bytes > PARTITION_BYTES_MAX {
-            return Err(exception!(ValueError, "partition has {partition_bytes} bytes, and the limit is {PARTITION_BYTES_MAX}"));
+            return Err(exception!(
+                ValueError,
+                "partition has {partition_bytes} bytes, and the limit is {PARTITION_BYTES_MAX}"
+            ));
         }
         if self.stop.hop_count >= self.budget.hops {
             return Err(Fault::HopsExhausted.into());
         }
         let mut buffer = [0; PARTITION_BYTES_MAX];
         buffer[..partition_bytes].copy_from_slice(self.heap.get_bytes(partition)?);
-        let partition = std::str::from_utf8(&buffer[..partition_bytes]).map_err(|_| crate::fault::new_corruption_error())?;
+        let partition =
+            std::str::from_utf8(&buffer[..partition_bytes]).map_err(|_| crate::fault::new_corruption_error())?;
 
         let stack_length = self.get_stack_length(module);
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
         self.clear_dead_registers(module);
-        self.collector.collect_nursery(&mut self.heap, &mut self.stack[..stack_length])?;
+        self.collect_garbage(module)?;
         let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES);
         let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.constant_words.len();
         let is_too_long = (get_image_length(self) + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
@@ -81,7 +85,8 @@ impl Interpreter {
             let is_live = |address: usize, register| function.liveness.is_live(address, register);
             let handler = function.get_handler(frame.address);
             // An instruction that waits for a generator may run again, so it still needs its operands.
-            let may_repeat = self.frames.get(depth + 1).is_some_and(|callee| module.functions[callee.function].code.is_generator);
+            let may_repeat =
+                self.frames.get(depth + 1).is_some_and(|callee| module.functions[callee.function].code.is_generator);
             for (register, value) in self.stack[frame.base..][..function.register_count].iter_mut().enumerate() {
                 let is_needed = if may_repeat {
                     is_live(frame.address, register)
@@ -117,7 +122,8 @@ impl Interpreter {
         if drops_input {
             self.heap.input = Bytes::new();
         }
-        self.layout.census_threshold = (self.heap.words.len() - image_start + live_length / 2 + GARBAGE_WORDS_MIN) as u32;
+        self.layout.census_threshold =
+            (self.heap.words.len() - image_start + live_length / 2 + GARBAGE_WORDS_MIN) as u32;
         Ok(())
     }
 }

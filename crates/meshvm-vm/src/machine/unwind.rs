@@ -56,7 +56,8 @@ impl Interpreter {
                 self.finish_generator(false)?;
                 let (class, _) = self.heap.get_exception_parts(exception)?;
                 if self.heap.is_subclass(class, ExceptionClass::StopIteration.to_value())? {
-                    exception = self.new_exception_with_message(ExceptionClass::RuntimeError, "generator raised StopIteration")?;
+                    exception = self
+                        .new_exception_with_message(ExceptionClass::RuntimeError, "generator raised StopIteration")?;
                 }
             }
             self.frames.pop();
@@ -68,9 +69,8 @@ impl Interpreter {
         let mut document = Vec::new();
         match self.heap.encode_document(result, RESULT_BYTES_MAX, &mut document).map_err(|fault| *fault) {
             Ok(()) => Outcome { value: Some(document.into()), ..self.build_outcome(Status::Completed) },
-            Err(Fault::Exception { class, message }) => {
-                self.fail(module, Fault::Exception { class, message: format!("invalid return value of main: {message}") })
-            }
+            Err(Fault::Exception { class, message }) => self
+                .fail(module, Fault::Exception { class, message: format!("invalid return value of main: {message}") }),
             Err(fault) => self.fail(module, fault),
         }
     }
@@ -86,7 +86,9 @@ impl Interpreter {
         let location = traceback.last().map_or_else(String::new, |frame| format!(" at line {}", frame.line));
         let mut limit = None;
         let (type_name, mut message) = match fault {
-            Fault::Raised(exception) => (self.heap.get_type_name(exception).to_owned(), self.describe_exception(exception)),
+            Fault::Raised(exception) => {
+                (self.heap.get_type_name(exception).to_owned(), self.describe_exception(exception))
+            }
             Fault::Exception { class, message } => (self.heap.get_class_name(class.to_value()).to_owned(), message),
             Fault::Fatal { type_name, message } => (type_name.to_owned(), message),
             Fault::GasExhausted => {

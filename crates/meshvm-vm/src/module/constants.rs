@@ -19,7 +19,8 @@ pub(super) fn build_constants(constants: &[Constant]) -> Result<ConstantPool, Lo
     let (mut values, mut exception_classes) = (Vec::<Value>::new(), Vec::new());
     for (index, constant) in constants.iter().enumerate() {
         let new_error = |reason| LoadError::InvalidConstant { index, reason };
-        let get_earlier = |item: &u16| values.get(usize::from(*item)).copied().ok_or(new_error("it refers to a later constant"));
+        let get_earlier =
+            |item: &u16| values.get(usize::from(*item)).copied().ok_or(new_error("it refers to a later constant"));
         let library_constant = if let Constant::Builtin(name) = constant { library::get_constant(name) } else { None };
         let value = match library_constant.as_ref().unwrap_or(constant) {
             Constant::None => Ok(Value::NONE),

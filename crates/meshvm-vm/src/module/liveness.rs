@@ -21,7 +21,8 @@ impl Liveness {
     /// Analyzes a verified function. Returns `None` if that takes more than `work_budget`.
     pub(super) fn compute(function: &Function, work_budget: &mut usize) -> Option<Self> {
         let mut spend = |work: usize| work_budget.checked_sub(work).map(|remaining| *work_budget = remaining);
-        let (instruction_count, words_per_set) = (function.instructions.len(), usize::from(function.register_count).div_ceil(64));
+        let (instruction_count, words_per_set) =
+            (function.instructions.len(), usize::from(function.register_count).div_ceil(64));
         spend(instruction_count * words_per_set * STORED_WORD_WORK)?;
         let (sets, handler_indexes) = (vec![0; instruction_count * words_per_set], vec![u32::MAX; instruction_count]);
         let mut liveness = Self { words_per_set, sets, handler_indexes };

@@ -19,7 +19,7 @@ use liveness::Liveness;
 use specialize::Operation;
 
 /// Why bytes are not a valid module.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LoadError {
     #[error("the module has {length} bytes, and the limit is {PROGRAM_BYTES_MAX}")]
     TooLong { length: usize },
@@ -140,7 +140,8 @@ impl Module {
 }
 
 fn build_signature(code: &bytecode::Function) -> Signature {
-    let describe = |parameter: &bytecode::Parameter| (parameter.name.clone(), parameter.default == ParameterDefault::Required);
+    let describe =
+        |parameter: &bytecode::Parameter| (parameter.name.clone(), parameter.default == ParameterDefault::Required);
     Signature {
         function_name: code.name.clone(),
         parameters: code.parameters.iter().map(describe).collect(),

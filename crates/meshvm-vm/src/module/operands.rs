@@ -53,7 +53,9 @@ pub(super) fn get_operands(instruction: Instruction) -> Operands {
         Binary { destination, left, right, .. }
         | Compare { destination, left, right, .. }
         | GetItem { destination, object: left, key: right }
-        | Format { destination, source: left, specification: right, .. } => none.read(&[left, right]).write(destination),
+        | Format { destination, source: left, specification: right, .. } => {
+            none.read(&[left, right]).write(destination)
+        }
         MakeFunction { destination, values: items, .. }
         | Build { destination, items, .. }
         | Concatenate { destination, parts: items } => none.read_window(items).write(destination),
@@ -63,7 +65,9 @@ pub(super) fn get_operands(instruction: Instruction) -> Operands {
         | DeleteItem { object, key: source } => none.read(&[Register(object), source]),
         Unpack { targets, source, .. } => Operands { writes: targets, ..none.read(&[source]) },
         SetItem { object, key, source } => none.read(&[Register(object), key, source]),
-        GetSlice { destination, object, start, stop, step } => none.read(&[object, start, stop, step]).write(destination),
+        GetSlice { destination, object, start, stop, step } => {
+            none.read(&[object, start, stop, step]).write(destination)
+        }
         SetSlice { object, start, stop, step, source } => none.read(&[Register(object), start, stop, step, source]),
         DeleteSlice { object, start, stop, step } => none.read(&[Register(object), start, stop, step]),
         Jump { target } => Operands { jump_target: Some(target), is_terminator: true, ..none },
@@ -79,7 +83,9 @@ pub(super) fn get_operands(instruction: Instruction) -> Operands {
         }
         Return { source } | Raise { source } => Operands { is_terminator: true, ..none.read(&[source]) },
         Reraise { exception } => Operands { is_terminator: true, ..none.read(&[Register(exception)]) },
-        MatchException { destination, exception, classes } => none.read(&[Register(exception), classes]).write(destination),
+        MatchException { destination, exception, classes } => {
+            none.read(&[Register(exception), classes]).write(destination)
+        }
     }
 }
 

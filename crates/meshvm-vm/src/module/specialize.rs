@@ -5,7 +5,9 @@
 //! never defines semantics and needs no addresses of its own.
 
 use super::liveness::Liveness;
-use crate::bytecode::{BinaryOperator, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window};
+use crate::bytecode::{
+    BinaryOperator, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window,
+};
 use crate::native::get_builtin_value;
 use crate::value::Value;
 
@@ -83,8 +85,15 @@ pub(crate) struct Operation {
     pub constant: Value,
 }
 
-const GENERIC: Operation =
-    Operation { opcode: Opcode::Generic, destination: 0, left: 0, right: 0, target: 0, next: 0, constant: Value::UNBOUND };
+const GENERIC: Operation = Operation {
+    opcode: Opcode::Generic,
+    destination: 0,
+    left: 0,
+    right: 0,
+    target: 0,
+    next: 0,
+    constant: Value::UNBOUND,
+};
 
 struct Specializer<'a> {
     function: &'a Function,
@@ -93,10 +102,16 @@ struct Specializer<'a> {
     values: &'a [Value],
 }
 
-pub(super) fn specialize(function: &Function, liveness: &Liveness, constants: &[Constant], values: &[Value]) -> Vec<Operation> {
+pub(super) fn specialize(
+    function: &Function,
+    liveness: &Liveness,
+    constants: &[Constant],
+    values: &[Value],
+) -> Vec<Operation> {
     let specializer = Specializer { function, liveness, constants, values };
     let addresses = 0..function.instructions.len();
-    let mut operations: Vec<_> = addresses.clone().map(|address| specializer.select(address).unwrap_or(GENERIC)).collect();
+    let mut operations: Vec<_> =
+        addresses.clone().map(|address| specializer.select(address).unwrap_or(GENERIC)).collect();
     for address in addresses {
         // The jump at the end of a loop does the work of the loop's head, if that cannot raise an exception.
         use Opcode::{Branch, BranchOnEqual, BranchOnOrder, BranchOnSingleton, ForNext};
@@ -117,7 +132,14 @@ impl Specializer<'_> {
             Operand::Register(register) => (register.try_into().ok()?, Value::UNBOUND),
             Operand::Constant(index) => (0, self.values[usize::from(index)]),
         };
-        Some(Operation { opcode, destination: destination.try_into().ok()?, left: left.try_into().ok()?, right, constant, ..GENERIC })
+        Some(Operation {
+            opcode,
+            destination: destination.try_into().ok()?,
+            left: left.try_into().ok()?,
+            right,
+            constant,
+            ..GENERIC
+        })
     }
 
     fn select(&self, address: usize) -> Option<Operation> {
@@ -129,17 +151,25 @@ impl Specializer<'_> {
             Instruction::LoadGlobal { destination, global } => {
                 with_target(self.build(Opcode::LoadGlobal, destination, UNUSED, UNUSED), global)
             }
-            Instruction::StoreGlobal { global, source } => with_target(self.build(Opcode::StoreGlobal, 0, UNUSED, source), global),
-            Instruction::LoadCell { destination, cell, .. } => self.build(Opcode::LoadCell, destination, Register(cell), UNUSED),
+            Instruction::StoreGlobal { global, source } => {
+                with_target(self.build(Opcode::StoreGlobal, 0, UNUSED, source), global)
+            }
+            Instruction::LoadCell { destination, cell, .. } => {
+                self.build(Opcode::LoadCell, destination, Register(cell), UNUSED)
+            }
             Instruction::CheckBound { register, .. } => self.build(Opcode::CheckBound, 0, Register(register), UNUSED),
             Instruction::Unary { operator: UnaryOperator::Negate, destination, source } => {
                 self.build(Opcode::Negate, destination, source, UNUSED)
             }
-            Instruction::Binary { operator, destination, left, right, .. } => self.select_binary(operator, destination, left, right),
+            Instruction::Binary { operator, destination, left, right, .. } => {
+                self.select_binary(operator, destination, left, right)
+            }
             Instruction::Compare { operator, destination, left, right } => {
                 self.select_comparison(address, operator, destination, left, right)
             }
-            Instruction::Jump { target } => Some(Operation { opcode: Opcode::Jump, target: target.try_into().ok()?, ..GENERIC }),
+            Instruction::Jump { target } => {
+                Some(Operation { opcode: Opcode::Jump, target: target.try_into().ok()?, ..GENERIC })
+            }
             Instruction::JumpIf { condition, expected, target } => {
                 set_branch_targets(self.build(Opcode::Branch, 0, UNUSED, condition)?, expected, target, address + 1)
             }
@@ -163,7 +193,13 @@ impl Specializer<'_> {
                 let first = Register(arguments.to_range().start as u16);
                 with_target(self.build(Opcode::Call, destination, first, callee), arguments.count)
             }
-            Instruction::CallMethod { destination, receiver, name, arguments: Window { first, count }, keywords: None } => {
+            Instruction::CallMethod {
+                destination,
+                receiver,
+                name,
+                arguments: Window { first, count },
+                keywords: None,
+            } => {
                 let opcode = match (&self.constants[usize::from(name)], count) {
                     (Constant::Str(name), 1) if name == "append" => Opcode::CallAppend,
                     (Constant::Str(name), 1 | 2) if name == "get" && first < 255 => Opcode::GetOrDefault,
@@ -171,12 +207,20 @@ impl Specializer<'_> {
                 };
                 with_target(self.build(opcode, destination, receiver, Register(first)), count)
             }
-            Instruction::Return { source } if !self.function.is_generator => self.build(Opcode::Return, 0, UNUSED, source),
+            Instruction::Return { source } if !self.function.is_generator => {
+                self.build(Opcode::Return, 0, UNUSED, source)
+            }
             _ => None,
         }
     }
 
-    fn select_binary(&self, operator: BinaryOperator, destination: u16, left: Operand, right: Operand) -> Option<Operation> {
+    fn select_binary(
+        &self,
+        operator: BinaryOperator,
+        destination: u16,
+        left: Operand,
+        right: Operand,
+    ) -> Option<Operation> {
         // The fast paths are for numbers only, so they may swap the operands of a commutative operator.
         let (opcode, swapped_opcode) = match operator {
             BinaryOperator::Add => (Opcode::Add, Some(Opcode::Add)),
@@ -235,5 +279,9 @@ impl Specializer<'_> {
 /// Makes `operation` continue at `target` if its condition equals `expected`, and otherwise at `next`.
 fn set_branch_targets(operation: Operation, expected: bool, target: u32, next: usize) -> Option<Operation> {
     let (target, next) = (target.try_into().ok()?, next.try_into().ok()?);
-    Some(if expected { Operation { target, next, ..operation } } else { Operation { target: next, next: target, ..operation } })
+    Some(if expected {
+        Operation { target, next, ..operation }
+    } else {
+        Operation { target: next, next: target, ..operation }
+    })
 }

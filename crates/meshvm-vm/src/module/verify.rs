@@ -83,16 +83,23 @@ fn are_operands_valid(program: &Program, function: &Function, instruction: Instr
         && operands.jump_target.is_none_or(|target| (target as usize) < function.instructions.len())
 }
 
-fn are_details_valid(program: &Program, function: &Function, closure_lengths: &[usize], instruction: Instruction) -> bool {
+fn are_details_valid(
+    program: &Program,
+    function: &Function,
+    closure_lengths: &[usize],
+    instruction: Instruction,
+) -> bool {
     let get_constant = |index: ConstantIndex| program.constants.get(usize::from(index));
     let is_name = |index| matches!(get_constant(index), Some(Constant::Str(_)));
     let are_keywords_valid = |keywords: Option<ConstantIndex>, argument_count: u16| {
-        keywords.is_none_or(|index| matches!(get_constant(index), Some(Constant::Tuple(names)) if names.len() <= argument_count.into()))
+        keywords.is_none_or(
+            |index| matches!(get_constant(index), Some(Constant::Tuple(names)) if names.len() <= argument_count.into()),
+        )
     };
     match instruction {
-        Instruction::CheckBound { name, .. } | Instruction::LoadCell { name, .. } | Instruction::GetAttribute { name, .. } => {
-            is_name(name)
-        }
+        Instruction::CheckBound { name, .. }
+        | Instruction::LoadCell { name, .. }
+        | Instruction::GetAttribute { name, .. } => is_name(name),
         Instruction::LoadGlobal { global, .. } | Instruction::StoreGlobal { global, .. } => {
             usize::from(global) < program.global_names.len()
         }

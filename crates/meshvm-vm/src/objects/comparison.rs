@@ -194,7 +194,10 @@ impl Heap {
             _ => {
                 let (left, right) = (self.get_type_name(left), self.get_type_name(right));
                 let symbol = operator.get_ordering_symbol();
-                return Err(exception!(TypeError, "'{symbol}' not supported between instances of '{left}' and '{right}'"));
+                return Err(exception!(
+                    TypeError,
+                    "'{symbol}' not supported between instances of '{left}' and '{right}'"
+                ));
             }
         };
         Ok(operator.accepts(Some(ordering)))

@@ -39,7 +39,8 @@ fn get_bucket_tag(hash: u64) -> usize {
 impl Heap {
     /// An empty dict, set or frozenset with room for `capacity` entries.
     pub(crate) fn new_table(&mut self, kind: Kind, capacity: usize) -> Result<Value> {
-        let dict = self.new_object(kind, &[Value::ZERO, Value::from_block(Kind::Storage, Block::default()), Value::ZERO])?;
+        let dict =
+            self.new_object(kind, &[Value::ZERO, Value::from_block(Kind::Storage, Block::default()), Value::ZERO])?;
         if capacity > 0 {
             let entries = self.allocate(capacity.saturating_mul(2))?;
             self.set_entries(dict, entries, 0)?;

@@ -50,7 +50,13 @@ impl IteratorMode {
 }
 
 impl Heap {
-    pub(crate) fn new_iterator(&mut self, mode: IteratorMode, source: Value, position: Value, extra: Value) -> Result<Value> {
+    pub(crate) fn new_iterator(
+        &mut self,
+        mode: IteratorMode,
+        source: Value,
+        position: Value,
+        extra: Value,
+    ) -> Result<Value> {
         self.new_object(Kind::Iterator, &[mode.to_value(), source, position, extra])
     }
 
@@ -115,7 +121,8 @@ impl Heap {
     /// The next item of an iterator over a range or a decoded sequence; `None` in any other case, the end included.
     #[inline(always)]
     pub(crate) fn try_advance_iterator(&mut self, iterator: Value) -> Option<Value> {
-        let [mode, source, position, step] = self.try_read_fields(iterator).filter(|_| iterator.has_tag(Kind::Iterator))?;
+        let [mode, source, position, step] =
+            self.try_read_fields(iterator).filter(|_| iterator.has_tag(Kind::Iterator))?;
         let (offset, position) = (iterator.to_block().offset, position.to_usize());
         if mode == IteratorMode::Range.to_value() {
             let (item, step) = source.to_doubled_ints(step)?;

@@ -85,7 +85,9 @@ impl Heap {
     pub(crate) fn get_int(&self, value: Value) -> Result<i64> {
         match self.get_number(value) {
             Some(Number::Int(int)) => Ok(int),
-            _ => Err(exception!(TypeError, "'{}' object cannot be interpreted as an integer", self.get_type_name(value))),
+            _ => {
+                Err(exception!(TypeError, "'{}' object cannot be interpreted as an integer", self.get_type_name(value)))
+            }
         }
     }
 

@@ -46,7 +46,9 @@ impl Heap {
         match value.kind() {
             Kind::Exception => self.get_class_name(self.try_read_fields(value).map_or(value, |[class]| class)),
             Kind::Builtin if crate::registry::get_type_value_name(value).is_some() => "type",
-            Kind::Extension => self.try_read_fields(value).and_then(|[class]| self.get_name_of_type(class)).unwrap_or("object"),
+            Kind::Extension => {
+                self.try_read_fields(value).and_then(|[class]| self.get_name_of_type(class)).unwrap_or("object")
+            }
             kind => get_kind_name(kind),
         }
     }
