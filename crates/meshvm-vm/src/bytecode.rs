@@ -24,7 +24,8 @@
 //!    They are advisable where the order of effects or memory matters (`sum`, `list.extend`, `set.update`,
 //!    `dict.update`).
 //! 2. Otherwise it runs the generator to its end, buffers the items in it, and executes the instruction again. The
-//!    instructions `Unpack`, `Extend` and `Binary` do the same. `In` stops the generator at the first match.
+//!    instructions `Unpack`, `Extend` and `Binary` do the same. `In` stops the generator at the first match, and
+//!    `list += generator` appends item by item.
 //!
 //! `map` and `filter` are not native: they are generator functions of the compiler's prelude. The prelude may use the
 //! builtin `__sort_by_keys(items, keys, reverse)`, which stably sorts the list `items` in place by the list `keys`.
@@ -88,6 +89,8 @@ pub enum Constant {
         name: String,
         base: ConstantIndex,
     },
+    /// A function without captures or computed defaults.
+    Function(FunctionIndex),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -336,6 +339,11 @@ pub enum Instruction {
     /// or function, or `start`, `stop`, `step` of a range. `name` is a `Str`.
     GetAttribute {
         destination: Register,
+        object: Operand,
+        name: ConstantIndex,
+    },
+    /// Raises `AttributeError` where `GetAttribute` would. Python looks a method up before it evaluates the arguments.
+    CheckAttribute {
         object: Operand,
         name: ConstantIndex,
     },

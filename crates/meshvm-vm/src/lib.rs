@@ -24,4 +24,4 @@ pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Recor
 pub use machine::{Machine, StateError, Summary, read_summary};
 pub use module::{LoadError, Module};
 pub use outcome::{Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};
-pub use registry::{is_attribute, is_builtin};
+pub use registry::{attribute_names, builtin_names, is_attribute, is_builtin};

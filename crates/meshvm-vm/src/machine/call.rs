@@ -192,7 +192,7 @@ impl Interpreter {
         }
         if module.functions[self.get_frame().function].code.is_generator {
             // The instruction that resumed the generator runs again, and finds it finished.
-            self.finish_generator(true)?;
+            self.finish_generator(module, true)?;
             self.frames.pop();
             return Ok(Flow::Continue);
         }

@@ -178,6 +178,10 @@ impl Interpreter {
                         require!(left!().to_option());
                         address += 1;
                     }
+                    Opcode::CheckKind => {
+                        require!((left!().kind() == operation.constant.kind()).then_some(()));
+                        address += 1;
+                    }
                     Opcode::Negate => assign!(compute(left!(), Value::ZERO, |a, _| a.checked_neg(), |a, _| Some(-a))),
                     Opcode::Add => assign!(compute(left!(), right!(), i64::checked_add, |a, b| Some(a + b))),
                     Opcode::Subtract => assign!(compute(left!(), right!(), i64::checked_sub, |a, b| Some(a - b))),

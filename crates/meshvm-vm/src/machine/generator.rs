@@ -1,12 +1,12 @@
 //! Generators. A running generator is an ordinary frame, and a suspended one keeps its registers in the heap.
 //!
-//! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, and any
-//! other instruction is waiting for all items, which are buffered in the generator.
+//! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, `+=`
+//! appends it, and any other instruction is waiting for all items, which are buffered in the generator.
 
 use super::instruction::read_operand;
 use super::{Frame, Interpreter};
-use crate::bytecode::{CompareOperator, Instruction};
-use crate::fault::{Result, exception, new_corruption_error};
+use crate::bytecode::{BinaryOperator, CompareOperator, Instruction};
+use crate::fault::{Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::module::Module;
 use crate::objects::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING};
@@ -14,6 +14,8 @@ use crate::value::{Block, Kind, Value};
 
 const STATUS_FIELD: usize = 1;
 const BUFFER_FIELD: usize = 2;
+/// The status of a prelude generator that an exception ended. The CPython iterator that it replaces would continue.
+const GENERATOR_FAILED: Value = Value::FALSE;
 
 pub(super) fn new_generator(heap: &mut Heap, function: usize, registers: &[Value]) -> Result<Value> {
     let block = heap.allocate(GENERATOR_HEADER_LENGTH + registers.len())?;
@@ -32,6 +34,9 @@ impl Interpreter {
         let [index, status] = self.heap.read_fields(generator)?;
         if status == GENERATOR_RUNNING {
             return Err(exception!(ValueError, "generator already executing"));
+        }
+        if status == GENERATOR_FAILED {
+            return Err(unsupported!("map, filter, zip and enumerate cannot continue after an exception"));
         }
         let (index, address) = (index.to_usize(), status.to_usize());
         let function = module
@@ -63,6 +68,13 @@ impl Interpreter {
                 }
                 (destination, Value::from_bool(operator == CompareOperator::In))
             }
+            Instruction::Binary { operator: BinaryOperator::Add, left, .. }
+                if let list = read_operand(module, &self.stack[consumer.base..], left)
+                    && list.has_tag(Kind::List) =>
+            {
+                self.suspend_generator(module)?;
+                return self.heap.append_item(list, item);
+            }
             _ => {
                 let generator = self.stack[frame.base - 1];
                 let [_, _, mut buffer] = self.heap.read_fields(generator)?;
@@ -92,12 +104,14 @@ impl Interpreter {
     }
 
     /// Marks the generator of the current frame as finished. Its buffered items are dropped unless `has_returned`.
-    pub(super) fn finish_generator(&mut self, has_returned: bool) -> Result<()> {
+    pub(super) fn finish_generator(&mut self, module: &Module, has_returned: bool) -> Result<()> {
         let generator = self.stack[self.get_frame().base - 1];
         let [_, _, buffer] = self.heap.read_fields(generator)?;
         let items =
             if has_returned && buffer.has_tag(Kind::List) { self.heap.get_iterator(buffer)? } else { Value::NONE };
         self.heap.store_field(generator, BUFFER_FIELD, items)?;
-        self.heap.store_field(generator, STATUS_FIELD, GENERATOR_FINISHED)
+        let frame = self.get_frame();
+        let has_failed = !has_returned && module.functions[frame.function].code.lines[frame.address] == 0;
+        self.heap.store_field(generator, STATUS_FIELD, if has_failed { GENERATOR_FAILED } else { GENERATOR_FINISHED })
     }
 }

@@ -118,6 +118,9 @@ impl Interpreter {
             Instruction::GetAttribute { destination, object, name } => {
                 Some((destination, super::attribute::get_attribute(heap, module, read(object), name)?))
             }
+            Instruction::CheckAttribute { object, name } => {
+                super::attribute::find_method(heap, module, read(object), name).map(|_| None)?
+            }
             Instruction::Format { destination, source, conversion, specification } => {
                 let specification = expect_kind(read(specification), Kind::Str)?;
                 Some((destination, library::format_field(heap, read(source), conversion, specification)?))

@@ -53,7 +53,7 @@ impl Interpreter {
                 return Err(Fault::Raised(exception).into());
             }
             if function.code.is_generator {
-                self.finish_generator(false)?;
+                self.finish_generator(module, false)?;
                 let (class, _) = self.heap.get_exception_parts(exception)?;
                 if self.heap.is_subclass(class, ExceptionClass::StopIteration.to_value())? {
                     exception = self

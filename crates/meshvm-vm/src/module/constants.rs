@@ -30,6 +30,7 @@ pub(super) fn build_constants(constants: &[Constant]) -> Result<ConstantPool, Lo
             Constant::Str(text) => heap.new_str(text),
             Constant::Bytes(content) => heap.new_bytes(content),
             Constant::Tuple(items) => heap.new_tuple(&items.iter().map(get_earlier).collect::<Result<Vec<_>, _>>()?),
+            Constant::Function(index) => Ok(Value::from_payload(Kind::Function, (*index).into())),
             Constant::Builtin(name) => {
                 Ok(registry::find_builtin(name).ok_or_else(|| LoadError::UnknownBuiltin { name: name.clone() })?)
             }

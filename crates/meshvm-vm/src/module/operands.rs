@@ -44,7 +44,7 @@ pub(super) fn get_operands(instruction: Instruction) -> Operands {
         Clear { register } => none.write(register),
         CheckBound { register, .. } | MakeCell { register } => none.read(&[Register(register)]),
         LoadGlobal { destination, .. } => none.write(destination),
-        StoreGlobal { source, .. } | Yield { source } => none.read(&[source]),
+        StoreGlobal { source, .. } | Yield { source } | CheckAttribute { object: source, .. } => none.read(&[source]),
         LoadCell { destination, cell, .. } => none.read(&[Register(cell)]).write(destination),
         Move { destination, source }
         | Unary { destination, source, .. }

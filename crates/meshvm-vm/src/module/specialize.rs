@@ -9,7 +9,9 @@ use crate::bytecode::{
     BinaryOperator, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window,
 };
 use crate::native::get_builtin_value;
-use crate::value::Value;
+use crate::objects::get_kind_name;
+use crate::registry::get_attributes;
+use crate::value::{Kind, Value};
 
 /// The bits of [`Operation::destination`] that make a comparison jump.
 pub(crate) const IF_LESS: u8 = 1;
@@ -29,6 +31,8 @@ pub(crate) enum Opcode {
     StoreGlobal,
     LoadCell,
     CheckBound,
+    /// Checks that `left` has the kind of `constant`, which has the attribute.
+    CheckKind,
     Negate,
     Add,
     Subtract,
@@ -158,6 +162,15 @@ impl Specializer<'_> {
                 self.build(Opcode::LoadCell, destination, Register(cell), UNUSED)
             }
             Instruction::CheckBound { register, .. } => self.build(Opcode::CheckBound, 0, Register(register), UNUSED),
+            Instruction::CheckAttribute { object, name } => {
+                let Constant::Str(name) = &self.constants[usize::from(name)] else { return None };
+                let has_attribute = |kind: &Kind| {
+                    get_attributes(name).iter().any(|(owner, _)| *owner == get_builtin_value(get_kind_name(*kind)))
+                };
+                let kind = [Kind::List, Kind::Dict, Kind::Set, Kind::Str].into_iter().find(has_attribute)?;
+                let operation = self.build(Opcode::CheckKind, 0, object, UNUSED)?;
+                Some(Operation { constant: Value::from_payload(kind, 0), ..operation })
+            }
             Instruction::Unary { operator: UnaryOperator::Negate, destination, source } => {
                 self.build(Opcode::Negate, destination, source, UNUSED)
             }

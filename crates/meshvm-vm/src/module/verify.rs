@@ -23,8 +23,10 @@ pub(super) fn verify_program(program: &Program) -> Result<(), LoadError> {
     if !program.functions.first().is_some_and(is_entry_point) || closure_lengths[0] != 0 {
         return new_error("function 0 is not a plain function with one parameter");
     }
-    if !program.fallbacks.iter().all(|(_, index)| closure_lengths.get(usize::from(*index)) == Some(&0)) {
-        return new_error("a fallback is not a function without captures");
+    let is_constant_function = |index: &u16| closure_lengths.get(usize::from(*index)) == Some(&0);
+    let is_invalid = |constant: &Constant| matches!(constant, Constant::Function(index) if !is_constant_function(index));
+    if !program.fallbacks.iter().all(|(_, index)| is_constant_function(index)) || program.constants.iter().any(is_invalid) {
+        return new_error("a fallback or a constant is not a function without captures");
     }
     for function in &program.functions {
         if let Some(reason) = find_function_error(program, function) {
@@ -97,7 +99,8 @@ fn are_details_valid(
         )
     };
     match instruction {
-        Instruction::CheckBound { name, .. }
+        Instruction::CheckAttribute { name, .. }
+        | Instruction::CheckBound { name, .. }
         | Instruction::LoadCell { name, .. }
         | Instruction::GetAttribute { name, .. } => is_name(name),
         Instruction::LoadGlobal { global, .. } | Instruction::StoreGlobal { global, .. } => {

@@ -53,6 +53,10 @@ impl ExceptionClass {
         CLASSES.iter().find(|class| class.1 == name).map(|class| class.0)
     }
 
+    pub(crate) fn iterate_names() -> impl Iterator<Item = &'static str> {
+        CLASSES.iter().map(|class| class.1)
+    }
+
     pub(crate) const fn to_value(self) -> Value {
         Value::from_payload(Kind::ExceptionClass, self as u32)
     }
