@@ -32,6 +32,9 @@ impl Client {
         definition: JobDefinition,
         fingerprint: Option<u128>,
     ) -> Result<JobRecord> {
+        if job_id.is_empty() {
+            return Err(ClientError::InvalidArgument("the job id is empty".to_owned()));
+        }
         let created_at_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
         let request = ShardRequest::CreateJob { name: job_id.to_owned(), definition, fingerprint, created_at_ms };
         self.request_job(request).await.and_then(refuse_deleted)

@@ -27,6 +27,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the first attempt waits for a leader that has no successor. Doubles with each expiry.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(50);
+/// Each repetition of a refused batch sends all its bytes again.
+const BUSY_BACKOFF_MAX: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay between the first requests to consecutive seed addresses.
 const SEED_STAGGER: Duration = Duration::from_millis(50);
@@ -88,6 +90,7 @@ struct Route {
 struct Retry {
     cause: String,
     next_node: Option<NodeId>,
+    /// The delay that a busy leader asked for.
     delay: Option<Duration>,
 }
 
@@ -155,7 +158,7 @@ impl Client {
         let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
         let replicas = self.map().get_replicas(shard);
         let request = Request::Shard(shard, request);
-        let started_at = Instant::now();
+        let mut started_at = Instant::now();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let mut causes = BTreeMap::new();
         let mut failure_count = 0;
@@ -173,6 +176,10 @@ impl Client {
                     Retry { cause: "no response".to_owned(), next_node: None, delay: None }
                 }
             };
+            // A busy leader whose reason changes, such as the length of its backlog, is making progress.
+            if retry.delay.is_some() && causes.get(&node).is_some_and(|cause| *cause != retry.cause) {
+                started_at = Instant::now();
+            }
             causes.insert(node, retry.cause);
             let next_index = replicas.iter().position(|&replica| Some(replica) == retry.next_node);
             let next_index = next_index.unwrap_or((replica_index as usize + 1) % replicas.len());
@@ -181,7 +188,7 @@ impl Client {
 
             failure_count += 1;
             let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
-            let delay = retry.delay.unwrap_or(backoff);
+            let delay = retry.delay.map_or(backoff, |hint| (hint * failure_count).min(BUSY_BACKOFF_MAX).max(hint));
             if started_at.elapsed() + delay >= self.0.options.request_timeout {
                 let causes = self.describe_causes(&causes);
                 return Err(ClientError::ShardUnavailable { shard, timeout: self.0.options.request_timeout, causes });

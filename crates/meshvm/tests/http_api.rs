@@ -1,0 +1,61 @@
+//! The HTTP API of real nodes.
+
+mod support;
+
+use meshvm_harness::ClusterOptions;
+use serde_json::{Value, json};
+use support::TestCluster;
+use ureq::http::Request;
+
+/// Sends `request_line`, such as `GET /metrics`, to the node at `node_index`, and returns the status and the body.
+fn send_request(cluster: &TestCluster, node_index: usize, request_line: &str, body: &str) -> (u16, String) {
+    let (method, path) = request_line.split_once(' ').unwrap();
+    let uri = format!("http://{}{path}", cluster.cluster.nodes()[node_index].address);
+    let agent = ureq::config::Config::builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let mut response = agent.run(Request::builder().method(method).uri(uri).body(body).unwrap()).unwrap();
+    (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+}
+
+#[test]
+fn any_node_serves_a_job_from_import_to_deletion() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    let mut request_count = 0;
+    let mut request_json = |request_line: &str, body: &str, expected_status: u16| -> Value {
+        request_count += 1;
+        let (status, body) = send_request(&cluster, request_count % 3, request_line, body);
+        assert_eq!(status, expected_status, "{request_line}: {body}");
+        serde_json::from_str(&body).unwrap()
+    };
+    let record = json!({"partition": "p/1", "key": "k", "value": {"count": 1}});
+    let error = &request_json("POST /v1/records", &format!("{record}\n{{"), 400)["error"];
+    assert_eq!((&error["line"], &error["record_count"]), (&json!(2), &json!(1)));
+    assert_eq!(request_json("GET /v1/records", "", 200), record);
+    let csv_import = "POST /v1/records?partition_column=a&key_column=b&column_type=c%3Dstr";
+    assert_eq!(request_json(csv_import, "a,b,c\nq,007,1\n", 200)["record_count"], 1);
+    assert_eq!(request_json("GET /v1/records?partition=q&limit=5", "", 200)["value"], json!({"c": "1"}));
+
+    let source =
+        "from meshvm import add, hop\ndef main(amount):\n    hop('p/1')\n    add('k', 'count', amount)\n    return 7";
+    let format_launch =
+        |input| json!({"job_id": "a/b", "source": source, "inputs": [{"id": "x", "input": input}]}).to_string();
+    assert_eq!(request_json("POST /v1/jobs", &format_launch(10), 200)["new_count"], 1);
+    assert_eq!(request_json("POST /v1/jobs", &format_launch(10), 200)["new_count"], 0);
+    request_json("POST /v1/jobs", &format_launch(11), 409);
+    assert_eq!(request_json("GET /v1/jobs/a%2Fb/results", "", 200)["value"], 7);
+    assert_eq!(request_json("GET /v1/record?partition=p/1&key=k", "", 200), json!({"count": 11}));
+    request_json("GET /v1/record?partition=p/1&key=other", "", 404);
+
+    assert_eq!(request_json("GET /v1/jobs", "", 200)["jobs"][0]["program_count"], 1);
+    assert_eq!(request_json("GET /v1/jobs/a%2Fb", "", 200)["status_counts"], json!({"completed": 1}));
+    assert_eq!(request_json("POST /v1/jobs/a%2Fb/cancel", "", 200)["phase"], "cancelled");
+    request_json("DELETE /v1/jobs/a%2Fb", "", 200);
+    request_json("POST /v1/jobs", &format_launch(10), 410);
+    assert_eq!(request_json("GET /v1/cluster", "", 200)["nodes"].as_array().unwrap().len(), 3);
+
+    let (_, metrics) = send_request(&cluster, 1, "GET /metrics", "");
+    for expected in
+        ["meshvm_node_info{node=\"2\"} 1\n", "\nmeshvm_log_syncs_total ", "meshvm_replica_epoch{shard=\"1\"} "]
+    {
+        assert!(metrics.contains(expected), "{expected} is missing from {metrics}");
+    }
+}

@@ -1,0 +1,57 @@
+//! `import`, `export`, `get` and `scan` against a real cluster.
+
+mod support;
+
+use meshvm_harness::ClusterOptions;
+use serde_json::json;
+use support::{TestCluster, wait_for_exit};
+
+#[test]
+fn export_and_scan_return_what_was_imported() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    // Each partition spans several responses.
+    let format_line = |index: usize| {
+        let value = json!({"index": index, "text": "é".repeat(250)});
+        json!({"partition": format!("p{}", index / 4000), "key": format!("k{index:05}"), "value": value}).to_string()
+    };
+    let lines: Vec<_> = (0..12_000).map(format_line).collect();
+    let overwritten_line = r#"{"partition": "p0", "key": "k00000", "value": null}"#;
+    cluster.sandbox.write_file("records.jsonl", format!("{overwritten_line}\n{}", lines.join("\n")));
+    let report = cluster.run_client(&["import", "records.jsonl", "--json"]).assert_success().parse_json();
+    assert_eq!(report["record_count"], 12_001);
+
+    let export = cluster.run_client(&["export"]).assert_success();
+    let mut exported_lines: Vec<_> = export.stdout.lines().collect();
+    exported_lines.sort_unstable();
+    assert!(exported_lines == lines);
+
+    for (arguments, expected) in [
+        ("scan p1", 4000..8000),
+        ("scan p1 --prefix k0500", 5000..5010),
+        ("scan p1 --start-after k04009 --limit 3000", 4010..7010),
+        ("scan p1 --prefix k05 --start-after a", 5000..6000),
+        ("scan p1 --limit 0", 0..0),
+        ("scan p", 0..0),
+    ] {
+        let scan = cluster.run_client(&arguments.split(' ').collect::<Vec<_>>()).assert_success();
+        assert!(scan.stdout.lines().eq(&lines[expected]), "{arguments}");
+    }
+    assert_eq!(cluster.run_client(&["get", "p0", "k00007"]).assert_success().parse_json()["index"], 7);
+    assert_eq!(cluster.run_client(&["get", "p0", "k0000"]).code, Some(1));
+
+    let mut export = cluster.spawn_client(&["export"]);
+    drop(export.stdout.take());
+    let finished = wait_for_exit(export);
+    assert_eq!((finished.code, finished.stderr.as_str()), (Some(141), ""));
+}
+
+#[test]
+fn csv_import_keeps_leading_zeros_and_stops_at_an_invalid_row() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    let text = "\u{feff}Parcels\r\nManifest;Tracking;kg;postcode\r\nm1;007;1,5;01234\r\nm1;008\r\nm1;009;2;20095\r\n";
+    cluster.sandbox.write_file("parcels.csv", text);
+    let arguments = ["import", "parcels.csv", "--partition-column", "manifest", "--key-column", "tracking"];
+    cluster.run_client(&arguments).assert_error("parcels.csv, line 4: ");
+    let expected = json!({"partition": "m1", "key": "007", "value": {"kg": 1.5, "postcode": "01234"}});
+    assert_eq!(cluster.run_client(&["export"]).assert_success().parse_json(), expected);
+}
