@@ -1,0 +1,130 @@
+//! Serves a client's connection. A client that sends too fast is slowed down by TCP; one that reads too slowly gets
+//! `Busy` in place of large responses, and is disconnected if it stops reading.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshvm_protocol::{RequestError, Response};
+use meshvm_transport::{CallId, FrameReader, FrameWriter, TransportError};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
+
+/// The requests of one connection whose responses are not written yet.
+const CALL_COUNT_MAX: usize = 4096;
+/// Requests up to this length are limited only by count, so that queries pass while launches and imports wait.
+const SMALL_REQUEST_BYTES_MAX: usize = 2048;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const BUSY_RETRY_DELAY_MS: u32 = 50;
+
+pub(crate) struct ClientServer {
+    request_quota: InboundQuota,
+    response_limits: Arc<OutboundLimits>,
+    inbox: Inbox,
+    metrics: Arc<Metrics>,
+}
+
+/// The way back to the client for one request.
+pub(crate) struct Responder {
+    call_id: CallId,
+    responses: mpsc::UnboundedSender<QueuedResponse>,
+    response_quota: Arc<OutboundQuota>,
+    call_permit: OwnedSemaphorePermit,
+    _request_permit: Option<OwnedSemaphorePermit>,
+}
+
+struct QueuedResponse {
+    frame: (CallId, Response),
+    reserved_bytes: usize,
+    _call_permit: OwnedSemaphorePermit,
+}
+
+impl Responder {
+    pub(crate) fn respond(self, mut response: Response) {
+        let mut reserved_bytes = estimate_page_bytes(&response);
+        if reserved_bytes > 0 && !self.response_quota.try_reserve(reserved_bytes) {
+            let reason = "the node's queue of unread responses is full".to_owned();
+            response = Response::Error(RequestError::Busy { reason, retry_after_ms: BUSY_RETRY_DELAY_MS });
+            reserved_bytes = 0;
+        }
+        let frame = (self.call_id, response);
+        // The client may have disconnected.
+        let _ = self.responses.send(QueuedResponse { frame, reserved_bytes, _call_permit: self.call_permit });
+    }
+}
+
+/// Returns 0 unless `response` is a page. Pages answer requests that have no effect, so `Busy` may replace them.
+fn estimate_page_bytes(response: &Response) -> usize {
+    match response {
+        Response::Results(results) => results
+            .iter()
+            .map(|result| size_of_val(result) + result.program_id.len() + result.packed_outcome.len())
+            .sum(),
+        Response::Records { records, .. } => records
+            .iter()
+            .map(|record| size_of_val(record) + record.partition.len() + record.key.len() + record.value.len())
+            .sum(),
+        Response::Jobs(jobs) => jobs.iter().map(|job| size_of_val(job) + job.name.len()).sum(),
+        _ => 0,
+    }
+}
+
+impl ClientServer {
+    pub(crate) fn new(memory_budget_bytes: usize, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
+        let request_quota = InboundQuota::new(memory_budget_bytes / 16);
+        let response_limits = OutboundLimits::new(memory_budget_bytes / 16, memory_budget_bytes / 8);
+        Self { request_quota, response_limits, inbox, metrics }
+    }
+
+    pub(crate) async fn serve(&self, reader: FrameReader, writer: FrameWriter) -> Result<(), TransportError> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let response_quota = OutboundQuota::new(self.response_limits.clone());
+        tokio::select! {
+            result = self.send_responses(writer, receiver, &response_quota) => result,
+            result = self.receive_requests(reader, sender, &response_quota) => result,
+        }
+    }
+
+    async fn receive_requests(
+        &self,
+        mut reader: FrameReader,
+        responses: mpsc::UnboundedSender<QueuedResponse>,
+        response_quota: &Arc<OutboundQuota>,
+    ) -> Result<(), TransportError> {
+        let call_quota = InboundQuota::new(CALL_COUNT_MAX);
+        loop {
+            while let Some(((call_id, request), length)) = reader.decode_buffered()? {
+                let call_permit = call_quota.acquire(1).await;
+                let is_large = length > SMALL_REQUEST_BYTES_MAX;
+                let _request_permit = if is_large { Some(self.request_quota.acquire(length).await) } else { None };
+                let (responses, response_quota) = (responses.clone(), response_quota.clone());
+                let responder = Responder { call_id, responses, response_quota, call_permit, _request_permit };
+                self.inbox.push(Event::Request(request, responder));
+            }
+            reader.fill_buffer().await?;
+        }
+    }
+
+    async fn send_responses(
+        &self,
+        mut writer: FrameWriter,
+        mut responses: mpsc::UnboundedReceiver<QueuedResponse>,
+        response_quota: &OutboundQuota,
+    ) -> Result<(), TransportError> {
+        while let Some(QueuedResponse { frame, reserved_bytes, .. }) = responses.recv().await {
+            let length = writer
+                .push(&frame)
+                .or_else(|error| writer.push(&(frame.0, Response::Error(RequestError::Invalid(error.to_string())))))?;
+            drop(frame);
+            self.metrics.network_bytes_sent.add(length);
+            if writer.is_full() || responses.is_empty() {
+                tokio::time::timeout(WRITE_TIMEOUT, writer.flush()).await.map_err(io::Error::from)??;
+            }
+            response_quota.release(reserved_bytes);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! The core's thread: take the queued events, step, and hand the effects to the other threads.
+
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use meshvm_core::{Effects, FatalError, Identity, Input, Node, Recovery, RequestId, Timestamp};
+use meshvm_protocol::Response;
+use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
+use rustc_hash::FxHashMap;
+
+use crate::clients::Responder;
+use crate::disk::{CheckpointWriter, SharedLog, SnapshotView};
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::peers::PeerLinks;
+use crate::{NodeError, NodeOptions};
+
+pub(crate) struct Driver {
+    links: PeerLinks,
+    responders: FxHashMap<RequestId, Responder>,
+    next_request_id: u64,
+    checkpoint_writer: CheckpointWriter,
+    log: SharedLog,
+    node: Node,
+    clock_origin: Instant,
+    metrics: Arc<Metrics>,
+}
+
+impl Driver {
+    /// Rebuilds the core from the last checkpoint and the log behind it.
+    pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
+        let store = Store::open(&directory.store_path())?;
+        let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
+        let mut recovery =
+            Recovery::new(identity, options.config.clone(), Rc::new(SnapshotView(store.take_snapshot()?)))?;
+        let mut replay = LogReplay::open(&directory.log_path(), recovery.replay_position())?;
+        while let Some((position, record)) = replay.read_record()? {
+            recovery.replay_record(position, record)?;
+        }
+        let log_inbox = inbox.clone();
+        let appender = replay.finish(SEGMENT_BYTES, move |result| {
+            log_inbox.push(result.map_or_else(|error| Event::Failure(FatalError::Io(error)), Event::LogSynced));
+        })?;
+        let metrics = Arc::<Metrics>::default();
+        let checkpoint_writer = CheckpointWriter::new(store, appender.reader().clone(), inbox.clone(), metrics.clone());
+        let log = SharedLog(Rc::new(RefCell::new(appender)));
+        Ok(Self {
+            links: PeerLinks::new(options, inbox.clone(), metrics.clone()),
+            responders: FxHashMap::default(),
+            next_request_id: 0,
+            checkpoint_writer,
+            node: recovery.finish(Box::new(log.clone()), Timestamp::default())?,
+            log,
+            clock_origin: Instant::now(),
+            metrics,
+        })
+    }
+
+    pub(crate) fn metrics(&self) -> Arc<Metrics> {
+        self.metrics.clone()
+    }
+
+    /// Returns `Ok` after [`Event::Stop`].
+    pub(crate) fn run(mut self, receiver: &mpsc::Receiver<Event>) -> Result<(), NodeError> {
+        let (mut effects, mut events) = (Effects::default(), Vec::new());
+        loop {
+            let deadline = self.node.step(self.read_clock(), &mut effects)?;
+            self.dispatch_effects(&mut effects)?;
+            let timeout = deadline - self.read_clock();
+            if !timeout.is_zero() {
+                events.extend(receiver.recv_timeout(timeout));
+            }
+            // The events keep their permits until they are handled, so producers cannot prolong this round.
+            events.extend(receiver.try_iter());
+            let now = self.read_clock();
+            for event in events.drain(..) {
+                if self.handle_event(now, event)?.is_break() {
+                    return Ok(());
+                }
+            }
+            // Entries that a follower has just appended reach the disk while the step runs.
+            self.log.0.borrow_mut().submit();
+        }
+    }
+
+    fn read_clock(&self) -> Timestamp {
+        Timestamp(self.clock_origin.elapsed())
+    }
+
+    fn handle_event(&mut self, now: Timestamp, event: Event) -> Result<ControlFlow<()>, FatalError> {
+        match event {
+            Event::Messages { sender, messages, .. } => {
+                messages.into_iter().try_for_each(|message| self.node.handle(now, Input::Message { sender, message }))
+            }
+            Event::Request(request, responder) => {
+                let id = RequestId(self.next_request_id);
+                self.next_request_id += 1;
+                self.responders.insert(id, responder);
+                self.node.handle(now, Input::Request { id, request })
+            }
+            Event::LogSynced(position) => self.node.handle(now, Input::LogSynced(position)),
+            Event::CheckpointWritten(snapshot) => {
+                self.node.handle(now, Input::CheckpointWritten(Rc::new(SnapshotView(snapshot))))
+            }
+            Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
+            Event::Failure(error) => Err(error),
+            Event::Stop => return Ok(ControlFlow::Break(())),
+        }
+        .map(ControlFlow::Continue)
+    }
+
+    fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
+        self.log.0.borrow_mut().submit();
+        self.links.send(effects.messages.drain(..));
+        for (id, mut response) in effects.responses.drain(..) {
+            if let Response::NodeStatus(status) = &mut response {
+                self.metrics.extend_status(status, self.log.0.borrow().statistics());
+            }
+            self.responders.remove(&id).expect("the core answers each request once").respond(response);
+        }
+        if let Some(checkpoint) = effects.checkpoint.take() {
+            self.checkpoint_writer.start(checkpoint)?;
+        }
+        Ok(())
+    }
+}

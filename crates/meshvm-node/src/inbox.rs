@@ -1,0 +1,40 @@
+//! The channel into the core's thread. Each producer bounds what it has queued there.
+
+use std::sync::mpsc;
+
+use meshvm_core::{FatalError, PeerMessage};
+use meshvm_protocol::{NodeId, Request};
+use meshvm_storage::StoreSnapshot;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::clients::Responder;
+
+pub(crate) enum Event {
+    /// `_permit` holds the messages' share of their lane's limit until the core has them.
+    Messages {
+        sender: NodeId,
+        messages: Vec<PeerMessage>,
+        _permit: OwnedSemaphorePermit,
+    },
+    Request(Request, Responder),
+    LogSynced(u64),
+    CheckpointWritten(StoreSnapshot),
+    PeerUnreachable(NodeId),
+    Failure(FatalError),
+    Stop,
+}
+
+#[derive(Clone)]
+pub(crate) struct Inbox(mpsc::Sender<Event>);
+
+impl Inbox {
+    pub(crate) fn new() -> (Self, mpsc::Receiver<Event>) {
+        let (sender, receiver) = mpsc::channel();
+        (Self(sender), receiver)
+    }
+
+    /// Drops `event` if the node is stopping.
+    pub(crate) fn push(&self, event: Event) {
+        let _ = self.0.send(event);
+    }
+}

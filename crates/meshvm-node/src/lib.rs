@@ -1,0 +1,23 @@
+//! Drives the meshvm protocol core with real sockets, files and threads.
+//!
+//! One thread runs the core (`driver`) and never touches payload bytes. A small tokio runtime encodes, decodes and
+//! does all socket I/O (`listener`, `peers`, `clients`, `http`). One thread writes the log, and one exists while a
+//! checkpoint is written (`disk`). They reach the core through one channel of batched events (`inbox`), and every
+//! queue between them is bounded in bytes (`quota`).
+
+mod clients;
+mod disk;
+mod driver;
+mod fault_injection;
+mod http;
+mod inbox;
+mod lifecycle;
+mod listener;
+mod metrics;
+mod options;
+mod peers;
+mod quota;
+
+pub use lifecycle::{NodeError, NodeHandle, run_node};
+pub use meshvm_core::Config;
+pub use options::NodeOptions;

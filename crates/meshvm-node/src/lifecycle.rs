@@ -1,0 +1,172 @@
+//! Starts a node, restarts it empty if its data is damaged, and stops it.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use meshvm_core::{DISK_FORMAT_VERSION, FatalError};
+use meshvm_protocol::NodeId;
+use meshvm_storage::{DataDirectory, DataDirectoryError, NodeMetadata, is_corruption};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpSocket;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
+
+use crate::driver::Driver;
+use crate::inbox::{Event, Inbox};
+use crate::{NodeOptions, listener};
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("node {0} is not a member of the cluster")]
+    UnknownNode(NodeId),
+    #[error("{0} is not a loopback address, so listening on it requires credentials")]
+    CredentialsRequired(SocketAddr),
+    #[error("the credentials have no node certificate")]
+    NodeCertificateRequired,
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error(transparent)]
+    DataDirectory(#[from] DataDirectoryError),
+    #[error("the node stopped after an I/O error: {0}")]
+    Io(io::Error),
+    #[error("the node stopped because its data is damaged: {0}")]
+    Corrupt(String),
+}
+
+impl From<io::Error> for NodeError {
+    fn from(error: io::Error) -> Self {
+        if is_corruption(&error) { Self::Corrupt(error.to_string()) } else { Self::Io(error) }
+    }
+}
+
+impl From<FatalError> for NodeError {
+    fn from(error: FatalError) -> Self {
+        match error {
+            FatalError::Io(error) => error.into(),
+            FatalError::Corrupt(cause) => Self::Corrupt(cause),
+        }
+    }
+}
+
+/// Runs a node on the calling thread until SIGTERM, SIGINT or an error.
+pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
+    run_until_stopped(&options, None)
+}
+
+/// A node that runs on its own thread and ignores signals. Dropping the handle stops it.
+pub struct NodeHandle {
+    stop_request: Arc<Notify>,
+    thread: Option<JoinHandle<Result<(), NodeError>>>,
+}
+
+impl NodeHandle {
+    /// Returns at once. The node accepts connections when it has recovered.
+    pub fn start(options: NodeOptions) -> Self {
+        let stop_request = Arc::new(Notify::new());
+        let thread_stop_request = stop_request.clone();
+        let thread = thread::spawn(move || run_until_stopped(&options, Some(&thread_stop_request)));
+        Self { stop_request, thread: Some(thread) }
+    }
+
+    /// Waits until the node has released its port and its files, and returns its error, if it had one.
+    pub fn stop(mut self) -> Result<(), NodeError> {
+        self.stop_request.notify_one();
+        let thread = self.thread.take().expect("only `stop` and `drop` take the thread");
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+impl Drop for NodeHandle {
+    fn drop(&mut self) {
+        self.stop_request.notify_one();
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) -> Result<(), NodeError> {
+    let own_address = &options.map.members.get(&options.node).ok_or(NodeError::UnknownNode(options.node))?.address;
+    let address = resolve_listen_address(options.listen_address.as_ref().unwrap_or(own_address), options)?;
+    let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
+    let directory = DataDirectory::open(&options.data_directory, metadata)?;
+    // A node has up to two sockets per peer and lane. If the limit cannot be raised, `accept` reports it when it matters.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
+    let serve = || serve(options, &directory, address, own_address, stop_request);
+    match serve() {
+        // Only once: a disk that damages fresh data too needs an operator.
+        Err(NodeError::Corrupt(cause)) => directory.quarantine(&cause).map_err(NodeError::Io).and_then(|()| serve()),
+        result => result,
+    }
+}
+
+fn resolve_listen_address(address: &str, options: &NodeOptions) -> Result<SocketAddr, NodeError> {
+    let resolved = address
+        .to_socket_addrs()
+        .and_then(|mut candidates| candidates.next().ok_or(io::ErrorKind::AddrNotAvailable.into()))
+        .map_err(|cause| NodeError::Listen { address: address.to_owned(), cause })?;
+    match &options.credentials {
+        None if !resolved.ip().is_loopback() => Err(NodeError::CredentialsRequired(resolved)),
+        Some(credentials) if !credentials.has_node_certificate() => Err(NodeError::NodeCertificateRequired),
+        _ => Ok(resolved),
+    }
+}
+
+/// When this returns, the node's threads have ended and its log and store are closed.
+fn serve(
+    options: &NodeOptions,
+    directory: &DataDirectory,
+    address: SocketAddr,
+    own_address: &str,
+    stop_request: Option<&Arc<Notify>>,
+) -> Result<(), NodeError> {
+    let thread_count = options.choose_io_thread_count(own_address);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("io")
+        .enable_all()
+        .build()?;
+    let _runtime_guard = runtime.enter();
+    let describe = |cause| NodeError::Listen { address: address.to_string(), cause };
+    let socket = bind_socket(address).map_err(describe)?;
+
+    let (inbox, events) = Inbox::new();
+    let driver = Driver::recover(options, directory, &inbox)?;
+    forward_stop_request(stop_request.cloned(), inbox.clone())?;
+    // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.
+    let listener = socket.listen(LISTEN_BACKLOG).map_err(describe)?;
+    tokio::spawn(listener::accept_connections(listener, options.clone(), inbox, driver.metrics()));
+    tracing::info!("node {} of cluster {} listens on {address}", options.node, options.map.cluster_id);
+    driver.run(&events)
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+fn forward_stop_request(stop_request: Option<Arc<Notify>>, inbox: Inbox) -> io::Result<()> {
+    if let Some(stop_request) = stop_request {
+        tokio::spawn(async move {
+            stop_request.notified().await;
+            // A restart after damage must see the request too.
+            stop_request.notify_one();
+            inbox.push(Event::Stop);
+        });
+        return Ok(());
+    }
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, inbox) = (signal(kind)?, inbox.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            inbox.push(Event::Stop);
+        });
+    }
+    Ok(())
+}

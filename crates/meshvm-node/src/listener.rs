@@ -1,0 +1,100 @@
+//! Accepts connections on the node's one port, and receives the messages of peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshvm_protocol::ClusterMap;
+use meshvm_transport::{Accepted, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::NodeOptions;
+use crate::clients::ClientServer;
+use crate::http::HttpServer;
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::peers::LANE_COUNT;
+use crate::quota::InboundQuota;
+
+/// The decoded messages of one lane that may wait for the core's thread.
+const LANE_BYTES_MAX: usize = 8 << 20;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+struct Server {
+    identity: ServerIdentity,
+    map: ClusterMap,
+    inbox: Inbox,
+    lane_quotas: [InboundQuota; LANE_COUNT],
+    clients: ClientServer,
+    http: HttpServer,
+}
+
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    options: NodeOptions,
+    inbox: Inbox,
+    metrics: Arc<Metrics>,
+) {
+    let server = Arc::new(Server {
+        http: HttpServer::new(&options),
+        clients: ClientServer::new(options.config.memory_budget_bytes, inbox.clone(), metrics),
+        identity: ServerIdentity {
+            cluster_id: options.map.cluster_id,
+            node: options.node,
+            credentials: options.credentials,
+        },
+        map: options.map,
+        inbox,
+        lane_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(LANE_BYTES_MAX)),
+    });
+    loop {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let server = server.clone();
+                tokio::spawn(async move {
+                    match server.serve_connection(socket).await {
+                        Err(error) if error.is_protocol_violation() => {
+                            tracing::warn!("closed the connection from {address}: {error}");
+                        }
+                        Err(error) => tracing::debug!("the connection from {address} ended: {error}"),
+                        Ok(()) => {}
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+impl Server {
+    // The futures are boxed so that the task of a peer's connection, of which there are thousands, stays small.
+    async fn serve_connection(&self, socket: TcpStream) -> Result<(), TransportError> {
+        match Box::pin(accept(socket, &self.identity)).await? {
+            // Dropping the writer would shut the connection down.
+            Accepted::Frames(Role::Peer(hello), reader, _writer) => self.receive_messages(hello, reader).await,
+            Accepted::Frames(Role::Client, reader, writer) => Box::pin(self.clients.serve(reader, writer)).await,
+            Accepted::Http(stream) => Box::pin(self.http.serve(stream)).await,
+        }
+    }
+
+    async fn receive_messages(&self, hello: PeerHello, mut reader: FrameReader) -> Result<(), TransportError> {
+        let PeerHello { source: sender, lane, .. } = hello;
+        let is_peer = sender != self.identity.node && self.map.members.contains_key(&sender);
+        let Some(quota) = self.lane_quotas.get(usize::from(lane)).filter(|_| is_peer) else {
+            return Err(TransportError::Refused(format!("node {sender} on lane {lane} is not a peer of this node")));
+        };
+        loop {
+            let (mut messages, mut bytes) = (Vec::new(), 0);
+            while let Some((message, length)) = reader.decode_buffered()? {
+                bytes += length + size_of_val(&message);
+                messages.push(message);
+            }
+            if !messages.is_empty() {
+                self.inbox.push(Event::Messages { sender, messages, _permit: quota.acquire(bytes).await });
+            }
+            reader.fill_buffer().await?;
+        }
+    }
+}

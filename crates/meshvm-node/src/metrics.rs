@@ -1,0 +1,56 @@
+//! The driver's counters, and the process's use of CPU and memory.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use meshvm_protocol::NodeStatus;
+use meshvm_storage::LogStatistics;
+use rustix::time::{ClockId, clock_gettime};
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub(crate) fn add(&self, amount: usize) {
+        self.0.fetch_add(amount as u64, Relaxed);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    /// Frames to peers and to clients, without TLS and TCP overhead.
+    pub(crate) network_bytes_sent: Counter,
+    pub(crate) messages_sent: Counter,
+    /// Messages that met a full queue or an unreachable peer.
+    pub(crate) messages_dropped: Counter,
+    pub(crate) peer_connections_opened: Counter,
+    /// The keys and values that checkpoints put, without the store's write amplification.
+    pub(crate) checkpoint_bytes_written: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn extend_status(&self, status: &mut NodeStatus, log: &LogStatistics) {
+        let counters = [
+            ("network_bytes_sent", &self.network_bytes_sent.0),
+            ("messages_sent", &self.messages_sent.0),
+            ("messages_dropped", &self.messages_dropped.0),
+            ("peer_connections_opened", &self.peer_connections_opened.0),
+            ("checkpoint_bytes_written", &self.checkpoint_bytes_written.0),
+            ("log_bytes_written", &log.bytes_written),
+            ("log_syncs", &log.sync_count),
+        ];
+        status.counters.extend(counters.map(|(name, counter)| (name.to_owned(), counter.load(Relaxed))));
+        let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+        status
+            .counters
+            .insert("cpu_microseconds".into(), (cpu_time.tv_sec * 1_000_000 + cpu_time.tv_nsec / 1000) as u64);
+
+        // The memory gauges are absent on systems without this file.
+        let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        for (name, field) in [("rss_bytes", "VmRSS:"), ("anonymous_bytes", "RssAnon:"), ("peak_rss_bytes", "VmHWM:")] {
+            let value = process_status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+            if let Some(Ok(kibibytes)) = value.map(str::parse::<u64>) {
+                status.gauges.insert(name.into(), kibibytes << 10);
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! How a node is started.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use meshvm_core::Config;
+use meshvm_protocol::{ClusterMap, NodeId};
+use meshvm_transport::Credentials;
+
+const IO_THREAD_COUNT_MAX: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub data_directory: PathBuf,
+    pub node: NodeId,
+    pub map: ClusterMap,
+    /// By default, the node's own address in `map`. Any address but loopback requires `credentials`.
+    pub listen_address: Option<String>,
+    pub config: Config,
+    /// From [`Credentials::load_for_node`]. With them, every connection uses TLS.
+    pub credentials: Option<Credentials>,
+    /// Served on the node's port, behind the bearer token check or, without credentials, the `Host` and `Origin` check.
+    pub http_router: Option<axum::Router>,
+    /// By default, this node's share of the host's cores, from 1 to 4.
+    pub io_thread_count: Option<usize>,
+    /// Off by default; fault tests turn it on to cut links without privileges (journal/transport.md). Messages to the
+    /// node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
+    #[doc(hidden)]
+    pub blocked_peers_file: Option<PathBuf>,
+}
+
+impl NodeOptions {
+    pub fn new(data_directory: PathBuf, node: NodeId, map: ClusterMap) -> Self {
+        Self {
+            data_directory,
+            node,
+            map,
+            listen_address: None,
+            config: Config::default(),
+            credentials: None,
+            http_router: None,
+            io_thread_count: None,
+            blocked_peers_file: None,
+        }
+    }
+
+    pub(crate) fn choose_io_thread_count(&self, own_address: &str) -> usize {
+        let own_host = extract_host(own_address);
+        let hosts = self.map.members.values().map(|member| extract_host(&member.address));
+        let local_node_count = hosts.filter(|host| *host == own_host || is_loopback_host(host)).count();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.io_thread_count.unwrap_or((core_count / local_node_count).min(IO_THREAD_COUNT_MAX)).max(1)
+    }
+}
+
+/// Returns `HOST` of `HOST`, `HOST:PORT`, `[HOST]` or `[HOST]:PORT`.
+pub(crate) fn extract_host(address: &str) -> &str {
+    let host =
+        address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(address, |(host, _)| host);
+    host.trim_start_matches('[').trim_end_matches(']')
+}
+
+pub(crate) fn is_loopback_host(host: &str) -> bool {
+    host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}

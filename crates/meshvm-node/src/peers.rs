@@ -1,0 +1,240 @@
+//! Sends messages to peers: one queue, one task and at most one connection per peer and lane, created on first use.
+//!
+//! A connection carries messages in one direction. Messages are dropped when their queue is full or their peer is
+//! unreachable; the protocol repeats what matters.
+
+use std::io;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshvm_core::{Lane, PeerMessage};
+use meshvm_protocol::{ClusterMap, NodeId};
+use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello, Role, TransportError, connect};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, interval_at, sleep};
+
+use crate::NodeOptions;
+use crate::fault_injection::BlockedPeers;
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::quota::{OutboundLimits, OutboundQuota};
+
+pub(crate) const LANE_COUNT: usize = 2;
+const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
+const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(200);
+/// A connection is closed after it has been unused for one to two of these intervals.
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct Batch {
+    messages: Vec<PeerMessage>,
+    reserved_bytes: usize,
+}
+
+struct Link {
+    quota: Arc<OutboundQuota>,
+    pending: Batch,
+    batches: mpsc::UnboundedSender<Batch>,
+}
+
+/// What all links share.
+struct LinkContext {
+    node: NodeId,
+    map: ClusterMap,
+    credentials: Option<Credentials>,
+    blocked_peers: Option<BlockedPeers>,
+    inbox: Inbox,
+    metrics: Arc<Metrics>,
+}
+
+/// The side of the links that the core's thread uses.
+pub(crate) struct PeerLinks {
+    context: Arc<LinkContext>,
+    lane_limits: [Arc<OutboundLimits>; LANE_COUNT],
+    links: FxHashMap<(NodeId, u8), Link>,
+    pending_links: Vec<(NodeId, u8)>,
+}
+
+impl PeerLinks {
+    pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
+        let context = LinkContext {
+            node: options.node,
+            map: options.map.clone(),
+            credentials: options.credentials.clone(),
+            blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
+            inbox,
+            metrics,
+        };
+        // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
+        let budget_bytes = options.config.memory_budget_bytes;
+        let lane_limits = [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4));
+        Self { context: Arc::new(context), lane_limits, links: FxHashMap::default(), pending_links: Vec::new() }
+    }
+
+    /// Queues one batch per link.
+    pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>) {
+        for (peer, message) in messages {
+            let lane = match message.lane() {
+                Lane::Consensus => 0,
+                Lane::Transfer => 1,
+            };
+            let limits = &self.lane_limits[usize::from(lane)];
+            let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane, limits));
+            let bytes = message.estimate_bytes() + size_of::<PeerMessage>();
+            if !link.quota.try_reserve(bytes) {
+                self.context.metrics.messages_dropped.add(1);
+                continue;
+            }
+            if link.pending.messages.is_empty() {
+                self.pending_links.push((peer, lane));
+            }
+            link.pending.messages.push(message);
+            link.pending.reserved_bytes += bytes;
+        }
+        self.pending_links.sort_by_key(|&(_, lane)| lane);
+        for key in self.pending_links.drain(..) {
+            let link = self.links.get_mut(&key).expect("links are never removed");
+            // The task ends only with the runtime.
+            let _ = link.batches.send(mem::take(&mut link.pending));
+        }
+    }
+}
+
+fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8, limits: &Arc<OutboundLimits>) -> Link {
+    let (batches, receiver) = mpsc::unbounded_channel();
+    let quota = OutboundQuota::new(limits.clone());
+    tokio::spawn(LinkTask { context: context.clone(), peer, lane, quota: quota.clone(), batches: receiver }.run());
+    Link { quota, pending: Batch::default(), batches }
+}
+
+struct LinkTask {
+    context: Arc<LinkContext>,
+    peer: NodeId,
+    lane: u8,
+    quota: Arc<OutboundQuota>,
+    batches: mpsc::UnboundedReceiver<Batch>,
+}
+
+impl LinkTask {
+    async fn run(mut self) {
+        let mut failure_count = 0;
+        while let Some(batch) = self.batches.recv().await {
+            if self.is_blocked() {
+                self.discard_batch(batch);
+                continue;
+            }
+            let error = match self.open_connection().await {
+                Ok((reader, writer)) => {
+                    failure_count = 0;
+                    let Err(error) = self.send_until_idle(reader, writer, batch).await else { continue };
+                    error
+                }
+                Err(error) => {
+                    self.discard_batch(batch);
+                    while let Ok(batch) = self.batches.try_recv() {
+                        self.discard_batch(batch);
+                    }
+                    error
+                }
+            };
+            self.report_failure(&error, failure_count);
+            sleep((RECONNECT_DELAY_MIN * (1 << failure_count.min(8))).min(RECONNECT_DELAY_MAX)).await;
+            failure_count += 1;
+        }
+    }
+
+    async fn open_connection(&self) -> Result<(FrameReader, FrameWriter), TransportError> {
+        let LinkContext { node, map, credentials, metrics, .. } = &*self.context;
+        let unknown_peer = || TransportError::Refused(format!("node {} is not a member of the cluster", self.peer));
+        let address = &map.members.get(&self.peer).ok_or_else(unknown_peer)?.address;
+        let hello = PeerHello { cluster_id: map.cluster_id, source: *node, destination: self.peer, lane: self.lane };
+        let connection = Box::pin(connect(address, Role::Peer(hello), credentials.as_ref())).await?;
+        metrics.peer_connections_opened.add(1);
+        Ok(connection)
+    }
+
+    async fn send_until_idle(
+        &mut self,
+        mut reader: FrameReader,
+        mut writer: FrameWriter,
+        first_batch: Batch,
+    ) -> Result<(), TransportError> {
+        let mut idle_timer = interval_at(Instant::now() + IDLE_INTERVAL, IDLE_INTERVAL);
+        idle_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        self.write_batch(&mut writer, first_batch).await?;
+        let mut was_used = true;
+        loop {
+            tokio::select! {
+                biased;
+                batch = self.batches.recv() => {
+                    let Some(batch) = batch else { return Ok(()) };
+                    self.write_batch(&mut writer, batch).await?;
+                    was_used = true;
+                }
+                // The peer sends nothing here, so this only notices the end of the connection.
+                result = reader.fill_buffer() => {
+                    return result.and(Err(TransportError::Malformed("data on a one-way connection".into())));
+                }
+                _ = idle_timer.tick() => if !mem::take(&mut was_used) { return Ok(()) },
+            }
+        }
+    }
+
+    /// Leaves the last frames buffered if another batch follows.
+    async fn write_batch(&self, writer: &mut FrameWriter, batch: Batch) -> Result<(), TransportError> {
+        if self.is_blocked() {
+            self.discard_batch(batch);
+        } else {
+            let result = self.write_messages(writer, batch.messages).await;
+            self.quota.release(batch.reserved_bytes);
+            result?;
+        }
+        if self.batches.is_empty() { writer.flush().await } else { Ok(()) }
+    }
+
+    async fn write_messages(&self, writer: &mut FrameWriter, messages: Vec<PeerMessage>) -> Result<(), TransportError> {
+        let (message_count, mut byte_count) = (messages.len(), 0);
+        for message in messages {
+            match writer.push(&message) {
+                Ok(length) => byte_count += length,
+                Err(error) => tracing::error!("cannot send {} to node {}: {error}", message.kind(), self.peer),
+            }
+            if writer.is_full() {
+                writer.flush().await?;
+            }
+        }
+        self.context.metrics.messages_sent.add(message_count);
+        self.context.metrics.network_bytes_sent.add(byte_count);
+        Ok(())
+    }
+
+    fn discard_batch(&self, batch: Batch) {
+        self.quota.release(batch.reserved_bytes);
+        self.context.metrics.messages_dropped.add(batch.messages.len());
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.context.blocked_peers.as_ref().is_some_and(|peers| peers.contains(self.peer))
+    }
+
+    fn report_failure(&self, error: &TransportError, earlier_failure_count: u64) {
+        // A timeout or a local error is no evidence that the peer's process is gone.
+        let is_peer_gone = match error {
+            TransportError::Io(cause) => matches!(
+                cause.kind(),
+                io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe
+            ),
+            _ => true,
+        };
+        if is_peer_gone && !self.is_blocked() {
+            self.context.inbox.push(Event::PeerUnreachable(self.peer));
+        }
+        if error.is_protocol_violation() && (earlier_failure_count + 1).is_power_of_two() {
+            tracing::warn!("cannot send to node {}: {error}", self.peer);
+        } else if earlier_failure_count == 0 {
+            tracing::info!("cannot send to node {} on lane {}: {error}", self.peer, self.lane);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Three real nodes in one process, with their own sockets and data directories.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::Router;
+use axum::routing::any;
+use meshvm_node::{NodeError, NodeHandle, NodeOptions};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, Member, NodeId, NodeStatus, Record, RecordQuery, ReplicaRole, Request, Response, ShardId,
+    ShardRequest,
+};
+use meshvm_transport::{Connection, Credentials, PeerHello, Role, connect, create_credentials};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+const SHARD: ShardId = ShardId(1);
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+async fn wait_for<T>(description: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            if let Ok(Some(value)) = timeout(Duration::from_secs(5), attempt()).await {
+                return value;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), poll).await.unwrap_or_else(|_| panic!("timed out waiting for {description}"))
+}
+
+struct Cluster {
+    nodes: [Option<NodeHandle>; 3],
+    directory: TempDir,
+    map: ClusterMap,
+    credentials: Option<Credentials>,
+    records: Vec<Record>,
+}
+
+impl Cluster {
+    fn start(is_secured: bool) -> Self {
+        let directory = TempDir::new().unwrap();
+        let listeners = NODES.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let members = addresses.map(|address| Member { failure_domain: address.clone(), address });
+        let map = ClusterMap::new(ClusterId(rand::random()), members.to_vec(), Some(1)).unwrap();
+        let credentials = is_secured.then(|| {
+            create_credentials(directory.path(), &[]).unwrap();
+            Credentials::load_for_node(directory.path()).unwrap()
+        });
+        let mut cluster = Self { nodes: Default::default(), directory, map, credentials, records: Vec::new() };
+        NODES.into_iter().for_each(|node| cluster.start_node(node));
+        cluster
+    }
+
+    fn build_path(&self, node: NodeId, name: &str) -> PathBuf {
+        self.directory.path().join(node.to_string()).join(name)
+    }
+
+    fn build_options(&self, node: NodeId) -> NodeOptions {
+        let mut options = NodeOptions::new(self.build_path(node, ""), node, self.map.clone());
+        options.credentials = self.credentials.clone();
+        options.http_router = Some(Router::new().route("/", any(async || "served")));
+        options.blocked_peers_file = Some(self.build_path(node, "blocked"));
+        options.config.checkpoint_log_bytes = 1 << 20;
+        options.config.retained_log_bytes = 0;
+        options
+    }
+
+    fn start_node(&mut self, node: NodeId) {
+        self.nodes[node.0 as usize - 1] = Some(NodeHandle::start(self.build_options(node)));
+    }
+
+    fn stop_node(&mut self, node: NodeId) {
+        self.nodes[node.0 as usize - 1].take().unwrap().stop().unwrap();
+    }
+
+    fn get_address(&self, node: NodeId) -> &str {
+        &self.map.members[&node].address
+    }
+
+    async fn call_node(&self, node: NodeId, request: Request) -> Option<Response> {
+        Connection::connect(self.get_address(node), self.credentials.as_ref()).await.ok()?.call(request).await.ok()
+    }
+
+    async fn call_leader(&self, request: ShardRequest) -> (NodeId, Response) {
+        let mut candidates = NODES.into_iter().cycle();
+        wait_for("a leader's response", async || {
+            let node = candidates.next()?;
+            let response = self.call_node(node, Request::Shard(SHARD, request.clone())).await?;
+            (!matches!(response, Response::Error(_))).then_some((node, response))
+        })
+        .await
+    }
+
+    async fn wait_for_status(&self, node: NodeId, predicate: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
+        wait_for("a node's status", async || match self.call_node(node, Request::GetNodeStatus).await? {
+            Response::NodeStatus(status) => predicate(&status).then_some(status),
+            response => panic!("unexpected {response:?}"),
+        })
+        .await
+    }
+
+    async fn wait_until_caught_up(&self) {
+        for node in NODES {
+            let is_ready = |role| matches!(role, ReplicaRole::Leader | ReplicaRole::Follower);
+            self.wait_for_status(node, |status| status.replicas.iter().all(|replica| is_ready(replica.role))).await;
+        }
+    }
+
+    /// Imports one record, a string of 300 KB, and returns the leader.
+    async fn import_record(&mut self) -> NodeId {
+        let index = self.records.len();
+        let mut value = Vec::new();
+        meshvm_document::write_str(&format!("{index:03}").repeat(100_000), &mut value);
+        let record = Record { partition: "manifest".into(), key: format!("{index:03}"), value: value.into() };
+        self.records.push(record.clone());
+        self.call_leader(ShardRequest::Import { import_id: index as u128, batch_index: 0, records: vec![record] })
+            .await
+            .0
+    }
+
+    async fn assert_records_are_stored(&self) {
+        for expected in &self.records {
+            let (partition, key_prefix) = (Some(expected.partition.clone()), expected.key.clone());
+            let query = RecordQuery { partition, key_prefix, ..RecordQuery::default() };
+            let (_, response) = self.call_leader(ShardRequest::ReadRecords(query)).await;
+            assert!(
+                matches!(response, Response::Records { records, .. } if records == [expected.clone()]),
+                "{}",
+                expected.key
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn records_survive_failover_and_a_full_restart_over_tls() {
+    let mut cluster = Cluster::start(true);
+    cluster.wait_until_caught_up().await;
+    let leader = cluster.import_record().await;
+    let status = cluster.wait_for_status(leader, |_| true).await;
+    assert!(status.counters["network_bytes_sent"] > 0 && status.counters["cpu_microseconds"] > 0, "{status:?}");
+
+    cluster.stop_node(leader);
+    for _ in 0..10 {
+        cluster.import_record().await;
+    }
+    NODES.into_iter().filter(|node| *node != leader).for_each(|node| cluster.stop_node(node));
+    NODES.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.assert_records_are_stored().await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_damaged_store_keeps_the_files_and_rebuilds() {
+    let mut cluster = Cluster::start(false);
+    for _ in 0..10 {
+        cluster.import_record().await;
+    }
+    for node in NODES {
+        cluster.wait_for_status(node, |status| status.counters["checkpoint_bytes_written"] > 0).await;
+    }
+    // In the end, no original copy of the records is left.
+    for node in NODES {
+        cluster.stop_node(node);
+        let mut content = fs::read(cluster.build_path(node, "store/data.mdb")).unwrap();
+        content[8192..].fill(0x55);
+        fs::write(cluster.build_path(node, "store/data.mdb"), &content).unwrap();
+        cluster.start_node(node);
+        cluster.wait_until_caught_up().await;
+        assert!(fs::read(cluster.build_path(node, "damaged-1/store/data.mdb")).unwrap().starts_with(&content));
+    }
+    cluster.assert_records_are_stored().await;
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_is_replaced() {
+    let mut cluster = Cluster::start(false);
+    cluster.wait_until_caught_up().await;
+    let leader = cluster.import_record().await;
+    fs::write(cluster.build_path(leader, "blocked"), "1 2 3").unwrap();
+    cluster.wait_for_status(leader, |status| status.counters["messages_dropped"] > 10).await;
+    assert_ne!(cluster.import_record().await, leader);
+    fs::remove_file(cluster.build_path(leader, "blocked")).unwrap();
+    cluster.wait_until_caught_up().await;
+    cluster.assert_records_are_stored().await;
+}
+
+#[tokio::test]
+async fn malformed_input_closes_only_its_connection() {
+    let mut cluster = Cluster::start(false);
+    cluster.wait_until_caught_up().await;
+    let mut random = StdRng::seed_from_u64(1);
+    let peer = PeerHello { cluster_id: cluster.map.cluster_id, source: NodeId(2), destination: NodeId(1), lane: 0 };
+    for role in [Role::Client, Role::Peer(peer), Role::Peer(PeerHello { lane: 9, ..peer })] {
+        let (mut reader, mut writer) = connect(cluster.get_address(NodeId(1)), role, None).await.unwrap();
+        let _ = writer.send(&[u64::MAX; 4]).await;
+        assert!(reader.read::<()>().await.is_err_and(|error| !error.is_protocol_violation()));
+    }
+    for _ in 0..100 {
+        let mut socket = TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap();
+        socket.write_all(&random.random::<[u8; 32]>()).await.unwrap();
+    }
+    cluster.import_record().await;
+    cluster.stop_node(NodeId(1));
+}
+
+#[tokio::test]
+async fn only_local_pages_may_use_http_without_credentials() {
+    let cluster = Cluster::start(false);
+    cluster.wait_for_status(NodeId(1), |_| true).await;
+    for (headers, expected_status) in [
+        ("Host: 127.0.0.1:7", "200"),
+        ("Host: [::1]:7", "200"),
+        ("Host: localhost:7\r\nOrigin: http://localhost:7", "200"),
+        ("Host: localhost:7\r\nOrigin: http://localhost:8", "403"),
+        ("Host: localhost:7\r\nOrigin: null", "403"),
+        ("Host: rebound.invalid:7\r\nOrigin: http://rebound.invalid:7", "403"),
+        ("Host: 127.0.0.1.invalid", "403"),
+    ] {
+        let mut socket = TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap();
+        socket
+            .write_all(format!("POST / HTTP/1.1\r\nConnection: close\r\n{headers}\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        assert_eq!(
+            (&response[9..12], response.ends_with("served")),
+            (expected_status, expected_status == "200"),
+            "{headers}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn https_requires_the_token() {
+    use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+    use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+    let cluster = Cluster::start(true);
+    cluster.wait_for_status(NodeId(1), |_| true).await;
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(cluster.directory.path().join("ca.pem")).unwrap()).unwrap();
+    #[allow(deprecated, reason = "the only provider that is built is ring")]
+    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(config));
+    let valid_header = format!("Authorization: Bearer {}", cluster.credentials.as_ref().unwrap().token());
+    for (header, expected_status) in [(&*valid_header, b"200"), ("Authorization: Bearer 0", b"401"), ("A: b", b"401")] {
+        let socket = TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap();
+        let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+        stream.write_all(format!("GET / HTTP/1.1\r\nHost: localhost\r\n{header}\r\n\r\n").as_bytes()).await.unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert!(status_line.ends_with(expected_status), "{header}");
+    }
+}
+
+#[tokio::test]
+async fn unsafe_or_conflicting_starts_are_refused() {
+    let cluster = Cluster::start(false);
+    cluster.wait_for_status(NodeId(1), |_| true).await;
+    let options = cluster.build_options(NodeId(1));
+    let start = |options| NodeHandle::start(options).stop().unwrap_err();
+    assert!(matches!(start(options.clone()), NodeError::DataDirectory(_)));
+    let public = NodeOptions { listen_address: Some("0.0.0.0:0".into()), ..options.clone() };
+    assert!(matches!(start(public), NodeError::CredentialsRequired(_)));
+    let same_port = NodeOptions { data_directory: cluster.directory.path().join("other"), ..options };
+    assert!(matches!(start(same_port), NodeError::Listen { .. }));
+}
