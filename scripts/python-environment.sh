@@ -1,0 +1,8 @@
+# Sourced from the repository root: creates and activates a virtual environment with the tests' Python tools.
+# shellcheck shell=bash
+if ! cmp --silent scripts/requirements.txt .venv/requirements.txt; then
+    python3 -m venv .venv
+    .venv/bin/pip install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
+    cp scripts/requirements.txt .venv/requirements.txt
+fi
+source .venv/bin/activate
