@@ -29,8 +29,11 @@ impl CompileError {
         let skipped_count = column_index.saturating_sub(EXCERPT_RADIUS);
         let mut excerpt: String = line.chars().skip(skipped_count).take(2 * EXCERPT_RADIUS).collect();
         let start = excerpt.char_indices().nth(column_index - skipped_count).map_or(excerpt.len(), |(index, _)| index);
-        excerpt.push(' ');
-        let word_length = excerpt[start..].find(|c: char| !c.is_alphanumeric() && c != '_').unwrap_or(0);
+        if start == excerpt.len() {
+            excerpt.push(' ');
+        }
+        let word_length =
+            excerpt[start..].find(|c: char| !c.is_alphanumeric() && c != '_').unwrap_or(excerpt.len() - start);
         let end = start + word_length.max(excerpt[start..].chars().next().map_or(0, char::len_utf8));
 
         let title = format!("{file_name}:{}:{}: {}", self.line, self.column, self.message);

@@ -139,8 +139,7 @@ impl Generator<'_> {
                 let (receiver, name) = (self.emit_operand(receiver), self.pool.intern_name(name));
                 // CPython raises `AttributeError` before it evaluates the arguments.
                 if !arguments.values.iter().all(|value| self.is_inert(value)) {
-                    let destination = self.allocate_register();
-                    self.emit(Instruction::GetAttribute { destination, object: receiver, name });
+                    self.emit(Instruction::CheckAttribute { object: receiver, name });
                 }
                 let (arguments, keywords) = self.emit_arguments(arguments);
                 Instruction::CallMethod { destination, receiver, name, arguments, keywords }

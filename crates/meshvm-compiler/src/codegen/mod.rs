@@ -132,15 +132,6 @@ impl Generator<'_> {
     }
 
     fn intern_operand(&mut self, constant: &Constant) -> Operand {
-        if let Constant::Function(function) = constant {
-            let destination = self.allocate_register();
-            self.emit(Instruction::MakeFunction {
-                destination,
-                function: function.0 as u16,
-                values: Window::default(),
-            });
-            return Operand::Register(destination);
-        }
         Operand::Constant(self.pool.intern_constant(constant))
     }
 

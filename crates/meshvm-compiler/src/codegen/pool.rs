@@ -32,7 +32,7 @@ impl Pool {
             Constant::ExceptionClass { name, base } => {
                 bytecode::Constant::ExceptionClass { name: name.to_string(), base: self.intern_constant(base) }
             }
-            Constant::Function(function) => unimplemented!("{function:?} as a constant"),
+            Constant::Function(function) => bytecode::Constant::Function(function.0 as u16),
         };
         let index = self.constants.len() as ConstantIndex;
         self.constants.push(encoded);

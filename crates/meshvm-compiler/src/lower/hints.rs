@@ -1,5 +1,7 @@
 //! Refusals of unknown names, with the alternative that the author most likely needs.
 
+use std::collections::BTreeSet;
+
 use ruff_python_ast::Identifier;
 use ruff_text_size::TextRange;
 
@@ -17,7 +19,7 @@ fn suggest_name<'a>(name: &str, candidates: impl Iterator<Item = &'a str>) -> Op
         .filter(|candidate| candidate.len().abs_diff(name.len()) <= 3 && candidate.len() <= 100)
         .map(|candidate| (strsim::jaro_winkler(name, candidate), candidate))
         .filter(|(similarity, _)| *similarity >= SIMILARITY_MIN)
-        .max_by(|left, right| left.0.total_cmp(&right.0))
+        .max_by(|left, right| left.0.total_cmp(&right.0).then(right.1.cmp(left.1)))
         .map(|(_, candidate)| format!("did you mean `{candidate}`?"))
 }
 
@@ -40,17 +42,16 @@ pub(super) fn refuse_undefined_name<'a>(
         "exit" | "quit" => "return from `main`, or raise an exception",
         "__name__" | "__file__" => "only a top-level `if __name__ == \"__main__\":` is accepted, and it is skipped",
         _ => {
+            let builtins = meshvm_vm::builtin_names()
+                .filter(|builtin| !builtin.starts_with('_'))
+                .map(|builtin| -> &str { builtin });
             let help = if meshvm_vm::is_builtin(&format!("meshvm.{name}")) {
                 format!("add `from meshvm import {name}`")
             } else if list_modules().contains(&name) {
                 format!("add `import {name}`")
             } else {
-                suggest_name(
-                    name,
-                    visible_names
-                        .chain(["meshvm.hop", "math.pi", "json.loads"].into_iter().map(|builtin| -> &str { builtin })),
-                )
-                .unwrap_or_else(|| "define it, or use one of the builtins listed in docs/language.md".to_owned())
+                suggest_name(name, visible_names.chain(builtins))
+                    .unwrap_or_else(|| "define it, or use one of the builtins listed in docs/language.md".to_owned())
             };
             return Refusal::new(range, format!("name `{name}` is not defined")).with_help(help);
         }
@@ -62,7 +63,7 @@ pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
     Refusal::unsupported(
         name,
         &format!("the attribute `{name}`"),
-        match suggest_name(name, std::iter::empty()) {
+        match suggest_name(name, meshvm_vm::attribute_names()) {
             Some(suggestion) => format!("{suggestion} For a field of a dict, write `record[\"{name}\"]`"),
             None => format!("for a field of a dict, write `record[\"{name}\"]`"),
         },
@@ -70,10 +71,8 @@ pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
 }
 
 pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
-    let members = ["meshvm.hop", "math.pi", "json.loads"]
-        .into_iter()
-        .filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
-    let alternative = format!("`{module}` has `{}`", members.collect::<Vec<_>>().join("`, `"));
+    let members = meshvm_vm::builtin_names().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
+    let alternative = format!("`{module}` has `{}`", Vec::from_iter(members.collect::<BTreeSet<_>>()).join("`, `"));
     Refusal::unsupported(name, &format!("`{module}.{name}`"), alternative)
 }
 

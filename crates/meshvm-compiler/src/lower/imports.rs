@@ -1,8 +1,8 @@
 //! Imports and annotations. Modules and types exist only at compile time.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
-use indexmap::IndexSet;
 use ruff_python_ast::helpers::any_over_expr;
 use ruff_python_ast::{Alias, Expr, Identifier, Operator, Stmt};
 use ruff_text_size::Ranged;
@@ -22,9 +22,8 @@ const TYPE_NAMES: [&str; 9] = ["list", "dict", "set", "tuple", "int", "float", "
 
 /// Returns the names of the modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {
-    let native_modules =
-        ["meshvm.hop", "math.pi", "json.loads"].into_iter().filter_map(|builtin| Some(builtin.split_once('.')?.0));
-    native_modules.chain(ANNOTATION_MODULES).collect::<IndexSet<_>>().into_iter().collect()
+    let native_modules = meshvm_vm::builtin_names().filter_map(|builtin| Some(builtin.split_once('.')?.0));
+    native_modules.chain(ANNOTATION_MODULES).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 fn find_module(name: &str, node: impl Ranged) -> Result<&'static str> {

@@ -1,7 +1,7 @@
 //! The top level of a program: its globals, the constants among them, and the entry point.
 
 use indexmap::IndexMap;
-use ruff_python_ast::helpers::{any_over_expr, is_stub_body};
+use ruff_python_ast::helpers::any_over_expr;
 use ruff_python_ast::{CmpOp, Expr, Stmt, StmtClassDef};
 use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::FxHashSet;
@@ -21,6 +21,11 @@ fn is_script_guard(statement: &Stmt) -> bool {
     guard.elif_else_clauses.is_empty()
         && test.left.as_name_expr().is_some_and(|name| name.id == "__name__")
         && matches!((&*test.ops, &*test.comparators), ([CmpOp::Eq], [Expr::StringLiteral(s)]) if s.value == *"__main__")
+}
+
+/// Whether `statement` is `pass`, `...` or a docstring.
+fn is_placeholder(statement: &Stmt) -> bool {
+    statement.is_pass_stmt() || statement.as_expr_stmt().is_some_and(|statement| statement.value.is_literal_expr())
 }
 
 /// Adds the assignments that the functions of `bindings`, at any depth, make to `global` names.
@@ -159,7 +164,7 @@ impl<'a> Lowerer<'a> {
 
     fn lower_exception_class(&mut self, class: &'a StmtClassDef) -> Result<Constant> {
         if let ([base], [], []) = (class.bases(), class.keywords(), &*class.decorator_list)
-            && is_stub_body(&class.body)
+            && class.body.iter().all(is_placeholder)
             && let Some(base) = self.evaluate_constant(base)
             && match &base {
                 Constant::Builtin(name) => name.starts_with(char::is_uppercase),

@@ -90,7 +90,6 @@ def test_extremes_of_nothing():
         lambda: max((n for n in []), default=None),
         lambda: min([], key=abs, default="default"),
         lambda: min(1, 2, key=abs, default=0),
-        lambda: min([1], key=abs, other=0),
         lambda: max(n for n in [1, "a"]),
     ]
     for call in calls:
@@ -99,6 +98,10 @@ def test_extremes_of_nothing():
         except (TypeError, ValueError) as error:
             mark(error)
     return log
+
+
+def test_extreme_with_an_unknown_keyword():
+    return min([1], key=abs, other=0)
 
 
 def test_sort_with_a_key_that_hops():
