@@ -1,6 +1,7 @@
 //! The interface through which a stop accesses the records of its partition.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow};
 
 /// The maximum length of a partition name, in UTF-8 bytes.
 pub const PARTITION_BYTES_MAX: usize = 512;
@@ -27,4 +28,31 @@ pub trait Host {
     fn put(&mut self, key: &str, value: &[u8]);
 
     fn delete(&mut self, key: &str);
+}
+
+/// A partition in memory.
+impl Host for BTreeMap<String, Vec<u8>> {
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        if let Some(value) = BTreeMap::get(self, key) {
+            visit(value);
+        }
+    }
+
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+        let start = start_after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
+        let mut records =
+            self.range::<str, _>((start, Bound::Unbounded)).take_while(|(key, _)| key.starts_with(prefix));
+        let _ = records.try_for_each(|(key, value)| visit(key.as_bytes(), value));
+    }
+
+    fn put(&mut self, key: &str, value: &[u8]) {
+        match self.get_mut(key) {
+            Some(existing) => value.clone_into(existing),
+            None => drop(self.insert(key.to_owned(), value.to_vec())),
+        }
+    }
+
+    fn delete(&mut self, key: &str) {
+        self.remove(key);
+    }
 }

@@ -155,7 +155,8 @@ pub fn is_attribute(name: &str) -> bool {
 
 /// The names that [`is_builtin`] accepts, except those of constants such as `math.pi`, in no particular order.
 pub fn builtin_names() -> impl Iterator<Item = &'static str> {
-    let is_attribute = |name: &str| name.rsplit_once('.').and_then(|(owner, _)| get_type_value_name(get_builtin_value(owner)));
+    let is_attribute =
+        |name: &str| name.rsplit_once('.').and_then(|(owner, _)| get_type_value_name(get_builtin_value(owner)));
     let names = REGISTRY.builtins.values().map(|builtin| builtin.name);
     names.filter(move |name| is_attribute(name).is_none()).chain(ExceptionClass::iterate_names())
 }

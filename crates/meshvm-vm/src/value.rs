@@ -25,7 +25,7 @@ pub(crate) enum Kind {
     /// A native function or a type. The payload is the hash of its name.
     Builtin = 3,
     ExceptionClass = 4,
-    /// A function without computed defaults or captures. The payload is its index.
+    /// A constant function. The payload is its index.
     Function = 5,
 
     Str = 16,

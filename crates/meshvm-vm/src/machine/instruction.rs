@@ -61,9 +61,6 @@ impl Interpreter {
             Instruction::StoreCell { cell, source } => {
                 heap.store_field(expect_kind(read_register(cell), Kind::Cell)?, 0, read(source)).map(|()| None)?
             }
-            Instruction::MakeFunction { destination, function, values } if values.count == 0 => {
-                Some((destination, Value::from_payload(Kind::Function, function.into())))
-            }
             Instruction::MakeFunction { destination, function, values } => {
                 let mut fields = SmallVec::<[Value; 8]>::from_slice(&[Value::from_usize(function.into())]);
                 fields.extend_from_slice(read_window(values));

@@ -24,8 +24,11 @@ pub(super) fn verify_program(program: &Program) -> Result<(), LoadError> {
         return new_error("function 0 is not a plain function with one parameter");
     }
     let is_constant_function = |index: &u16| closure_lengths.get(usize::from(*index)) == Some(&0);
-    let is_invalid = |constant: &Constant| matches!(constant, Constant::Function(index) if !is_constant_function(index));
-    if !program.fallbacks.iter().all(|(_, index)| is_constant_function(index)) || program.constants.iter().any(is_invalid) {
+    let is_invalid =
+        |constant: &Constant| matches!(constant, Constant::Function(index) if !is_constant_function(index));
+    if !program.fallbacks.iter().all(|(_, index)| is_constant_function(index))
+        || program.constants.iter().any(is_invalid)
+    {
         return new_error("a fallback or a constant is not a function without captures");
     }
     for function in &program.functions {
