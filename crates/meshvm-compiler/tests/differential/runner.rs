@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use meshvm_vm::{Budget, Host, Machine, Module, Outcome, RecordVisitor, Step};
+use meshvm_vm::{Budget, Machine, Module, Outcome, Step};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -44,29 +44,6 @@ pub(crate) fn format_document(document: &[u8]) -> String {
     String::from_utf8(json).unwrap()
 }
 
-struct Partition<'a>(&'a mut BTreeMap<String, Vec<u8>>);
-
-impl Host for Partition<'_> {
-    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
-        if let Some(value) = self.0.get(key) {
-            visit(value);
-        }
-    }
-
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
-        let mut records = self.0.iter().filter(|(key, _)| key.starts_with(prefix) && Some(key.as_str()) > start_after);
-        let _ = records.try_for_each(|(key, value)| visit(key.as_bytes(), value));
-    }
-
-    fn put(&mut self, key: &str, value: &[u8]) {
-        self.0.insert(key.to_owned(), value.to_vec());
-    }
-
-    fn delete(&mut self, key: &str) {
-        self.0.remove(key);
-    }
-}
-
 /// Runs `module` to its end. Every stop resumes from the serialized state, on a new machine unless `reuses_machine`.
 fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machine: bool) -> (Outcome, Records) {
     let mut records = INITIAL_RECORDS.clone();
@@ -74,7 +51,7 @@ fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machin
     let mut machine = Machine::new();
     machine.start(module, BUDGET, parse_document(request).into()).unwrap();
     loop {
-        match machine.run(&mut Partition(records.entry(partition.clone()).or_default()), slice_gas) {
+        match machine.run(records.entry(partition.clone()).or_default(), slice_gas) {
             Step::Yielded => {}
             Step::Hopped(state) => {
                 meshvm_vm::read_summary(&state.image).unwrap().partition.clone_into(&mut partition);
