@@ -11,6 +11,7 @@ mod export;
 mod get;
 mod import;
 mod job;
+mod node;
 mod run;
 mod scan;
 
@@ -33,6 +34,7 @@ pub(crate) enum Command {
     Scan(scan::Arguments),
     Check(check::Arguments),
     Cluster(cluster::Arguments),
+    Node(node::Arguments),
     Credentials(credentials::Arguments),
     Bench(bench::Arguments),
     Chaos(chaos::Arguments),
@@ -51,6 +53,7 @@ impl Command {
             Self::Scan(arguments) => scan::execute(arguments, options),
             Self::Check(arguments) => check::execute(arguments, options),
             Self::Cluster(arguments) => cluster::execute(arguments, options),
+            Self::Node(arguments) => node::execute(arguments, options),
             Self::Credentials(arguments) => credentials::execute(arguments, options),
             Self::Bench(arguments) => bench::execute(arguments, options),
             Self::Chaos(arguments) => chaos::execute(arguments, options),

@@ -1,0 +1,90 @@
+//! The settings of one node. They are kept in its data directory, so that a restart needs no other argument.
+
+use std::io::ErrorKind;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use meshvm_node::NodeOptions;
+use meshvm_transport::Credentials;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+const SETTINGS_FILE: &str = "settings.json";
+const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
+
+#[derive(Args, Serialize, Deserialize)]
+#[command(next_help_heading = "Settings (kept for restarts)")]
+pub(super) struct Settings {
+    /// The address to bind, if it differs from this node's address among the members
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) listen: Option<String>,
+    /// The memory for queues and caches [default: 512MiB]
+    #[arg(long = "memory-budget", value_name = "SIZE", value_parser = parse_byte_count)]
+    pub(super) memory_budget_bytes: Option<u64>,
+    /// The growth of the log that triggers a checkpoint [default: 1GiB]
+    #[arg(long = "checkpoint-log-size", value_name = "SIZE", value_parser = parse_byte_count)]
+    pub(super) checkpoint_log_bytes: Option<u64>,
+    /// How long a follower waits for its leader before it starts an election [default: 350]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(20..=60_000))]
+    pub(super) election_timeout_ms: Option<u32>,
+    /// Threads for network I/O [default: this node's share of the cores, from 1 to 4]
+    #[arg(long = "io-threads", value_name = "N")]
+    pub(super) io_thread_count: Option<NonZeroUsize>,
+    #[arg(skip)]
+    pub(super) credentials_directory: Option<PathBuf>,
+}
+
+fn parse_byte_count(text: &str) -> Result<u64, String> {
+    text.parse::<ByteSize>().map(|size| size.as_u64())
+}
+
+impl Settings {
+    /// Takes each setting that was not given from the previous start in `data_directory`.
+    pub(super) fn merge_with_stored(mut self, data_directory: &Path) -> Result<Self> {
+        self.credentials_directory = self.credentials_directory.map(std::path::absolute).transpose()?;
+        let path = data_directory.join(SETTINGS_FILE);
+        let content = match fs_err::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(self),
+            content => content?,
+        };
+        let describe = || format!("{} is damaged: remove it and pass the node's settings again", path.display());
+        let mut merged: Map<_, _> = serde_json::from_slice(&content).with_context(describe)?;
+        if let Value::Object(given) = serde_json::to_value(&self)? {
+            merged.extend(given.into_iter().filter(|(_, value)| !value.is_null()));
+        }
+        serde_json::from_value(merged.into()).with_context(describe)
+    }
+
+    /// A node whose settings are all defaults has no file.
+    pub(super) fn store(&self, data_directory: &Path) -> Result<()> {
+        let settings = serde_json::to_value(self)?;
+        if settings.as_object().is_some_and(|settings| settings.values().all(Value::is_null)) {
+            return Ok(());
+        }
+        meshvm_harness::replace_file(data_directory, SETTINGS_FILE, &format!("{settings:#}"))
+    }
+
+    pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {
+        options.listen_address = self.listen.clone();
+        options.io_thread_count = self.io_thread_count.map(usize::from);
+        options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
+        let config = &mut options.config;
+        if let Some(budget) = self.memory_budget_bytes.map(ByteSize) {
+            ensure!(budget >= MEMORY_BUDGET_MIN, "--memory-budget is {budget}, but the minimum is {MEMORY_BUDGET_MIN}");
+            config.memory_budget_bytes = budget.as_u64().try_into()?;
+        }
+        if let Some(byte_count) = self.checkpoint_log_bytes {
+            config.checkpoint_log_bytes = byte_count;
+            config.retained_log_bytes = config.retained_log_bytes.min(byte_count);
+        }
+        if let Some(timeout) = self.election_timeout_ms.map(|milliseconds| Duration::from_millis(milliseconds.into())) {
+            config.heartbeat_interval = config.heartbeat_interval.min(timeout / 3);
+            config.election_timeout = timeout;
+        }
+        Ok(())
+    }
+}
