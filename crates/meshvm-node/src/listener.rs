@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::NodeOptions;
 use crate::clients::ClientServer;
-use crate::http::HttpServer;
+use crate::http::serve_http;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::peers::LANE_COUNT;
@@ -25,7 +25,7 @@ struct Server {
     inbox: Inbox,
     lane_quotas: [InboundQuota; LANE_COUNT],
     clients: ClientServer,
-    http: HttpServer,
+    http_router: axum::Router,
 }
 
 pub(crate) async fn accept_connections(
@@ -35,7 +35,7 @@ pub(crate) async fn accept_connections(
     metrics: Arc<Metrics>,
 ) {
     let server = Arc::new(Server {
-        http: HttpServer::new(&options),
+        http_router: options.http_router.unwrap_or_default(),
         clients: ClientServer::new(options.config.memory_budget_bytes, inbox.clone(), metrics),
         identity: ServerIdentity {
             cluster_id: options.map.cluster_id,
@@ -75,7 +75,7 @@ impl Server {
             // Dropping the writer would shut the connection down.
             Accepted::Frames(Role::Peer(hello), reader, _writer) => self.receive_messages(hello, reader).await,
             Accepted::Frames(Role::Client, reader, writer) => Box::pin(self.clients.serve(reader, writer)).await,
-            Accepted::Http(stream) => Box::pin(self.http.serve(stream)).await,
+            Accepted::Http(stream) => Box::pin(serve_http(self.http_router.clone(), stream)).await,
         }
     }
 

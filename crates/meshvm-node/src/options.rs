@@ -19,7 +19,7 @@ pub struct NodeOptions {
     pub config: Config,
     /// From [`Credentials::load_for_node`]. With them, every connection uses TLS.
     pub credentials: Option<Credentials>,
-    /// Served on the node's port, behind the bearer token check or, without credentials, the `Host` and `Origin` check.
+    /// Served on the node's port. The router must check the token, `Host` and `Origin`, as that of `meshvm-http` does.
     pub http_router: Option<axum::Router>,
     /// By default, this node's share of the host's cores, from 1 to 4.
     pub io_thread_count: Option<usize>,
@@ -54,12 +54,12 @@ impl NodeOptions {
 }
 
 /// Returns `HOST` of `HOST`, `HOST:PORT`, `[HOST]` or `[HOST]:PORT`.
-pub(crate) fn extract_host(address: &str) -> &str {
+fn extract_host(address: &str) -> &str {
     let host =
         address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(address, |(host, _)| host);
     host.trim_start_matches('[').trim_end_matches(']')
 }
 
-pub(crate) fn is_loopback_host(host: &str) -> bool {
+fn is_loopback_host(host: &str) -> bool {
     host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
 }

@@ -16,7 +16,7 @@ use meshvm_transport::{Connection, Credentials, PeerHello, Role, connect, create
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -211,36 +211,22 @@ async fn malformed_input_closes_only_its_connection() {
     cluster.stop_node(NodeId(1));
 }
 
-#[tokio::test]
-async fn only_local_pages_may_use_http_without_credentials() {
-    let cluster = Cluster::start(false);
-    cluster.wait_for_status(NodeId(1), |_| true).await;
-    for (headers, expected_status) in [
-        ("Host: 127.0.0.1:7", "200"),
-        ("Host: [::1]:7", "200"),
-        ("Host: localhost:7\r\nOrigin: http://localhost:7", "200"),
-        ("Host: localhost:7\r\nOrigin: http://localhost:8", "403"),
-        ("Host: localhost:7\r\nOrigin: null", "403"),
-        ("Host: rebound.invalid:7\r\nOrigin: http://rebound.invalid:7", "403"),
-        ("Host: 127.0.0.1.invalid", "403"),
-    ] {
-        let mut socket = TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap();
-        socket
-            .write_all(format!("POST / HTTP/1.1\r\nConnection: close\r\n{headers}\r\n\r\n").as_bytes())
-            .await
-            .unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).await.unwrap();
-        assert_eq!(
-            (&response[9..12], response.ends_with("served")),
-            (expected_status, expected_status == "200"),
-            "{headers}"
-        );
-    }
+async fn assert_http_is_served(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    stream.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("served"), "{response}");
 }
 
 #[tokio::test]
-async fn https_requires_the_token() {
+async fn the_port_serves_http() {
+    let cluster = Cluster::start(false);
+    cluster.wait_for_status(NodeId(1), |_| true).await;
+    assert_http_is_served(TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_secured_port_serves_https() {
     use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
     use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
@@ -251,15 +237,8 @@ async fn https_requires_the_token() {
     #[allow(deprecated, reason = "the only provider that is built is ring")]
     let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
     let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(config));
-    let valid_header = format!("Authorization: Bearer {}", cluster.credentials.as_ref().unwrap().token());
-    for (header, expected_status) in [(&*valid_header, b"200"), ("Authorization: Bearer 0", b"401"), ("A: b", b"401")] {
-        let socket = TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap();
-        let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
-        stream.write_all(format!("GET / HTTP/1.1\r\nHost: localhost\r\n{header}\r\n\r\n").as_bytes()).await.unwrap();
-        let mut status_line = [0; 12];
-        stream.read_exact(&mut status_line).await.unwrap();
-        assert!(status_line.ends_with(expected_status), "{header}");
-    }
+    let socket = TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap();
+    assert_http_is_served(connector.connect("localhost".try_into().unwrap(), socket).await.unwrap()).await;
 }
 
 #[tokio::test]
