@@ -1,10 +1,11 @@
 //! Calls, and the choice of those whose generator argument is inlined.
 
-use ruff_python_ast::{self as ast, Expr, ExprCall, ExprGenerator};
+use ruff_python_ast::{self as ast, Expr, ExprCall, ExprGenerator, Operator};
 use rustc_hash::FxHashSet;
 
 use super::Lowerer;
 use super::comprehension::Reduction;
+use super::expression::build_tuple;
 use super::scope::Symbol;
 use crate::ir::{Arguments, Constant, Expression, ExpressionKind, Item};
 use crate::source::{Refusal, Result};
@@ -46,6 +47,12 @@ impl<'a> Lowerer<'a> {
                 if let Some((generator, reduction)) = self.find_reduction(&name, arguments)? {
                     return self.lower_reduction(generator, reduction);
                 }
+                if let ("isinstance" | "issubclass", [value, classes], []) =
+                    (&*name, &*arguments.args, &*arguments.keywords)
+                {
+                    let values = vec![self.lower_expression(value)?, self.lower_classes(classes)?];
+                    return Ok(Constant::Builtin(name).at_line(line).call_with(values));
+                }
                 materializes_first_argument = matches!(&*name, "tuple" | "sorted");
             }
             (None, Expr::Attribute(method)) => {
@@ -59,6 +66,22 @@ impl<'a> Lowerer<'a> {
         }
         let callee = self.lower_boxed(&call.func)?;
         Ok(ExpressionKind::Call(callee, self.lower_arguments(arguments, materializes_first_argument)?).at_line(line))
+    }
+
+    /// Lowers the second argument of `isinstance`, where a tuple replaces a union such as `int | None`.
+    fn lower_classes(&mut self, classes: &'a Expr) -> Result<Expression> {
+        let Some(union) = classes.as_bin_op_expr().filter(|union| union.op == Operator::BitOr) else {
+            return self.lower_expression(classes);
+        };
+        let line = self.find_line(union);
+        let members = [&union.left, &union.right].into_iter().map(|member| {
+            let member = self.lower_classes(member)?;
+            Ok(Item::Single(match member.as_constant() {
+                Some(Constant::None) => Constant::Builtin("type".into()).at_line(line).call_with(vec![member]),
+                _ => member,
+            }))
+        });
+        Ok(build_tuple(members.collect::<Result<_>>()?).at_line(line))
     }
 
     /// Recognizes a builtin that folds a generator expression into one value.

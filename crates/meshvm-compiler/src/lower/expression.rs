@@ -49,6 +49,10 @@ fn convert_comparison(operator: CmpOp) -> CompareOperator {
     }
 }
 
+pub(super) fn build_tuple(items: Vec<Item>) -> ExpressionKind {
+    fold_tuple(&items).map_or(ExpressionKind::Collection(Collection::Tuple, items), ExpressionKind::Constant)
+}
+
 impl<'a> Lowerer<'a> {
     pub(super) fn lower_expressions(&mut self, nodes: impl IntoIterator<Item = &'a Expr>) -> Result<Vec<Expression>> {
         nodes.into_iter().map(|expression| self.lower_expression(expression)).collect()
@@ -109,11 +113,7 @@ impl<'a> Lowerer<'a> {
             },
             Expr::List(list) => ExpressionKind::Collection(Collection::List, self.lower_items(&list.elts)?),
             Expr::Set(set) => ExpressionKind::Collection(Collection::Set, self.lower_items(&set.elts)?),
-            Expr::Tuple(tuple) => {
-                let items = self.lower_items(&tuple.elts)?;
-                fold_tuple(&items)
-                    .map_or(ExpressionKind::Collection(Collection::Tuple, items), ExpressionKind::Constant)
-            }
+            Expr::Tuple(tuple) => build_tuple(self.lower_items(&tuple.elts)?),
             Expr::Dict(dict) => self.lower_dict(dict)?,
             Expr::Subscript(subscript) => ExpressionKind::Subscript(self.lower_subscript(subscript)?),
             Expr::Attribute(attribute) => {

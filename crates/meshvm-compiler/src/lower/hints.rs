@@ -36,7 +36,6 @@ pub(super) fn refuse_undefined_name<'a>(
         "object" | "super" | "property" | "staticmethod" | "classmethod" => RECORD_HINT,
         "id" | "hash" => "its value differs between runs of CPython: use the value itself as a dict key",
         "bytearray" | "memoryview" => "use `bytes` or a list of ints",
-        "frozenset" => "use a `set`, or `tuple(sorted(items))` as a dict key",
         "complex" => "use a pair of floats",
         "slice" => "write the slice in the subscript: `items[start:stop]`",
         "exit" | "quit" => "return from `main`, or raise an exception",

@@ -17,8 +17,9 @@ use crate::source::{Refusal, Result};
 const ANNOTATION_MODULES: [&str; 3] = ["typing", "collections.abc", "__future__"];
 
 /// Builtin names that are valid in annotations even if the VM has no such value.
-const ANNOTATION_BUILTINS: [&str; 6] = ["object", "frozenset", "bytearray", "complex", "slice", "type"];
-const TYPE_NAMES: [&str; 9] = ["list", "dict", "set", "tuple", "int", "float", "str", "bytes", "bool"];
+const ANNOTATION_BUILTINS: [&str; 4] = ["object", "bytearray", "complex", "slice"];
+const TYPE_NAMES: [&str; 11] =
+    ["list", "dict", "set", "frozenset", "type", "tuple", "int", "float", "str", "bytes", "bool"];
 
 /// Returns the names of the modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {

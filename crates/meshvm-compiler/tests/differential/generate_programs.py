@@ -53,7 +53,7 @@ TEMPLATES = {
         <list>[<int> % 3] ; <list>[-1] ; <dict>[<str>] ; <dict>.get(<str>, <int>) ; <list>.pop() ; <list>.count(<int>)
         <dict>.setdefault(<str>, <int> % 99) ; <dict>.pop(<str>, <int>) ; <str>.find(<str>) ; (sum(<iterable>) % 101)
         min(<iterable>) ; max(<iterable>, default=<int>) ; min(<int>, <int>) ; next(<generator>, -1) ; next(<generator>)
-        max(<list>, key=lambda <item>: <int@>) ; (sum(<int@> for <item> in <iterable!>) % 101) ; divmod(<int>, 7)[1]
+        max(<iterable>, key=lambda <item>: <int@>) ; (sum(<int@> for <item> in <iterable!>) % 101) ; divmod(<int>, 7)[1]
         max(<int@> for <item> in <iterable!> if <bool@>) ; min((<int@> for <item> in <iterable!>), default=0)
         next((<int@> for <item> in <iterable!> if <bool@>), 0) ; (lambda <item>, y=<int!>: <int@> + y)(<int>)
         (get(<str> + 'k') or 0) ; len(scan()) ; len({<int@> for <item> in <iterable!>}) ; len({<int>, *<list>})

@@ -12,7 +12,7 @@
 //!
 //! - `CASE=text` runs only the cases whose name contains `text`.
 //! - `COMPARE_MESSAGES=1` also compares the messages of exceptions.
-//! - `SEEDS=first..end` selects the random programs.
+//! - `SEEDS=first..end` selects the random programs and operations.
 
 mod cases;
 mod reference;
@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 use cases::Case;
 
 /// The most mismatches that a failure prints.
-const REPORTED_COUNT_MAX: usize = 60;
+const REPORTED_COUNT_MAX: usize = 200;
 
 fn get_test_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(relative_path)
@@ -60,6 +60,10 @@ fn realistic_programs_match_cpython() {
 
 #[test]
 fn random_programs_match_cpython() {
-    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..300".to_owned());
-    check_cases(reference::generate_cases(&seeds));
+    check_cases(reference::generate_cases("generate_programs.py"));
+}
+
+#[test]
+fn random_operations_match_cpython() {
+    check_cases(reference::generate_cases("generate_operations.py"));
 }

@@ -87,6 +87,7 @@ pub(crate) fn run_cases(cases: &[Case]) -> Vec<Observation> {
     observations
 }
 
-pub(crate) fn generate_cases(seeds: &str) -> Vec<Case> {
-    run_script("generate_programs.py", &[seeds], Stdio::null())
+pub(crate) fn generate_cases(script: &str) -> Vec<Case> {
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..300".to_owned());
+    run_script(script, &[&seeds], Stdio::null())
 }
