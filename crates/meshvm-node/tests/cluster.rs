@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::routing::any;
@@ -13,6 +13,7 @@ use meshvm_protocol::{
     ShardRequest,
 };
 use meshvm_transport::{Connection, Credentials, PeerHello, Role, connect, create_credentials};
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -23,16 +24,16 @@ use tokio::time::{sleep, timeout};
 const SHARD: ShardId = ShardId(1);
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-async fn wait_for<T>(description: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let poll = async {
-        loop {
-            if let Ok(Some(value)) = timeout(Duration::from_secs(5), attempt()).await {
-                return value;
-            }
-            sleep(Duration::from_millis(20)).await;
+/// Repeats `attempt` until it succeeds, and panics with its last error after a minute.
+async fn retry<T>(mut attempt: impl AsyncFnMut() -> Result<T, String>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        match timeout(Duration::from_secs(5), attempt()).await.unwrap_or(Err("no response".into())) {
+            Ok(value) => return value,
+            Err(error) => assert!(Instant::now() < deadline, "timed out: {error}"),
         }
-    };
-    timeout(Duration::from_secs(60), poll).await.unwrap_or_else(|_| panic!("timed out waiting for {description}"))
+        sleep(Duration::from_millis(20)).await;
+    }
 }
 
 struct Cluster {
@@ -85,24 +86,28 @@ impl Cluster {
         &self.map.members[&node].address
     }
 
-    async fn call_node(&self, node: NodeId, request: Request) -> Option<Response> {
-        Connection::connect(self.get_address(node), self.credentials.as_ref()).await.ok()?.call(request).await.ok()
+    async fn call_node(&self, node: NodeId, request: Request) -> Result<Response, String> {
+        let call =
+            async { Connection::connect(self.get_address(node), self.credentials.as_ref()).await?.call(request).await };
+        call.await.map_err(|error| format!("node {node}: {error}"))
     }
 
     async fn call_leader(&self, request: ShardRequest) -> (NodeId, Response) {
         let mut candidates = NODES.into_iter().cycle();
-        wait_for("a leader's response", async || {
-            let node = candidates.next()?;
-            let response = self.call_node(node, Request::Shard(SHARD, request.clone())).await?;
-            (!matches!(response, Response::Error(_))).then_some((node, response))
+        retry(async || {
+            let node = candidates.next().unwrap();
+            match self.call_node(node, Request::Shard(SHARD, request.clone())).await? {
+                Response::Error(error) => Err(error.to_string()),
+                response => Ok((node, response)),
+            }
         })
         .await
     }
 
     async fn wait_for_status(&self, node: NodeId, predicate: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
-        wait_for("a node's status", async || match self.call_node(node, Request::GetNodeStatus).await? {
-            Response::NodeStatus(status) => predicate(&status).then_some(status),
-            response => panic!("unexpected {response:?}"),
+        retry(async || match self.call_node(node, Request::GetNodeStatus).await? {
+            Response::NodeStatus(status) if predicate(&status) => Ok(status),
+            response => Err(format!("{response:?}")),
         })
         .await
     }
@@ -114,11 +119,12 @@ impl Cluster {
         }
     }
 
-    /// Imports one record, a string of 300 KB, and returns the leader.
+    /// Imports one record, a random string of 300 KB, and returns the leader.
     async fn import_record(&mut self) -> NodeId {
         let index = self.records.len();
         let mut value = Vec::new();
-        meshvm_document::write_str(&format!("{index:03}").repeat(100_000), &mut value);
+        let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(index as u64), 300_000);
+        meshvm_document::write_str(&text, &mut value);
         let record = Record { partition: "manifest".into(), key: format!("{index:03}"), value: value.into() };
         self.records.push(record.clone());
         self.call_leader(ShardRequest::Import { import_id: index as u128, batch_index: 0, records: vec![record] })
