@@ -15,6 +15,9 @@ if TYPE_CHECKING:
     def __sort_by_keys(items: list[Any], keys: list[Any], reverse: bool) -> None:
         """Native: stably sort `items` in place by `keys`."""
 
+    def __split_around_matches(pattern: Any, string: str, count: int, flags: int) -> list[Any]:
+        """Native: return `[text, match, text, ..., text]`."""
+
 
 def builtin_map(function: Callable[..., Any], iterable: Iterable[Any], /, *others: Iterable[Any]) -> Iterator[Any]:
     if others:
@@ -189,3 +192,27 @@ def helper_chain_exception(exception: Any, cause: Any) -> Any:
             if type(error) is not cause:
                 raise TypeError("exception causes must derive from BaseException") from None
     return exception
+
+
+def helper_substitute(pattern: Any, repl: Callable[[Any], Any], string: str, count: int, flags: int) -> tuple[str, int]:
+    parts = __split_around_matches(pattern, string, count, flags)
+    for index in range(1, len(parts), 2):
+        replacement = repl(parts[index])
+        parts[index] = "" if replacement is None else replacement
+    return "".join(parts), len(parts) // 2
+
+
+def fallback_re_sub(pattern: Any, repl: Any, string: str, count: int = 0, flags: int = 0) -> str:
+    return helper_substitute(pattern, repl, string, count, flags)[0]
+
+
+def fallback_re_subn(pattern: Any, repl: Any, string: str, count: int = 0, flags: int = 0) -> tuple[str, int]:
+    return helper_substitute(pattern, repl, string, count, flags)
+
+
+def fallback_re_pattern_sub(pattern: Any, /, repl: Any, string: str, count: int = 0) -> str:
+    return helper_substitute(pattern, repl, string, count, 0)[0]
+
+
+def fallback_re_pattern_subn(pattern: Any, /, repl: Any, string: str, count: int = 0) -> tuple[str, int]:
+    return helper_substitute(pattern, repl, string, count, 0)

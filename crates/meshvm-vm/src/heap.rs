@@ -38,6 +38,7 @@ pub(crate) struct Heap {
     pub symbols: Arc<Symbols>,
     /// The unused bytes after the last long concatenation, into which the next one can grow.
     pub append_room: Range<usize>,
+    pub patterns: crate::library::PatternCache,
 }
 
 #[cold]

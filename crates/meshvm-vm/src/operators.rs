@@ -42,6 +42,7 @@ pub(crate) fn apply_unary(heap: &mut Heap, operator: UnaryOperator, operand: Val
             return heap.new_int(int.checked_neg().ok_or_else(new_overflow_error)?);
         }
         (UnaryOperator::Invert, Some(Number::Int(int))) => return heap.new_int(!int),
+        _ if let Some(result) = library::extension::apply_unary(heap, operator, operand)? => return Ok(result),
         (UnaryOperator::Plus, _) => '+',
         (UnaryOperator::Negate, _) => '-',
         (UnaryOperator::Invert, _) => '~',
@@ -97,6 +98,7 @@ pub(crate) fn apply_binary(
         _ if (operator.is_bitwise() || operator == Subtract) && (is_view(left) || is_view(right)) => {
             combine_sets(heap, operator, false, left, &[right]).map(|set| set.with_kind(Kind::Set))
         }
+        _ if let Some(result) = library::extension::apply_binary(heap, operator, left, right)? => Ok(result),
         _ => {
             let (symbol, left, right) =
                 (operator.get_symbol(in_place), heap.get_type_name(left), heap.get_type_name(right));

@@ -64,6 +64,7 @@ pub(crate) fn get_item(heap: &mut Heap, object: Value, key: Value) -> Result<Val
             let position = get_position(heap, object, key, heap.get_length(object)? as usize, "index")?;
             heap.new_int(heap.get_range(object)?.get_item(position as u64))
         }
+        Kind::Extension if let Some(item) = crate::library::extension::get_item(heap, object, key)? => Ok(item),
         _ => Err(new_type_error(heap, object, "is not subscriptable")),
     }
 }

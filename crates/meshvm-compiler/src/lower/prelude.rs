@@ -14,7 +14,7 @@ static PRELUDE: LazyLock<Suite> =
     LazyLock::new(|| crate::parse::parse_program(include_str!("../prelude.py")).expect("prelude.py is valid"));
 
 /// The types that have methods with fallbacks.
-const RECEIVER_TYPES: [&str; 3] = ["list", "set", "dict"];
+const RECEIVER_TYPES: [&str; 4] = ["list", "set", "dict", "re.Pattern"];
 
 #[derive(Default)]
 pub(super) struct Linker {
@@ -49,7 +49,7 @@ impl Lowerer<'_> {
     }
 
     fn link_fallback(&mut self, native_name: &str) {
-        if let Some(function) = self.link_function(&format!("fallback_{}", native_name.replace('.', "_")))
+        if let Some(function) = self.link_function(&format!("fallback_{}", native_name.replace('.', "_").to_lowercase()))
             && self.module.fallbacks.iter().all(|(_, linked)| *linked != function)
         {
             self.module.fallbacks.push((native_name.to_owned(), function));

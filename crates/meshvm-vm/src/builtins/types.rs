@@ -48,5 +48,6 @@ fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result
     Ok(class == classes
         || classes == OBJECT_TYPE
         || (class, classes) == (BOOL_TYPE, INT_TYPE)
+        || crate::library::is_derived_type(class, classes)
         || (class.has_tag(Kind::ExceptionClass) && heap.is_subclass(class, classes)?))
 }

@@ -1,15 +1,22 @@
-//! The text and number functions of the standard library.
+//! The standard library: text, numbers, and the modules that a program can import.
 //!
 //! Every function gives the result of CPython 3.11 or raises its exception. Where CPython has a result that this
 //! library cannot reproduce, the error is `unsupported!`, which a program cannot catch.
 
+mod datetime;
+mod decimal;
+pub(crate) mod extension;
 mod format;
-mod interim;
+mod hashing;
+mod json;
 mod number;
+mod regex;
 mod text;
 
+pub(crate) use datetime::is_derived_type;
 pub(crate) use format::{format_field, format_percent, write_value};
 pub(crate) use number::apply_arithmetic;
+pub(crate) use regex::PatternCache;
 
 use crate::bytecode::Constant;
 use crate::fault::Result;
@@ -17,10 +24,18 @@ use crate::heap::Heap;
 use crate::native::Native;
 
 pub(crate) const NATIVES: &[&[Native]] = &[
+    datetime::CONSTRUCTOR_NATIVES,
+    datetime::METHOD_NATIVES,
+    decimal::NATIVES,
     format::NATIVES,
+    hashing::NATIVES,
+    json::NATIVES,
     number::builtins::NATIVES,
     number::math::NATIVES,
     number::methods::NATIVES,
+    regex::MATCH_NATIVES,
+    regex::PATTERN_NATIVES,
+    regex::SEARCH_NATIVES,
     text::case::NATIVES,
     text::case::STR_NATIVES,
     text::encoding::NATIVES,
@@ -34,6 +49,10 @@ pub(crate) const NATIVES: &[&[Native]] = &[
 pub(crate) fn get_constant(name: &str) -> Option<Constant> {
     match name.split_once('.')? {
         ("math", name) => number::math::get_constant(name).map(Constant::Float),
+        ("re", name) => regex::get_flag(name).map(|flag| Constant::Int(flag.into())),
+        ("decimal", name) => decimal::get_rounding_name(name).map(|name| Constant::Str(name.to_owned())),
+        ("datetime", "MINYEAR") => Some(Constant::Int(1)),
+        ("datetime", "MAXYEAR") => Some(Constant::Int(9999)),
         _ => None,
     }
 }

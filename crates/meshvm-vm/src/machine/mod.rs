@@ -170,6 +170,7 @@ impl Interpreter {
         let heap = &mut self.heap;
         (heap.input, heap.nursery_start, heap.append_room) = (input, heap.words.len(), 0..0);
         heap.gas_remaining.set(gas_remaining);
+        heap.patterns.begin_stop();
         heap.remembered.clear();
         heap.remembered.resize(heap.nursery_start.div_ceil(64), 0);
         self.collection_threshold = heap.words.len() + COLLECTION_INTERVAL_MIN;

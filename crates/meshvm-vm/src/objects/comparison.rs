@@ -8,6 +8,7 @@ use super::{Number, is_set_like};
 use crate::bytecode::CompareOperator;
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
+use crate::library::extension;
 use crate::limits::NESTING_MAX;
 use crate::value::{Kind, Value};
 
@@ -60,6 +61,9 @@ impl Heap {
 
     /// `left is right`. Strs, bytes and numbers have no identity apart from their value.
     fn is_identical(&mut self, left: Value, right: Value) -> Result<bool> {
+        if left != right && left.has_tag(Kind::Extension) {
+            return extension::is_same_singleton(self, left, right);
+        }
         let has_no_identity = matches!(left.kind(), Kind::Str | Kind::Bytes | Kind::Int);
         Ok(left == right || (has_no_identity && left.kind() == right.kind() && self.is_equal(left, right, 0)?))
     }
@@ -93,6 +97,7 @@ impl Heap {
             return Ok(left.compare(right) == Some(Ordering::Equal));
         }
         match (left.kind(), right.kind()) {
+            (Kind::Extension, _) | (_, Kind::Extension) => extension::is_equal(self, left, right),
             _ if left == right => Ok(true),
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => self.is_text_equal(left, right),
             (Kind::List, Kind::List) | (Kind::Tuple, Kind::Tuple) | (Kind::BoundMethod, Kind::BoundMethod) => {
@@ -191,6 +196,7 @@ impl Heap {
                 let (smaller, larger) = if ordering.is_le() { (left, right) } else { (right, left) };
                 return Ok(operator.accepts(Some(ordering)) && self.is_subset(smaller, larger, depth)?);
             }
+            _ if let Some(ordering) = extension::compare_order(self, left, right)? => ordering,
             _ => {
                 let (left, right) = (self.get_type_name(left), self.get_type_name(right));
                 let symbol = operator.get_ordering_symbol();
@@ -271,7 +277,8 @@ impl Heap {
 
     fn hash_nested_value(&mut self, value: Value, depth: usize) -> Result<u64> {
         self.charge(2)?;
-        match self.get_number(value) {
+        let key = value.has_tag(Kind::Extension).then(|| extension::get_hash_key(self, value)).transpose()?;
+        match key.or(self.get_number(value)) {
             Some(Number::Int(int)) => return Ok(mix_hash(int as u64)),
             Some(Number::Float(float)) if float as i64 as f64 == float => return Ok(mix_hash(float as i64 as u64)),
             Some(Number::Float(float)) => return Ok(mix_hash(float.to_bits())),

@@ -5,13 +5,13 @@ use crate::heap::Heap;
 use crate::value::{Kind, Value};
 
 macro_rules! define_exception_classes {
-    ($($name:ident: $base:ident,)*) => {
+    ($($name:ident $(as $qualified_name:literal)?: $base:ident,)*) => {
         /// The built-in exception classes. Their order is part of the state format.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub(crate) enum ExceptionClass { $($name,)* }
 
         const CLASSES: &[(ExceptionClass, &str, ExceptionClass)] =
-            &[$((ExceptionClass::$name, stringify!($name), ExceptionClass::$base),)*];
+            &[$((ExceptionClass::$name, [$($qualified_name,)? stringify!($name)][0], ExceptionClass::$base),)*];
     };
 }
 
@@ -42,6 +42,12 @@ define_exception_classes! {
     OSError: Exception,
     PermissionError: OSError,
     TimeoutError: OSError,
+    JsonDecodeError as "json.JSONDecodeError": ValueError,
+    RegexError as "re.error": Exception,
+    DecimalException as "decimal.DecimalException": ArithmeticError,
+    InvalidOperation as "decimal.InvalidOperation": DecimalException,
+    Overflow as "decimal.Overflow": DecimalException,
+    DivisionByZero as "decimal.DivisionByZero": ZeroDivisionError,
 }
 
 /// The payload of the first class that a module defines.
@@ -51,6 +57,11 @@ const TRACEBACK_FIELD: usize = 2;
 impl ExceptionClass {
     pub(crate) fn from_name(name: &str) -> Option<Self> {
         CLASSES.iter().find(|class| class.1 == name).map(|class| class.0)
+    }
+
+    /// The name of a built-in class with its module, if it has one.
+    pub(crate) fn get_qualified_name(class: Value) -> Option<&'static str> {
+        CLASSES.get(class.to_payload() as usize).map(|class| class.1)
     }
 
     pub(crate) fn iterate_names() -> impl Iterator<Item = &'static str> {
@@ -73,7 +84,9 @@ impl Heap {
         let payload = class.to_payload();
         let definition = match payload.checked_sub(MODULE_CLASS_START) {
             Some(index) => self.symbols.exception_classes.get(index as usize).map(|(name, base)| (&**name, *base)),
-            None => CLASSES.get(payload as usize).map(|(_, name, base)| (*name, base.to_value())),
+            None => CLASSES
+                .get(payload as usize)
+                .map(|(_, name, base)| (name.rsplit('.').next().unwrap_or(name), base.to_value())),
         };
         definition.unwrap_or(("BaseException", ExceptionClass::BaseException.to_value()))
     }
@@ -84,6 +97,12 @@ impl Heap {
 
     pub(crate) fn is_subclass(&self, mut class: Value, ancestor: Value) -> Result<bool> {
         while class != ancestor && class != ExceptionClass::BaseException.to_value() {
+            // The only class with two bases.
+            if class == ExceptionClass::DivisionByZero.to_value()
+                && ancestor == ExceptionClass::DecimalException.to_value()
+            {
+                return Ok(true);
+            }
             self.charge(1)?;
             class = self.get_class_definition(class).1;
         }

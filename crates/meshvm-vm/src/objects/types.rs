@@ -70,6 +70,7 @@ impl Heap {
             Kind::Float => self.get_number(value).is_some_and(|number| Number::to_float(number) != 0.0),
             Kind::Str | Kind::Bytes => value.to_span().length != 0,
             Kind::Range => self.get_range(value)?.get_length() != 0,
+            Kind::Extension => crate::library::extension::is_truthy(self, value)?,
             _ => self.get_container_length(value)? != Some(0),
         })
     }

@@ -65,7 +65,8 @@ fn apply_specification(heap: &Heap, value: Value, text: &str) -> Result<String> 
     let (type_name, number) = (heap.get_type_name(value), heap.get_number(value));
     heap.charge(50 + text.len())?;
     if number.is_none() && !value.has_tag(Kind::Str) {
-        return Err(exception!(TypeError, "unsupported format string passed to {type_name}.__format__"));
+        return super::extension::apply_specification(heap, value, text)?
+            .ok_or_else(|| exception!(TypeError, "unsupported format string passed to {type_name}.__format__"));
     }
     let specification = Specification::parse(text, type_name)?;
     match number {

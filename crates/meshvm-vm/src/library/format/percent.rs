@@ -103,7 +103,7 @@ impl Formatter<'_> {
         let key;
         (key, *rest) = parts.ok_or_else(|| exception!(ValueError, "incomplete format key"))?;
         let key = self.new_text(key)?;
-        self.pending = vec![crate::library::interim::get_item(self.heap, mapping, key)?].into_iter();
+        self.pending = vec![crate::subscript::get_item(self.heap, mapping, key)?].into_iter();
         Ok(())
     }
 

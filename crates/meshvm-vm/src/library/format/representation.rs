@@ -4,6 +4,7 @@ use super::float;
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
+use crate::library::extension::format_object;
 use crate::library::text::unicode;
 use crate::limits::NESTING_MAX;
 use crate::objects::{ExceptionClass, Number};
@@ -65,6 +66,7 @@ impl Writer<'_> {
         match value.kind() {
             Kind::Str => self.heap.append_to_buffer(self.output, self.heap.get_str(value)?),
             Kind::Exception => self.nest(value, |writer| writer.write_exception_message(value)),
+            Kind::Extension => format_object(self.heap, value, false).and_then(|text| self.write(&text)),
             _ => self.write_repr(value),
         }
     }
@@ -143,14 +145,22 @@ impl Writer<'_> {
             (Kind::Str | Kind::Bytes, _) => return self.write_quoted(value),
             (_, Some(Number::Int(int))) => return self.write(itoa::Buffer::new().format(int)),
             (_, Some(Number::Float(float))) => float::format_repr(float),
+            (Kind::Extension, _) => {
+                let escape = |character: char| {
+                    if self.is_ascii && !character.is_ascii() { format_escape(character) } else { character.into() }
+                };
+                let text = format_object(self.heap, value, true)?;
+                if text.is_ascii() { text } else { text.chars().map(escape).collect() }
+            }
             (Kind::Range, _) => match self.heap.get_range(value)? {
                 range if range.step == 1 => format!("range({}, {})", range.start, range.stop),
                 range => format!("range({}, {}, {})", range.start, range.stop, range.step),
             },
             _ => match self.heap.get_name_of_type(value) {
-                Some(name) if value.has_tag(Kind::ExceptionClass) && ExceptionClass::from_name(name).is_none() => {
-                    format!("<class '__main__.{name}'>")
-                }
+                Some(name) if value.has_tag(Kind::ExceptionClass) => match ExceptionClass::get_qualified_name(value) {
+                    Some(qualified_name) => format!("<class '{qualified_name}'>"),
+                    None => format!("<class '__main__.{name}'>"),
+                },
                 Some(name) => format!("<class '{name}'>"),
                 // CPython's text for the remaining types contains a memory address.
                 None => format!("<{} object>", self.heap.get_type_name(value)),

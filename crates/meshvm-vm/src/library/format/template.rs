@@ -110,7 +110,7 @@ impl Formatter<'_> {
             Some(index) => self.heap.new_int(index)?,
             None => self.heap.new_str(key)?,
         };
-        crate::library::interim::get_item(self.heap, container, key)
+        crate::subscript::get_item(self.heap, container, key)
     }
 
     fn get_positional(&mut self, index: Option<i64>) -> Result<Value> {

@@ -3,8 +3,10 @@
 use super::arithmetic::{apply_arithmetic, divide_floats, divide_rounding_to_even};
 use super::parse::{ParseIntError, convert_to_ascii, parse_float, parse_int, parse_plain_digits};
 use crate::bytecode::BinaryOperator;
-use crate::fault::{Result, exception, new_overflow_error};
+use crate::fault::{Result, exception, new_overflow_error, unsupported};
 use crate::heap::Heap;
+use crate::library::decimal::{self, Rounding};
+use crate::library::extension::{self, SignChange};
 use crate::library::format::specification::Specification;
 use crate::library::format::{float, format_value_repr};
 use crate::native::{Arguments, Native};
@@ -41,13 +43,15 @@ pub(crate) fn truncate_real(heap: &Heap, value: Value) -> Result<Option<i64>> {
     match heap.get_number(value) {
         Some(Number::Int(int)) => Ok(Some(int)),
         Some(Number::Float(float)) => truncate_float(float).map(Some),
-        None => Ok(None),
+        None => {
+            decimal::is_decimal(heap, value).then(|| decimal::round_to_int(heap, value, Rounding::Down)).transpose()
+        }
     }
 }
 
 /// `float(value)` for a real number.
 pub(crate) fn convert_real(heap: &Heap, value: Value) -> Result<f64> {
-    heap.get_float(value)
+    if decimal::is_decimal(heap, value) { decimal::convert_to_float(heap, value) } else { heap.get_float(value) }
 }
 
 /// The content of a str or bytes that holds a number, with the digits of other scripts converted.
@@ -99,7 +103,7 @@ fn construct_float(heap: &mut Heap, &[source, ..]: &Arguments) -> Result<Value> 
                 return Err(exception!(ValueError, "could not convert string to float: {literal}"));
             }
         },
-        Kind::Int | Kind::Bool | Kind::Float | Kind::Extension => convert_real(heap, source)?,
+        _ if heap.get_number(source).is_some() || decimal::is_decimal(heap, source) => convert_real(heap, source)?,
         _ => {
             let name = heap.get_type_name(source);
             return Err(exception!(TypeError, "float() argument must be a string or a real number, not '{name}'"));
@@ -112,7 +116,8 @@ fn compute_absolute_value(heap: &mut Heap, &[value, ..]: &Arguments) -> Result<V
     match heap.get_number(value) {
         Some(Number::Int(int)) => heap.new_int(int.checked_abs().ok_or_else(new_overflow_error)?),
         Some(Number::Float(float)) => heap.new_float(float.abs()),
-        None => Err(exception!(TypeError, "bad operand type for abs(): '{}'", heap.get_type_name(value))),
+        None => extension::change_sign(heap, SignChange::Remove, value)?
+            .ok_or_else(|| exception!(TypeError, "bad operand type for abs(): '{}'", heap.get_type_name(value))),
     }
 }
 
@@ -130,6 +135,12 @@ fn round(heap: &mut Heap, &[value, digit_count, ..]: &Arguments) -> Result<Value
             let digit_count = digit_count.clamp(-400, 400);
             heap.charge(float::estimate_gas(float, digit_count.unsigned_abs() as usize))?;
             heap.new_float(round_float(float, digit_count)?)
+        }
+        (None, None) if decimal::is_decimal(heap, value) => {
+            heap.new_int(decimal::round_to_int(heap, value, Rounding::HalfEven)?)
+        }
+        (None, Some(digit_count)) if decimal::is_decimal(heap, value) => {
+            decimal::round_to_digits(heap, value, digit_count)
         }
         (None, _) => Err(exception!(TypeError, "type {} doesn't define __round__ method", heap.get_type_name(value))),
     }
@@ -166,6 +177,11 @@ fn get_operands(heap: &Heap, left: Value, right: Value, operation: &str) -> Resu
 
 fn divide_with_remainder(heap: &mut Heap, &[dividend, divisor, ..]: &Arguments) -> Result<Value> {
     heap.charge(10)?;
+    if let Some(remainder) = extension::apply_binary(heap, BinaryOperator::Modulo, dividend, divisor)?
+        && let Some(quotient) = extension::apply_binary(heap, BinaryOperator::FloorDivide, dividend, divisor)?
+    {
+        return heap.new_tuple(&[quotient, remainder]);
+    }
     let (quotient, remainder) = match get_operands(heap, dividend, divisor, "divmod()")? {
         (dividend @ Number::Int(_), divisor @ Number::Int(_)) => (
             apply_arithmetic(BinaryOperator::FloorDivide, dividend, divisor)?,
@@ -181,6 +197,12 @@ fn divide_with_remainder(heap: &mut Heap, &[dividend, divisor, ..]: &Arguments) 
 }
 
 fn raise_to_power(heap: &mut Heap, &[base, exponent, modulus, ..]: &Arguments) -> Result<Value> {
+    if decimal::is_decimal(heap, base) || decimal::is_decimal(heap, exponent) {
+        if !modulus.is_missing_or_none() {
+            return Err(unsupported!("pow() of a Decimal does not take a modulus"));
+        }
+        return crate::operators::apply_binary(heap, BinaryOperator::Power, false, base, exponent);
+    }
     let (base, exponent) = get_operands(heap, base, exponent, "** or pow()")?;
     if modulus.is_missing_or_none() {
         heap.charge(40)?;

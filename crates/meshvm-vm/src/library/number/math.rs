@@ -13,6 +13,7 @@ use super::summation::{ExactSum, compute_norm};
 use crate::bytecode::BinaryOperator;
 use crate::fault::{Fault, Result, exception, new_overflow_error};
 use crate::heap::Heap;
+use crate::library::decimal::{self, Rounding};
 use crate::native::{Arguments, Native};
 use crate::objects::Number;
 use crate::value::Value;
@@ -95,9 +96,9 @@ pub(crate) const NATIVES: &[Native] =
             heap.new_float(apply_checked(heap, [x], |[x]| libm::ldexp(x, exponent), new_range_error)?)
         }),
         Native::new("math.log", "x, base=, /", compute_logarithm),
-        Native::new("math.floor", "x, /", |heap, arguments| round_to_int(heap, arguments, f64::floor)),
-        Native::new("math.ceil", "x, /", |heap, arguments| round_to_int(heap, arguments, f64::ceil)),
-        Native::new("math.trunc", "x, /", |heap, arguments| round_to_int(heap, arguments, f64::trunc)),
+        Native::new("math.floor", "x, /", |heap, arguments| round_to_int(heap, arguments, f64::floor, Rounding::Floor)),
+        Native::new("math.ceil", "x, /", |heap, arguments| round_to_int(heap, arguments, f64::ceil, Rounding::Ceiling)),
+        Native::new("math.trunc", "x, /", |heap, arguments| round_to_int(heap, arguments, f64::trunc, Rounding::Down)),
         Native::new("math.isclose", "a, b, *, rel_tol=, abs_tol=", is_close),
         Native::new("math.fsum", "seq, /", sum_exactly),
         Native::new("math.prod", "iterable, /, *, start=", multiply_all),
@@ -197,9 +198,10 @@ fn compute_logarithm(heap: &mut Heap, &[x, base, ..]: &Arguments) -> Result<Valu
     )?)
 }
 
-fn round_to_int(heap: &mut Heap, &[x, ..]: &Arguments, round: fn(f64) -> f64) -> Result<Value> {
+fn round_to_int(heap: &mut Heap, &[x, ..]: &Arguments, round: fn(f64) -> f64, rounding: Rounding) -> Result<Value> {
     match heap.get_number(x) {
         Some(Number::Int(int)) => heap.new_int(int),
+        _ if decimal::is_decimal(heap, x) => heap.new_int(decimal::round_to_int(heap, x, rounding)?),
         _ => heap.new_int(truncate_float(round(heap.get_float(x)?))?),
     }
 }
@@ -243,7 +245,7 @@ fn multiply_all(heap: &mut Heap, &[iterable, start, ..]: &Arguments) -> Result<V
     let items = heap.collect_items(iterable)?;
     heap.charge(4 * items.len())?;
     items.into_iter().try_fold(start, |product, item| {
-        crate::library::interim::apply_binary(heap, BinaryOperator::Multiply, product, item)
+        crate::operators::apply_binary(heap, BinaryOperator::Multiply, false, product, item)
     })
 }
 

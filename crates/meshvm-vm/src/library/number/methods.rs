@@ -73,13 +73,20 @@ fn convert_bytes_to_int(heap: &mut Heap, &[source, byte_order, signed, ..]: &Arg
     heap.new_int(int.ok_or_else(new_overflow_error)?)
 }
 
-fn convert_float_to_ratio(heap: &mut Heap, &[float, ..]: &Arguments) -> Result<Value> {
-    let (mut numerator, mut denominator) = (heap.get_float(float)?, 1_i64);
-    if numerator.is_nan() {
-        return Err(exception!(ValueError, "cannot convert NaN to integer ratio"));
-    } else if numerator.is_infinite() {
-        return Err(exception!(OverflowError, "cannot convert Infinity to integer ratio"));
+/// Fails unless `value` is a ratio of two integers.
+pub(crate) fn require_finite_ratio(value: f64) -> Result<f64> {
+    if value.is_nan() {
+        Err(exception!(ValueError, "cannot convert NaN to integer ratio"))
+    } else if value.is_infinite() {
+        Err(exception!(OverflowError, "cannot convert Infinity to integer ratio"))
+    } else {
+        Ok(value)
     }
+}
+
+fn convert_float_to_ratio(heap: &mut Heap, &[float, ..]: &Arguments) -> Result<Value> {
+    let (mut numerator, mut denominator) = (require_finite_ratio(heap.get_float(float)?)?, 1_i64);
+
     heap.charge(100)?;
     while numerator.fract() != 0.0 {
         (numerator, denominator) = (2.0 * numerator, denominator.checked_mul(2).ok_or_else(new_overflow_error)?);

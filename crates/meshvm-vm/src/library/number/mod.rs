@@ -8,4 +8,4 @@ pub(super) mod parse;
 mod summation;
 
 pub(crate) use arithmetic::apply_arithmetic;
-pub(super) use arithmetic::divide_rounding_to_even;
+pub(super) use arithmetic::{divide_rounding_to_even, divide_rounding_to_float};

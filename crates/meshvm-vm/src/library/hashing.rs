@@ -1,0 +1,77 @@
+//! The `hashlib` module. A hash object is `[type, algorithm index, message]`: it keeps the bytes it was given, so that
+//! the state format does not depend on the internal state of a hasher.
+
+use sha2::Digest;
+
+use super::text::encoding::format_byte;
+use crate::fault::{Result, exception, new_corruption_error, unsupported};
+use crate::heap::Heap;
+use crate::native::{Arguments, Native, get_builtin_value};
+use crate::value::{Kind, Value};
+
+pub(super) const HASH_TYPE: Value = get_builtin_value("_hashlib.HASH");
+const MESSAGE_FIELD: usize = 2;
+
+struct Algorithm {
+    name: &'static str,
+    compute_digest: fn(&[u8]) -> Vec<u8>,
+}
+
+/// The indexes are part of the state format.
+const ALGORITHMS: [Algorithm; 4] = [
+    Algorithm { name: "md5", compute_digest: |message| md5::Md5::digest(message).to_vec() },
+    Algorithm { name: "sha1", compute_digest: |message| sha1::Sha1::digest(message).to_vec() },
+    Algorithm { name: "sha256", compute_digest: |message| sha2::Sha256::digest(message).to_vec() },
+    Algorithm { name: "sha512", compute_digest: |message| sha2::Sha512::digest(message).to_vec() },
+];
+
+const PARAMETERS: &str = "string=, *, usedforsecurity=";
+
+pub(super) const NATIVES: &[Native] = &[
+    Native::new("hashlib.md5", PARAMETERS, |heap, &[message, ..]| new_hash(heap, "md5", message)),
+    Native::new("hashlib.sha1", PARAMETERS, |heap, &[message, ..]| new_hash(heap, "sha1", message)),
+    Native::new("hashlib.sha256", PARAMETERS, |heap, &[message, ..]| new_hash(heap, "sha256", message)),
+    Native::new("hashlib.sha512", PARAMETERS, |heap, &[message, ..]| new_hash(heap, "sha512", message)),
+    Native::new("hashlib.new", "name, data=, *, usedforsecurity=", |heap, &[name, message, ..]| {
+        new_hash(heap, &heap.get_str(name)?.to_ascii_lowercase(), message)
+    }),
+    Native::new("_hashlib.HASH.update", "self, obj, /", update),
+    Native::new("_hashlib.HASH.copy", "self, /", |heap, &[hash, ..]| {
+        heap.new_object(Kind::Extension, &heap.read_fields::<3>(hash)?)
+    }),
+    Native::new("_hashlib.HASH.digest", "self, /", |heap, &[hash, ..]| heap.new_bytes(&compute_digest(heap, hash)?)),
+    Native::new("_hashlib.HASH.hexdigest", "self, /", |heap, &[hash, ..]| {
+        heap.new_str(&compute_digest(heap, hash)?.into_iter().flat_map(format_byte).collect::<String>())
+    }),
+];
+
+fn check_message(message: Value) -> Result<Value> {
+    match message.kind() {
+        Kind::Bytes => Ok(message),
+        Kind::Unbound => Ok(Value::EMPTY_STR.with_kind(Kind::Bytes)),
+        Kind::Str => Err(exception!(TypeError, "Strings must be encoded before hashing")),
+        _ => Err(exception!(TypeError, "object supporting the buffer API required")),
+    }
+}
+
+fn new_hash(heap: &mut Heap, name: &str, message: Value) -> Result<Value> {
+    let index = ALGORITHMS.iter().position(|algorithm| algorithm.name == name);
+    let index =
+        index.ok_or_else(|| unsupported!("the hash '{name:.40}' is not supported: use md5, sha1, sha256 or sha512"))?;
+    heap.new_object(Kind::Extension, &[HASH_TYPE, Value::from_usize(index), check_message(message)?])
+}
+
+fn update(heap: &mut Heap, &[hash, addition, ..]: &Arguments) -> Result<Value> {
+    let [_, _, message] = heap.read_fields(hash)?;
+    let message = heap.concatenate_text(Kind::Bytes, &[message, check_message(addition)?])?;
+    heap.store_field(hash, MESSAGE_FIELD, message)?;
+    Ok(Value::NONE)
+}
+
+fn compute_digest(heap: &Heap, hash: Value) -> Result<Vec<u8>> {
+    let [_, index, message] = heap.read_fields(hash)?;
+    let (algorithm, message) =
+        (ALGORITHMS.get(index.to_usize()).ok_or_else(new_corruption_error)?, heap.get_bytes(message)?);
+    heap.charge(150 + message.len())?;
+    Ok((algorithm.compute_digest)(message))
+}

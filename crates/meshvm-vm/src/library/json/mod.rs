@@ -1,0 +1,75 @@
+//! The `json` module.
+
+mod diagnosis;
+mod encoder;
+
+use meshvm_document::DocumentError;
+
+use super::text::count_characters;
+use crate::fault::{Fault, Result, exception, new_overflow_error, unsupported};
+use crate::heap::Heap;
+use crate::native::{Arguments, Native};
+use crate::value::{Kind, Value};
+
+pub(super) const NATIVES: &[Native] = &[
+    Native::new("json.loads", "s, **options", parse),
+    Native::new(
+        "json.dumps",
+        "obj, *, skipkeys=, ensure_ascii=, allow_nan=, indent=, separators=, default=, sort_keys=, **options",
+        encoder::serialize,
+    ),
+];
+
+/// Refuses the keyword arguments that CPython accepts and this module does not.
+fn refuse_options(heap: &mut Heap, function_name: &str, options: Value) -> Result<()> {
+    match heap.collect_entries(options)?.first() {
+        Some((name, _)) => {
+            Err(unsupported!("the argument '{}' of {function_name} is not supported", heap.get_str(*name)?))
+        }
+        None => Ok(()),
+    }
+}
+
+fn parse(heap: &mut Heap, &[source, options, ..]: &Arguments) -> Result<Value> {
+    refuse_options(heap, "json.loads", options)?;
+    let json = match source.kind() {
+        Kind::Str => heap.get_bytes(source)?,
+        Kind::Bytes => {
+            let json = heap.get_bytes(source)?;
+            heap.charge_bytes(json.len())?;
+            if json.iter().take(2).any(|byte| *byte == 0) || str::from_utf8(json).is_err() {
+                return Err(unsupported!("json.loads takes bytes only in UTF-8: decode them first"));
+            }
+            json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
+        }
+        _ => {
+            return Err(exception!(
+                TypeError,
+                "the JSON object must be str, bytes or bytearray, not {}",
+                heap.get_type_name(source)
+            ));
+        }
+    };
+    heap.charge(60 + 3 * json.len())?;
+    let mut document = Vec::with_capacity(json.len());
+    meshvm_document::encode_json(json, &mut document).map_err(|error| convert_error(json, &error))?;
+    let span = heap.new_span(&document)?;
+    heap.decode_document(span)
+}
+
+#[cold]
+fn convert_error(json: &[u8], error: &DocumentError) -> Box<Fault> {
+    match (diagnosis::find_syntax_error(json), error) {
+        (Some((message, offset)), _) => {
+            let lines = json[..offset].rsplit(|byte| *byte == b'\n');
+            let (line, column) = (lines.clone().count(), lines.take(1).map(count_characters).sum::<usize>() + 1);
+            exception!(
+                JsonDecodeError,
+                "{message}: line {line} column {column} (char {})",
+                count_characters(&json[..offset])
+            )
+        }
+        (None, DocumentError::IntegerOutOfRange { .. }) => new_overflow_error(),
+        (None, _) => unsupported!("json.loads does not support this input: {error}"),
+    }
+}
