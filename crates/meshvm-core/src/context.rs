@@ -8,11 +8,12 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, NodeId, RequestError, Response, ShardId};
-use meshvm_vm::Machine;
+use meshvm_vm::{Machine, State};
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
 use crate::config::{Config, Identity};
+use crate::delegate::FetchPlan;
 use crate::io::{Effects, Log, LogPosition, LogReader, RequestId, StoreView, Timestamp};
 use crate::liveness::Liveness;
 use crate::memory::Memory;
@@ -21,7 +22,7 @@ use crate::metrics::Counters;
 use crate::modules::ModuleCache;
 use crate::routes::Routes;
 use crate::store::{Table, TableId};
-use crate::token::QueueKey;
+use crate::token::{FencingToken, QueueKey, measure_state};
 
 /// The size at which a batch of consensus messages is closed.
 const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
@@ -87,6 +88,8 @@ pub(crate) struct Context {
     pub receipts: BTreeMap<NodeId, Receipts>,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<Body>,
+    /// From the leaders to the node's delegate.
+    pub fetch_plans: Vec<FetchPlan>,
     pub snapshot_download_count: usize,
     consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
     effects: Effects,
@@ -113,6 +116,7 @@ impl Context {
             congested_queues: FxHashMap::default(),
             receipts: BTreeMap::new(),
             local_messages: VecDeque::new(),
+            fetch_plans: Vec::new(),
             snapshot_download_count: 0,
             consensus_batches: BTreeMap::new(),
             effects: Effects::default(),
@@ -165,6 +169,23 @@ impl Context {
     /// Sends `message` to the presumed leader of `shard`, and looks for another leader if that node stays silent.
     pub(crate) fn send_to_leader(&mut self, shard: ShardId, message: CustodyMessage) {
         self.route(shard, Body::Custody(shard, message));
+    }
+
+    /// Offers a transfer, and returns `false` if its queue is congested and only the token was sent.
+    pub(crate) fn offer(&mut self, destination: ShardId, token: FencingToken, state: &State) -> bool {
+        let has_room = !self.congested_queues.contains_key(&token.transfer.queue);
+        if has_room {
+            self.send_state(destination, token, state.clone());
+        } else {
+            self.send_to_leader(destination, CustodyMessage::Probe(vec![token]));
+        }
+        has_room
+    }
+
+    pub(crate) fn send_state(&mut self, destination: ShardId, token: FencingToken, state: State) {
+        self.counters.states_sent += 1;
+        self.counters.state_bytes_sent += measure_state(&state) as u64;
+        self.send_to_leader(destination, CustodyMessage::Offer(token, state));
     }
 
     pub(crate) fn request_payload(&mut self, shard: ShardId, payload: PayloadId, reply_to: ShardId) {

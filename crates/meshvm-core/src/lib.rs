@@ -10,11 +10,14 @@
 //! | `replication` | Raft groups on the shared log, elections, rejoining after a start, snapshots. |
 //! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild. |
 //! | `replica` | Joins the four for one shard. |
+//! | `stop` | Runs one stop and builds its record. |
+//! | `planner`, `delegate` | Choose between moving a state and fetching a partition, and carry out a fetch. |
 //! | `node` | Dispatches inputs to replicas and schedules their work. |
 
 mod checkpoint;
 mod config;
 mod context;
+mod delegate;
 mod error;
 mod io;
 mod leader;
@@ -24,11 +27,13 @@ mod message;
 mod metrics;
 mod modules;
 mod node;
+mod planner;
 mod recovery;
 mod replica;
 mod replication;
 mod routes;
 mod state;
+mod stop;
 mod store;
 mod token;
 

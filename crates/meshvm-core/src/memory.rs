@@ -71,6 +71,8 @@ pub(crate) struct Memory {
     pub moving_ghosts: Pool,
     /// Ghosts of transfers to a congested or silent destination.
     pub waiting_ghosts: Pool,
+    /// States that this node holds as a delegate.
+    pub delegated_states: Pool,
     pub rebuilds: Pool,
     /// Inputs of queued launches, which would otherwise be read back from the log.
     pub launch_inputs: Pool,
@@ -97,6 +99,7 @@ impl Memory {
             uncommitted_requests: Pool::new(share(16)),
             moving_ghosts: Pool::new(share(8)),
             waiting_ghosts: Pool::new(share(6)),
+            delegated_states: Pool::new(share(6)),
             rebuilds: Pool::new(share(32)),
             launch_inputs: Pool::new(share(16)),
             start_limit: share(8),
@@ -107,7 +110,8 @@ impl Memory {
     }
 
     pub(crate) fn can_start_program(&self) -> bool {
-        self.inbox.used() + self.uncommitted_stops.used() + self.moving_ghosts.used() < self.start_limit
+        let pools = [&self.inbox, &self.uncommitted_stops, &self.moving_ghosts, &self.delegated_states];
+        pools.into_iter().map(Pool::used).sum::<usize>() < self.start_limit
     }
 
     pub(crate) fn can_request_state(&self) -> bool {

@@ -5,6 +5,7 @@ use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
 use meshvm_vm::State;
 use serde::{Deserialize, Serialize};
 
+use crate::leader::{CopyVersion, FetchedStop};
 use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::store::LinkId;
 use crate::token::{FencingToken, QueueKey, TransferId, measure_state};
@@ -42,6 +43,17 @@ pub(crate) enum Body {
     Receipts {
         acknowledgements: Vec<Acknowledgement>,
         congested_queues: Vec<QueueKey>,
+    },
+    /// To the node that offered the transfer `id`: `destination` has room for its state now.
+    StateRequest {
+        destination: ShardId,
+        id: TransferId,
+    },
+    /// From the leader of `shard` to the delegate that holds the transfer `id`.
+    Fetch {
+        shard: ShardId,
+        id: TransferId,
+        message: FetchMessage,
     },
     FindLeader(ShardId),
     /// Answers `FindLeader`, a misdirected message or a fenced offer.
@@ -82,17 +94,35 @@ pub(crate) enum CustodyMessage {
     Offer(FencingToken, State),
     /// Offers without state, all from one source shard and epoch.
     Probe(Vec<FencingToken>),
-    /// The receiver has room for the state of this transfer.
-    StateRequest {
-        destination: ShardId,
-        sequence: u64,
+    /// Asks for a copy of `partition`, unless it is larger than `bytes_max`.
+    FetchRequest {
+        token: FencingToken,
+        partition: String,
+        bytes_max: usize,
     },
+    FetchedStop(Box<FetchedStop>),
     PayloadResponse {
         payload: PayloadId,
         data: Bytes,
     },
     /// A later checkpoint is committed, so this link and its predecessors are garbage.
     DropLink(LinkId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FetchMessage {
+    Records {
+        version: CopyVersion,
+        records: Bytes,
+    },
+    TooLarge,
+    /// Another stop uses the partition, or has changed it.
+    Conflict,
+    /// The delegate's stop is committed, and this is its outbound transfer.
+    Committed {
+        destination: ShardId,
+        token: FencingToken,
+    },
 }
 
 /// Names committed data that another shard may read.
@@ -137,6 +167,10 @@ impl PeerMessage {
                 Body::Custody(_, CustodyMessage::Probe(tokens)) => tokens.len() * ITEM_BYTES,
                 Body::Custody(_, CustodyMessage::PayloadResponse { data, .. }) => data.len(),
                 Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
+                Body::Custody(_, CustodyMessage::FetchedStop(fetched)) => {
+                    fetched.stop.link.len() + fetched.writes.len()
+                }
+                Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
                 _ => 0,
             }
@@ -148,7 +182,10 @@ impl PeerMessage {
             Body::Consensus { .. } => "consensus",
             Body::Custody(_, CustodyMessage::Offer(..)) => "offer",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
-            Body::Custody(_, CustodyMessage::StateRequest { .. }) => "state_request",
+            Body::StateRequest { .. } => "state_request",
+            Body::Custody(_, CustodyMessage::FetchRequest { .. }) => "fetch_request",
+            Body::Custody(_, CustodyMessage::FetchedStop(_)) => "fetched_stop",
+            Body::Fetch { .. } => "fetch_answer",
             Body::PayloadRequest { .. } => "payload_request",
             Body::Custody(_, CustodyMessage::PayloadResponse { .. }) => "payload_response",
             Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",

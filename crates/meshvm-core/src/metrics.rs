@@ -19,7 +19,7 @@ macro_rules! define_counters {
 
 define_counters! {
     programs_launched,
-    /// Stops on a partition that this node executed and saw committed.
+    /// Stops on a partition that this node proposed and saw committed.
     stops_committed,
     results_committed,
     entries_proposed,
@@ -32,6 +32,11 @@ define_counters! {
     states_requested,
     states_rebuilt,
     ghosts_evicted,
+    fetches_started,
+    /// Fetches that became moves.
+    fetches_abandoned,
+    /// The part of `stops_committed` that a delegate executed.
+    fetched_stops_committed,
     tokens_probed,
     /// Outbox entries that this node took over as a new leader.
     transfers_revived,

@@ -6,6 +6,8 @@ use meshvm_protocol::{Budget, JobDefinition, JobNumber};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
+use crate::planner::Planner;
+
 const JOB_COUNT_MAX: usize = 1024;
 const ENCODED_BYTES_MAX: usize = 4 << 20;
 
@@ -17,6 +19,7 @@ pub(crate) struct LoadedJob {
 
 struct CachedJob {
     job: LoadedJob,
+    planner: Planner,
     encoded_bytes: usize,
     last_use: u64,
 }
@@ -36,6 +39,10 @@ impl ModuleCache {
         Some(cached.job.clone())
     }
 
+    pub(crate) fn get_planner(&mut self, number: JobNumber) -> Option<&mut Planner> {
+        self.jobs.get_mut(&number).map(|cached| &mut cached.planner)
+    }
+
     pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
         let job = LoadedJob { module: Arc::new(Module::load(&definition.module)?), budget: definition.budget };
         self.remove(number);
@@ -46,7 +53,15 @@ impl ModuleCache {
         }
         let encoded_bytes = definition.module.len();
         self.encoded_bytes += encoded_bytes;
-        self.jobs.insert(number, CachedJob { job: job.clone(), encoded_bytes, last_use: self.use_count });
+        self.jobs.insert(
+            number,
+            CachedJob {
+                job: job.clone(),
+                planner: Planner::new(definition.placement),
+                encoded_bytes,
+                last_use: self.use_count,
+            },
+        );
         Ok(job)
     }
 

@@ -7,6 +7,7 @@ use meshvm_protocol::{NodeId, NodeStatus, Request, RequestError, Response, Shard
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
+use crate::delegate::Delegate;
 use crate::error::FatalError;
 use crate::io::{Effects, Input, RequestId, Timestamp};
 use crate::message::Body;
@@ -22,6 +23,7 @@ const STEP_GAS: u64 = 400_000;
 pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
     checkpointer: Checkpointer,
+    delegate: Delegate,
     context: Context,
     /// What the last step asked the driver for.
     deadline: Timestamp,
@@ -37,6 +39,7 @@ impl Node {
         Self {
             replicas,
             checkpointer,
+            delegate: Delegate::default(),
             context,
             deadline: now,
             next_tick: now,
@@ -83,6 +86,9 @@ impl Node {
             replica.advance(&mut self.context)?;
         }
         let context = &mut self.context;
+        for plan in std::mem::take(&mut context.fetch_plans) {
+            self.delegate.begin_fetch(plan, context);
+        }
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
             effects.checkpoint = Some(checkpoint);
         }
@@ -102,7 +108,10 @@ impl Node {
         let (context, memory) = (&self.context, &self.context.memory);
         let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
         let gauges = [
-            ("ghost_bytes", (memory.moving_ghosts.used() + memory.waiting_ghosts.used()) as u64),
+            (
+                "ghost_bytes",
+                (memory.moving_ghosts.used() + memory.waiting_ghosts.used() + memory.delegated_states.used()) as u64,
+            ),
             ("inbox_bytes", (memory.inbox.used() + memory.requested_states.used()) as u64),
             ("uncommitted_bytes", (memory.uncommitted_stops.used() + memory.uncommitted_requests.used()) as u64),
             ("suspended_stop_bytes", memory.suspended_stops.used() as u64),
@@ -176,6 +185,7 @@ impl Node {
             }
             Body::Receipts { acknowledgements, congested_queues } => {
                 for acknowledgement in acknowledgements {
+                    self.delegate.acknowledge(acknowledgement.destination, acknowledgement.id);
                     if let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&acknowledgement.id.source) {
                         leader.handle_acknowledgement(acknowledgement, context.now);
                     }
@@ -183,6 +193,14 @@ impl Node {
                 let expiry = context.now + CONGESTION_DURATION;
                 context.congested_queues.extend(congested_queues.into_iter().map(|queue| (queue, expiry)));
             }
+            Body::StateRequest { destination, id } => {
+                if !self.delegate.resend_state(destination, id, context)
+                    && let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&id.source)
+                {
+                    leader.handle_state_request(destination, id.sequence, context);
+                }
+            }
+            Body::Fetch { shard, id, message } => self.delegate.handle_message(shard, id, message, context)?,
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
                     context.send(sender, replica.create_redirect(context));
@@ -237,6 +255,7 @@ impl Node {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
+            self.delegate.expire(now);
         }
         for shard in context.routes.poll_watches(&context.map, now) {
             for node in context.map.get_replicas(shard).to_vec() {

@@ -1,6 +1,6 @@
 //! The names of programs and transfers, and the fencing token.
 
-use meshvm_protocol::{Epoch, JobNumber, ShardId, Status};
+use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId, Status};
 use meshvm_vm::State;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -71,8 +71,10 @@ pub(crate) struct Transfer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FencingToken {
     pub id: TransferId,
-    /// The epoch of the leader that makes this offer.
+    /// The epoch of the leader that issued the token.
     pub source_epoch: Epoch,
+    /// That leader. The sender of the token may be its delegate.
+    pub custodian: NodeId,
     pub transfer: Transfer,
 }
 

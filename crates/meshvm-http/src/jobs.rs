@@ -84,7 +84,7 @@ fn prepare_run(body: &[u8]) -> Result<(JobDefinition, Inputs, RunOptions), ApiEr
         serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let defaults = Budget::default();
     let budget = Budget { gas: gas.unwrap_or(defaults.gas), hops: max_hops.unwrap_or(defaults.hops) };
-    let definition = JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget };
+    let definition = JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement: Default::default() };
     let inputs = Inputs::from_json(inputs.into_iter().map(|row| (row.id, row.input.get())))?;
     Ok((definition, inputs, RunOptions { job_id, is_detached: true, rate }))
 }

@@ -22,6 +22,20 @@ pub struct JobDefinition {
     /// The output of `meshvm_compiler::compile`.
     pub module: Bytes,
     pub budget: Budget,
+    pub placement: Placement,
+}
+
+/// Where a stop runs. Results, gas and hop counts are the same for each choice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// Whichever is estimated to be cheaper, hop by hop.
+    #[default]
+    Auto,
+    /// The state moves to the partition.
+    Move,
+    /// The partition is copied to the state, unless it is contended or above 4 MiB, or the stop is long.
+    Fetch,
 }
 
 /// A job's entry in the catalog of the metadata shard.
@@ -31,7 +45,7 @@ pub struct JobRecord {
     pub name: String,
     pub number: JobNumber,
     pub phase: JobPhase,
-    /// A hash of the module and the budget.
+    /// A hash of the `JobDefinition`.
     pub definition_hash: u128,
     /// The client's hash of the definition and all inputs, with which it recognizes an interrupted job.
     pub fingerprint: Option<u128>,

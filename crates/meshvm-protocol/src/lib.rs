@@ -10,7 +10,8 @@ mod status;
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, REPLICA_COUNT};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
-    INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, Launch, NAME_BYTES_MAX, ProgramResult,
+    INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, Launch, NAME_BYTES_MAX, Placement,
+    ProgramResult,
 };
 pub use meshvm_vm::{
     Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status, TracebackFrame, Usage,

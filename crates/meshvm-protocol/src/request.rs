@@ -116,7 +116,7 @@ pub enum RequestError {
     JobNotFound(String),
     #[error("the job was deleted, and its id cannot be used again")]
     JobDeleted,
-    #[error("job {0:?} already exists with another program or budget")]
+    #[error("job {0:?} already exists with another program, budget or placement")]
     JobConflict(String),
     #[error("program {0:?} was already launched in this job with another input")]
     LaunchConflict(String),

@@ -6,16 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshvm_protocol::{
-    INPUT_BYTES_MAX, JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, Usage, unpack,
-};
-use meshvm_vm::{Machine, Step, read_summary};
+use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, Usage};
+use meshvm_vm::read_summary;
 use rustc_hash::FxHashMap;
 
 use super::Leader;
-use super::host::StopHost;
 use super::inbox::{Arrival, Origin};
-use super::stop_record::Ending;
+use super::proposals::Inbound;
 use crate::context::Context;
 use crate::error::{Result, decode};
 use crate::io::Timestamp;
@@ -23,23 +20,18 @@ use crate::memory::Reservation;
 use crate::message::PayloadId;
 use crate::modules::LoadedJob;
 use crate::state::Shard;
-use crate::store::{Key, Memtable, keys};
+use crate::stop::{Ending, RunningStop};
+use crate::store::{Memtable, keys};
 use crate::token::{QueueKey, TransferKind};
 
 /// The work of a stop outside the interpreter, in gas.
 const STOP_OVERHEAD_GAS: u64 = 4000;
-/// A machine that has grown beyond this is freed instead of reused.
-const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
 const MODULE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MODULE_RETRY_COUNT_MAX: u32 = 10;
 
 struct Execution {
     arrival: Arrival,
-    machine: Box<Machine>,
-    partition_prefix: Key,
-    writes: Memtable,
-    /// The gas that the program had used at the start of the stop.
-    initial_gas: u64,
+    stop: RunningStop,
     /// Held while the execution is suspended.
     reservation: Option<Reservation>,
 }
@@ -83,28 +75,26 @@ impl Leader {
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
         let Some(arrival) = self.inbox.take_next() else { return Ok(0) };
         let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
-        if let Origin::Transfer { token, custodian } = arrival.origin
+        if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind
         {
-            self.propose_result(token, custodian, status, &arrival.state.image, context);
+            self.propose_result(Inbound { id: token.id, holder }, program, status, &arrival.state.image, context);
         } else if self.job_flags.is_cancelled(program.job) {
             let ending = create_ending(Status::Cancelled, None, &arrival);
-            self.propose_stop(arrival, Memtable::default(), ending, context);
+            self.propose_ending(arrival, Memtable::default(), ending, context);
         } else if let Some(job) = self.find_job(program.job, shard, context)? {
-            let mut machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
-            match load_machine(&mut machine, &job, &arrival) {
-                Ok((partition_prefix, initial_gas)) => {
-                    let writes = Memtable::default();
-                    let execution =
-                        Execution { arrival, machine, partition_prefix, writes, initial_gas, reservation: None };
-                    return self.run_slice(execution, shard, context);
-                }
+            let stop = match arrival.origin {
+                Origin::Launch(_) => RunningStop::start(&job, &arrival.state.input, context),
+                Origin::Transfer { .. } => RunningStop::resume(&job, &arrival.state, context),
+            };
+            match stop {
+                Ok(stop) => return self.run_slice(Execution { arrival, stop, reservation: None }, shard, context),
                 Err(message) => {
                     let type_name = "InvalidState".to_owned();
                     let error =
                         ProgramError { type_name, message, traceback: Vec::new(), limit: None, partition: None };
                     let ending = create_ending(Status::Failed, Some(error), &arrival);
-                    self.propose_stop(arrival, Memtable::default(), ending, context);
+                    self.propose_ending(arrival, Memtable::default(), ending, context);
                 }
             }
         } else {
@@ -128,41 +118,20 @@ impl Leader {
     }
 
     fn run_slice(&mut self, mut execution: Execution, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let (step, failure) = {
-            let (partition_prefix, writes) = (&execution.partition_prefix[..], &mut execution.writes);
-            let mut host = StopHost { reader: self.proposals.read(shard), partition_prefix, writes, failure: None };
-            (execution.machine.run(&mut host, context.config.slice_gas), host.failure)
+        let Some(ending) = execution.stop.run_slice(self.proposals.read(shard), context)? else {
+            self.suspend(execution, context);
+            return Ok(STOP_OVERHEAD_GAS + context.config.slice_gas);
         };
-        failure.map_or(Ok(()), Err)?;
-        let (ending, gas_used) = match step {
-            Step::Yielded => {
-                self.suspend(execution, context);
-                return Ok(STOP_OVERHEAD_GAS + context.config.slice_gas);
-            }
-            Step::Hopped(state) => {
-                let summary = read_summary(&state.image).expect("the VM reads the image that it wrote");
-                let destination = context.map.locate_partition(summary.partition);
-                let (queue, gas_used) = (QueueKey::hash(summary.partition.as_bytes()), summary.usage.gas_used);
-                (Ending::Hopped { state, destination, queue }, gas_used)
-            }
-            Step::Finished(outcome) => {
-                let gas_used = outcome.usage.gas_used;
-                (Ending::Finished(outcome), gas_used)
-            }
-        };
-        let Execution { arrival, machine, writes, initial_gas, .. } = execution;
-        if machine.memory_bytes() <= SPARE_MACHINE_BYTES_MAX {
-            context.spare_machine = Some(machine);
-        }
+        let Execution { arrival, stop, .. } = execution;
+        let gas = ending.get_gas_used().saturating_sub(stop.initial_gas);
         self.inbox.release(arrival.get_queue_key());
-        let state_bytes = self.propose_stop(arrival, writes, ending, context);
-        Ok(STOP_OVERHEAD_GAS + gas_used.saturating_sub(initial_gas) + state_bytes as u64 / 8)
+        let image_bytes = self.propose_ending(arrival, stop.into_writes(context), ending, context);
+        Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)
     }
 
     fn suspend(&mut self, mut execution: Execution, context: &Context) {
         execution.reservation = None;
-        let bytes = size_of::<Machine>() + execution.machine.memory_bytes() + execution.writes.memory_bytes();
-        execution.reservation = context.memory.suspended_stops.try_reserve(bytes);
+        execution.reservation = context.memory.suspended_stops.try_reserve(execution.stop.memory_bytes());
         if execution.reservation.is_some() {
             self.executor.suspended.push_back(execution);
         } else {
@@ -177,11 +146,12 @@ impl Leader {
         self.inbox.enqueue(arrival);
     }
 
-    /// Restarts the long stop, if any, that holds `partition`, because its records are about to change.
+    /// Voids the long stop or the fetch, if any, that has read `partition`, because its records are about to change.
     pub(super) fn interrupt_partition(&mut self, partition: &str) {
+        let queue = QueueKey::hash(partition.as_bytes());
+        self.fetches.invalidate(queue);
         let suspended = &mut self.executor.suspended;
-        let holds_partition =
-            |execution: &Execution| execution.arrival.get_queue_key() == QueueKey::hash(partition.as_bytes());
+        let holds_partition = |execution: &Execution| execution.arrival.get_queue_key() == queue;
         if let Some(execution) = suspended.iter().position(holds_partition).and_then(|index| suspended.remove(index)) {
             self.requeue(execution.arrival);
         }
@@ -243,17 +213,4 @@ fn load_job(number: JobNumber, definition: &[u8], context: &mut Context) -> Opti
     let job =
         definition.and_then(|definition| context.modules.load(number, &definition).map_err(|error| error.to_string()));
     job.inspect_err(|error| tracing::error!(job = %number, %error, "cannot load the job's module")).ok()
-}
-
-/// Returns the prefix of the stop's records and the gas used so far, or why the state is unusable.
-fn load_machine(machine: &mut Machine, job: &LoadedJob, arrival: &Arrival) -> Result<(Key, u64), String> {
-    if let Origin::Launch(_) = arrival.origin {
-        let input = unpack(&arrival.state.input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
-        machine.start(&job.module, job.budget, input).map_err(|error| error.to_string())?;
-        // The VM refuses data access before the first hop, so the prefix is not used.
-        return Ok((keys::record("", ""), 0));
-    }
-    machine.resume(&job.module, job.budget, &arrival.state).map_err(|error| error.to_string())?;
-    let summary = read_summary(&arrival.state.image).map_err(|error| error.to_string())?;
-    Ok((keys::record(summary.partition, ""), summary.usage.gas_used))
 }

@@ -8,14 +8,14 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meshvm_protocol::{NodeId, ShardId};
+use meshvm_protocol::{Epoch, NodeId, ShardId};
 use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
-use crate::message::{Body, CustodyMessage};
+use crate::message::Body;
 use crate::token::{FencingToken, ProgramKey, QueueKey, TransferId, measure_state};
 
 /// After this, the room that was set aside for a requested state is released. The custodian will probe again.
@@ -29,7 +29,7 @@ pub(super) enum Origin {
     Launch(ProgramKey),
     Transfer {
         token: FencingToken,
-        custodian: NodeId,
+        holder: NodeId,
     },
 }
 
@@ -74,7 +74,9 @@ enum Progress {
 }
 
 struct Admission {
-    custodian: NodeId,
+    /// The node that has the state: the custodian or its delegate.
+    holder: NodeId,
+    source_epoch: Epoch,
     queue: QueueKey,
     state_bytes: usize,
     progress: Progress,
@@ -114,25 +116,22 @@ impl Inbox {
         !self.request_deadlines.is_empty() || !self.starved.is_empty()
     }
 
-    pub(super) fn list_custodians(&self) -> BTreeSet<NodeId> {
-        self.admissions.values().map(|admission| admission.custodian).collect()
+    pub(super) fn list_holders(&self) -> BTreeSet<NodeId> {
+        self.admissions.values().map(|admission| admission.holder).collect()
     }
 
     /// Handles an offer whose token is valid and unconsumed.
-    pub(super) fn admit(
-        &mut self,
-        token: FencingToken,
-        state: Option<State>,
-        custodian: NodeId,
-        context: &mut Context,
-    ) {
+    pub(super) fn admit(&mut self, token: FencingToken, state: Option<State>, holder: NodeId, context: &mut Context) {
         let (key, state_bytes) = (token.transfer.queue, token.transfer.state_bytes as usize);
         let ready_bytes = self.queues.get(&key).map_or(0, |queue| queue.ready_bytes);
         let mut has_room = context.memory.inbox.has_room() && ready_bytes < context.memory.partition_limit;
         let mut is_known = false;
         if let Some(admission) = self.admissions.get_mut(&token.id) {
-            let has_moved = admission.custodian != custodian;
-            admission.custodian = custodian;
+            // A custodian's probe does not displace its delegate, which has the state.
+            let has_moved = admission.source_epoch != token.source_epoch;
+            if has_moved || holder != token.custodian {
+                (admission.holder, admission.source_epoch) = (holder, token.source_epoch);
+            }
             match admission.progress {
                 Progress::Admitted => {
                     context.counters.duplicate_offers += 1;
@@ -147,13 +146,13 @@ impl Inbox {
         }
         let progress = match state {
             Some(state) if has_room => {
-                self.enqueue(Arrival::new(Origin::Transfer { token, custodian }, state, context));
+                self.enqueue(Arrival::new(Origin::Transfer { token, holder }, state, context));
                 Progress::Admitted
             }
             _ => {
                 context.counters.states_deferred += u64::from(state.is_some());
                 if !has_room || self.queues.get(&key).is_some_and(|queue| queue.waiting.len() > 1) {
-                    context.receipts.entry(custodian).or_default().congested_queues.insert(key);
+                    context.receipts.entry(holder).or_default().congested_queues.insert(key);
                 }
                 // Beyond the limit the token is dropped, and the custodian's next probe brings it back.
                 let pool = &context.memory.waiting_tokens;
@@ -168,7 +167,27 @@ impl Inbox {
                 Progress::Waiting { _reservation: pool.reserve(ITEM_BYTES) }
             }
         };
-        self.admissions.insert(token.id, Admission { custodian, queue: key, state_bytes, progress });
+        self.admissions.insert(
+            token.id,
+            Admission { holder, source_epoch: token.source_epoch, queue: key, state_bytes, progress },
+        );
+    }
+
+    /// Admits a transfer whose stop has already run, at a delegate.
+    pub(super) fn admit_without_state(&mut self, token: FencingToken, holder: NodeId) {
+        self.forget(token.id);
+        let (source_epoch, queue) = (token.source_epoch, token.transfer.queue);
+        self.admissions
+            .insert(token.id, Admission { holder, source_epoch, queue, state_bytes: 0, progress: Progress::Admitted });
+    }
+
+    pub(super) fn is_admitted(&self, id: TransferId) -> bool {
+        self.admissions.get(&id).is_some_and(|admission| matches!(admission.progress, Progress::Admitted))
+    }
+
+    /// Whether a stop is queued or running under `key`.
+    pub(super) fn is_active(&self, key: QueueKey) -> bool {
+        self.queues.get(&key).is_some_and(|queue| queue.is_active)
     }
 
     pub(super) fn enqueue(&mut self, arrival: Arrival) {
@@ -211,16 +230,15 @@ impl Inbox {
         }
     }
 
-    /// Forgets a transfer that is committed or given up, and returns its latest custodian.
-    pub(super) fn forget(&mut self, id: TransferId) -> Option<NodeId> {
-        let admission = self.admissions.remove(&id)?;
-        if let Progress::Requested { .. } = admission.progress
+    /// Forgets a transfer that is committed or given up.
+    pub(super) fn forget(&mut self, id: TransferId) {
+        if let Some(admission) = self.admissions.remove(&id)
+            && let Progress::Requested { .. } = admission.progress
             && let Some(queue) = self.queues.get_mut(&admission.queue)
         {
             queue.requested_bytes -= admission.state_bytes;
             self.remove_if_unused(admission.queue);
         }
-        Some(admission.custodian)
     }
 
     /// Requests the states of waiting tokens, one per queue in turn, while there is room.
@@ -244,8 +262,7 @@ impl Inbox {
                     queue.requested_bytes += admission.state_bytes;
                     self.request_deadlines.push_back((deadline, id));
                     context.counters.states_requested += 1;
-                    let request = CustodyMessage::StateRequest { destination: shard, sequence: id.sequence };
-                    context.send(admission.custodian, Body::Custody(id.source, request));
+                    context.send(admission.holder, Body::StateRequest { destination: shard, id });
                 }
             }
             if queue.waiting.is_empty() {

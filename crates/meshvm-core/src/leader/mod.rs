@@ -9,7 +9,7 @@
 mod catalog;
 mod collector;
 mod executor;
-mod host;
+mod fetch;
 mod inbox;
 mod launcher;
 mod outbox;
@@ -23,6 +23,8 @@ use meshvm_protocol::{Epoch, NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
 use self::executor::Executor;
+use self::fetch::Fetches;
+pub(crate) use self::fetch::{CopyVersion, FetchedStop};
 use self::inbox::Inbox;
 use self::launcher::Launcher;
 use self::outbox::Outbox;
@@ -33,7 +35,7 @@ use self::results::ResultReaders;
 use crate::context::Context;
 use crate::error::{Result, decode};
 use crate::io::Timestamp;
-use crate::message::{Acknowledgement, Body, CustodyMessage, PayloadId};
+use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
 use crate::replication::Group;
 use crate::state::{Applied, Command, JobFlags, Shard};
 use crate::token::{FencingToken, hash_state};
@@ -43,6 +45,7 @@ pub(crate) struct Leader {
     pub epoch: Epoch,
     inbox: Inbox,
     executor: Executor,
+    fetches: Fetches,
     proposals: Proposals,
     outbox: Outbox,
     rebuilder: Rebuilder,
@@ -65,6 +68,7 @@ impl Leader {
             epoch,
             inbox: Inbox::default(),
             executor: Executor::default(),
+            fetches: Fetches::default(),
             proposals: Proposals::default(),
             outbox: Outbox::revive(shard, epoch, context),
             rebuilder: Rebuilder::new(shard.id),
@@ -92,8 +96,8 @@ impl Leader {
         for request in requests {
             context.refuse(request, RequestError::NotLeader { shard: self.shard, leader: successor });
         }
-        for custodian in self.inbox.list_custodians() {
-            context.send(custodian, Body::Redirect { shard: self.shard, epoch: self.epoch, leader: None });
+        for holder in self.inbox.list_holders() {
+            context.send(holder, Body::Redirect { shard: self.shard, epoch: self.epoch, leader: None });
         }
     }
 
@@ -136,9 +140,17 @@ impl Leader {
                     tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
                 }
             }
-            CustodyMessage::StateRequest { destination, sequence } => {
-                if !self.outbox.resend_state((destination, sequence), None, context) {
-                    self.rebuilder.enqueue((destination, sequence));
+            CustodyMessage::FetchRequest { token, partition, bytes_max } => {
+                if check_epoch(&[token], sender, context) {
+                    self.serve_fetch(token, &partition, bytes_max, sender, shard, context)?;
+                }
+            }
+            CustodyMessage::FetchedStop(fetched) => {
+                let token = fetched.token;
+                if check_epoch(&[token], sender, context) && !self.commit_fetched_stop(*fetched, sender, shard, context)
+                {
+                    context
+                        .send(sender, Body::Fetch { shard: shard.id, id: token.id, message: FetchMessage::Conflict });
                 }
             }
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
@@ -163,17 +175,23 @@ impl Leader {
         &mut self,
         token: FencingToken,
         state: Option<State>,
-        custodian: NodeId,
+        holder: NodeId,
         shard: &Shard,
         context: &mut Context,
     ) {
         if shard.ledger.is_consumed(token.id) {
             context.counters.duplicate_offers += 1;
-            self.acknowledge_inbound(Inbound { id: token.id, custodian }, context);
+            self.acknowledge_inbound(Inbound { id: token.id, holder }, context);
         } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
             context.counters.fenced_states += 1;
         } else {
-            self.inbox.admit(token, state, custodian, context);
+            self.inbox.admit(token, state, holder, context);
+        }
+    }
+
+    pub(crate) fn handle_state_request(&mut self, destination: ShardId, sequence: u64, context: &mut Context) {
+        if !self.outbox.resend_state((destination, sequence), None, context) {
+            self.rebuilder.enqueue((destination, sequence));
         }
     }
 
@@ -247,6 +265,7 @@ impl Leader {
 
     pub(crate) fn tick(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
         self.inbox.expire_requests(context.now);
+        self.fetches.expire(context.now);
         self.tick_executor(shard.id, context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
@@ -258,7 +277,7 @@ impl Leader {
 /// The data node's fence. Returns whether `tokens`, which share their source and epoch, come from the latest known
 /// leader of that source. If not, the sender is a zombie, and it is told so.
 fn check_epoch(tokens: &[FencingToken], sender: NodeId, context: &mut Context) -> bool {
-    let Some(&FencingToken { id, source_epoch, .. }) =
+    let Some(&FencingToken { id, source_epoch, custodian, .. }) =
         tokens.first().filter(|token| context.has_shard(token.id.source))
     else {
         return false;
@@ -270,7 +289,7 @@ fn check_epoch(tokens: &[FencingToken], sender: NodeId, context: &mut Context) -
         return false;
     }
     if source_epoch > known.epoch {
-        context.routes.learn_leader(id.source, source_epoch, sender, &context.map);
+        context.routes.learn_leader(id.source, source_epoch, custodian, &context.map);
     }
     true
 }

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use meshvm_protocol::{Epoch, ShardId};
+use meshvm_protocol::{Epoch, NodeId, ShardId};
 use meshvm_vm::State;
 
 use crate::context::Context;
+use crate::delegate::{FetchPlan, plan_fetch};
 use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::CustodyMessage;
@@ -18,6 +19,8 @@ use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(250);
+/// Longer, because a probe that overtakes the delegate costs a rebuild.
+const DELEGATE_PROBE_DELAY: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 const TOKENS_PER_PROBE_MAX: usize = 1024;
@@ -54,6 +57,7 @@ struct Outbound {
 pub(super) struct Outbox {
     shard: ShardId,
     epoch: Epoch,
+    node: NodeId,
     unacknowledged: BTreeMap<OutboxKey, Outbound>,
     next_scan: Timestamp,
     unlogged_acknowledgements: Vec<OutboxKey>,
@@ -74,6 +78,7 @@ impl Outbox {
         let mut outbox = Self {
             shard: shard.id,
             epoch,
+            node: context.node,
             unacknowledged,
             next_scan: context.now,
             unlogged_acknowledgements: Vec::new(),
@@ -92,26 +97,32 @@ impl Outbox {
     }
 
     fn create_token(&self, sequence: u64, transfer: Transfer) -> FencingToken {
-        FencingToken { id: TransferId { source: self.shard, sequence }, source_epoch: self.epoch, transfer }
+        FencingToken {
+            id: TransferId { source: self.shard, sequence },
+            source_epoch: self.epoch,
+            custodian: self.node,
+            transfer,
+        }
     }
 
-    /// Offers a transfer that has just been committed.
+    /// Hands on a transfer that has just been committed.
     pub(super) fn offer(&mut self, key: OutboxKey, transfer: Transfer, state: State, context: &mut Context) {
-        let is_congested = context.congested_queues.contains_key(&transfer.queue);
-        if is_congested {
-            context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
-        } else {
-            self.send_state(key, transfer, state.clone(), context);
+        let (destination, token) = (key.0, self.create_token(key.1, transfer));
+        if let Some(bytes_max) = plan_fetch(destination, &token, context) {
+            self.delegate(key, transfer, context);
+            return context.fetch_plans.push(FetchPlan { destination, token, state, bytes_max });
         }
-        let ghost = Ghost::try_keep(state, is_congested, context);
-        let probe_delay = if is_congested { PROBE_INTERVAL_MAX } else { FIRST_PROBE_DELAY };
+        let has_sent_state = context.offer(destination, token, &state);
+        let ghost = Ghost::try_keep(state, !has_sent_state, context);
+        let probe_delay = if has_sent_state { FIRST_PROBE_DELAY } else { PROBE_INTERVAL_MAX };
         self.unacknowledged.insert(key, Outbound { transfer, ghost, last_offer: context.now, probe_delay });
     }
 
-    fn send_state(&self, (destination, sequence): OutboxKey, transfer: Transfer, state: State, context: &mut Context) {
-        context.counters.states_sent += 1;
-        context.counters.state_bytes_sent += measure_state(&state) as u64;
-        context.send_to_leader(destination, CustodyMessage::Offer(self.create_token(sequence, transfer), state));
+    /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
+    pub(super) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
+        let outbound = Outbound { transfer, ghost: None, last_offer: context.now, probe_delay: DELEGATE_PROBE_DELAY };
+        self.unacknowledged.insert(key, outbound);
+        self.create_token(key.1, transfer)
     }
 
     /// Sends the state that the destination has requested. Returns `false` if it must be rebuilt first.
@@ -127,7 +138,7 @@ impl Outbox {
         };
         (outbound.last_offer, outbound.probe_delay) = (context.now, FIRST_PROBE_DELAY);
         let transfer = outbound.transfer;
-        self.send_state(key, transfer, state, context);
+        context.send_state(key.0, self.create_token(key.1, transfer), state);
         true
     }
 

@@ -11,7 +11,7 @@ use meshvm_vm::State;
 use crate::io::RequestId;
 use crate::memory::Reservation;
 use crate::state::{Command, EntryBuilder, Shard, encode_writes};
-use crate::store::{LinkId, Memtable, TableReader};
+use crate::store::{Memtable, TableReader};
 use crate::token::{Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.
@@ -23,16 +23,22 @@ const PIPELINE_DEPTH: usize = 2;
 #[derive(Clone, Copy)]
 pub(super) struct Inbound {
     pub id: TransferId,
-    pub custodian: NodeId,
+    pub holder: NodeId,
+}
+
+/// Who has the state that a stop produced.
+pub(super) enum Successor {
+    Local(State),
+    /// The holder of the stop's inbound transfer.
+    Delegate(Inbound),
 }
 
 pub(super) struct StopCompletion {
     pub inbound: Option<Inbound>,
     pub destination: ShardId,
     pub outbound: Transfer,
-    pub state: State,
-    /// The last link of the chain that this stop's checkpoint replaces, if it is worth collecting early.
-    pub superseded_link: Option<(ShardId, LinkId)>,
+    pub successor: Successor,
+    pub supersedes_chain: bool,
 }
 
 pub(super) enum Completion {

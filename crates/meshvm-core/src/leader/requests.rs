@@ -12,13 +12,13 @@ use meshvm_protocol::{
     RECORD_BYTES_MAX, Record, RecordQuery, RequestError, Response, ShardId, ShardRequest,
 };
 
-use super::host::scan_partition;
 use super::proposals::Completion;
 use super::{Leader, catalog};
 use crate::context::Context;
 use crate::error::{FatalError, decode, encode};
 use crate::io::RequestId;
 use crate::state::{Command, LaunchRecord, Shard, encode_writes};
+use crate::stop::scan_partition;
 use crate::store::{Memtable, keys};
 
 /// Keeps every log entry well below the size limit of a message.

@@ -83,9 +83,19 @@ pub(crate) struct LaunchRecord<'a> {
 pub(crate) fn encode_writes<'a>(writes: &Memtable, buffer: &'a mut Vec<u8>) -> Slice<'a> {
     buffer.clear();
     for (key, value) in writes.iter_from(&[]) {
-        encode_into(&(Slice(key), value.map(ValueRef::expect_inline).map(Slice)), buffer);
+        encode_write(key, value.map(ValueRef::expect_inline), buffer);
     }
     Slice(buffer)
+}
+
+pub(crate) fn encode_write(key: &[u8], value: Option<&[u8]>, buffer: &mut Vec<u8>) {
+    encode_into(&(Slice(key), value.map(Slice)), buffer);
+}
+
+pub(crate) fn decode_writes(writes: &[u8]) -> Result<Memtable> {
+    let mut memtable = Memtable::default();
+    apply_writes(Slice(writes), &mut memtable)?;
+    Ok(memtable)
 }
 
 pub(super) fn apply_writes(Slice(mut writes): Slice<'_>, memtable: &mut Memtable) -> Result<()> {

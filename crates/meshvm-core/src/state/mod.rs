@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::Applied;
-pub(crate) use command::{Command, EntryBuilder, LaunchRecord, StopRecord, encode_writes};
+pub(crate) use command::{Command, EntryBuilder, LaunchRecord, StopRecord, decode_writes, encode_write, encode_writes};
 
 use crate::replication::EntryId;
 use crate::store::Table;

@@ -1,16 +1,16 @@
 //! One shard's layers of memtables over the store, and reads that merge them.
 
-use std::mem;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::{io, iter, mem};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Key, Memtable, ValueRef};
 use crate::error::Result;
-use crate::io::{LogPosition, StoreView};
+use crate::io::{LogPosition, StoreCursor, StoreView};
 
 /// Prefixes a table's keys in the node's store. A snapshot is installed under a new id, next to the old table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +79,23 @@ pub(crate) struct TableReader<'a> {
     store: &'a dyn StoreView,
 }
 
+struct EmptyStore;
+
+impl StoreView for EmptyStore {
+    fn get(&self, _: &[u8]) -> io::Result<Option<&[u8]>> {
+        Ok(None)
+    }
+
+    fn scan(&self, _: &[u8]) -> io::Result<StoreCursor<'_>> {
+        Ok(Box::new(iter::empty()))
+    }
+}
+
 impl<'a> TableReader<'a> {
+    pub(crate) fn from_memtable(memtable: &'a Memtable) -> Self {
+        Self { id: TableId::default(), layers: SmallVec::from_slice(&[memtable]), store: &EmptyStore }
+    }
+
     /// Adds newer layers, the oldest first.
     pub(crate) fn overlay<'b>(&self, layers: impl IntoIterator<Item = &'b Memtable>) -> TableReader<'b>
     where

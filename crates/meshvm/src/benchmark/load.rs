@@ -72,7 +72,7 @@ impl<'a> Load<'a> {
         }
         ensure!(!parts.is_empty(), "{} is empty", inputs_path.display());
         let definition =
-            JobDefinition { module: compile_file(&session.program_path)?.into(), budget: Budget::default() };
+            JobDefinition { module: compile_file(&session.program_path)?.into(), budget: Budget::default(), placement: Default::default() };
         Ok(Self { session, runtime, client, definition, parts })
     }
 

@@ -71,7 +71,7 @@ pub(crate) struct Arguments {
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     let module = compile_file(&arguments.program)?.into();
-    let definition = JobDefinition { module, budget: Budget { gas: arguments.gas, hops: arguments.max_hops } };
+    let definition = JobDefinition { module, budget: Budget { gas: arguments.gas, hops: arguments.max_hops }, placement: Default::default() };
     let run_options = RunOptions { job_id: arguments.job_id, is_detached: arguments.detach, rate: arguments.rate };
     let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };
     let file_options = arguments.file_arguments.into_options(columns);

@@ -7,8 +7,8 @@ use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 use crate::error::{FatalError, Result};
 use crate::store::{Memtable, TableReader, keys};
 
-pub(super) struct StopHost<'a> {
-    pub reader: TableReader<'a>,
+pub(super) struct StopHost<'a, 'r> {
+    pub reader: TableReader<'r>,
     /// The table key of the partition's empty record key.
     pub partition_prefix: &'a [u8],
     pub writes: &'a mut Memtable,
@@ -17,7 +17,7 @@ pub(super) struct StopHost<'a> {
 }
 
 /// Visits the records of a partition by record key, for any lengths of `key_prefix` and `start_after`.
-pub(super) fn scan_partition(
+pub(crate) fn scan_partition(
     reader: &TableReader<'_>,
     partition_prefix: &[u8],
     key_prefix: &str,
@@ -36,7 +36,7 @@ pub(super) fn scan_partition(
     })
 }
 
-impl Host for StopHost<'_> {
+impl Host for StopHost<'_, '_> {
     fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
         if key.len() > KEY_BYTES_MAX {
             return;

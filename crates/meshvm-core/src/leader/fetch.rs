@@ -1,0 +1,126 @@
+//! The data shard's side of a fetch: it sends a copy of a partition to a delegate, and commits the delegate's stop
+//! if the partition has not changed since.
+//!
+//! The copy may include uncommitted writes. That is safe, because the stop can only be committed after them, by
+//! this leader, in this epoch.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, NodeId, PARTITION_BYTES_MAX};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Leader;
+use super::proposals::{Inbound, Successor};
+use crate::context::Context;
+use crate::error::Result;
+use crate::io::Timestamp;
+use crate::message::{Body, FetchMessage};
+use crate::state::{Shard, decode_writes, encode_write};
+use crate::stop::PreparedStop;
+use crate::store::keys;
+use crate::token::{FencingToken, QueueKey};
+
+/// For this long, a fetch keeps other fetches away from its partition. It never delays a stop that has moved here.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Names one copy of a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CopyVersion {
+    epoch: Epoch,
+    number: u64,
+}
+
+/// The copies that are still current, at most one per partition.
+#[derive(Default)]
+pub(super) struct Fetches {
+    current_copies: FxHashMap<QueueKey, (CopyVersion, Timestamp)>,
+    copy_count: u64,
+}
+
+impl Fetches {
+    /// Must be called for every write to the partition.
+    pub(super) fn invalidate(&mut self, partition: QueueKey) {
+        self.current_copies.remove(&partition);
+    }
+
+    pub(super) fn expire(&mut self, now: Timestamp) {
+        self.current_copies.retain(|_, (_, deadline)| *deadline > now);
+    }
+}
+
+impl Leader {
+    /// Whether the transfer is new and no other stop is queued or running at its partition.
+    fn is_uncontended(&self, token: &FencingToken, shard: &Shard) -> bool {
+        !shard.ledger.is_consumed(token.id)
+            && !self.inbox.is_admitted(token.id)
+            && !self.inbox.is_active(token.transfer.queue)
+            && !self.job_flags.is_cancelled(token.transfer.program.job)
+    }
+
+    pub(super) fn serve_fetch(
+        &mut self,
+        token: FencingToken,
+        partition: &str,
+        bytes_max: usize,
+        delegate: NodeId,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let queue = token.transfer.queue;
+        let mut message = FetchMessage::Conflict;
+        if self.is_uncontended(&token, shard)
+            && !self.fetches.current_copies.contains_key(&queue)
+            && partition.len() <= PARTITION_BYTES_MAX
+        {
+            let (prefix, mut records) = (keys::record(partition, ""), Vec::new());
+            self.proposals.read(shard).scan(&prefix, &prefix, |key, value| {
+                encode_write(key, Some(value.expect_inline()), &mut records);
+                Ok(if records.len() > bytes_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?;
+            message = if records.len() > bytes_max {
+                FetchMessage::TooLarge
+            } else {
+                self.fetches.copy_count += 1;
+                let version = CopyVersion { epoch: self.epoch, number: self.fetches.copy_count };
+                self.fetches.current_copies.insert(queue, (version, context.now + FETCH_TIMEOUT));
+                FetchMessage::Records { version, records: records.into() }
+            };
+        }
+        context.send(delegate, Body::Fetch { shard: shard.id, id: token.id, message });
+        Ok(())
+    }
+
+    /// Returns `false` if the delegate must move the state instead.
+    pub(super) fn commit_fetched_stop(
+        &mut self,
+        fetched: FetchedStop,
+        delegate: NodeId,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> bool {
+        let FetchedStop { token, version, stop, writes } = fetched;
+        let queue = token.transfer.queue;
+        if self.fetches.current_copies.get(&queue).is_none_or(|(current, _)| *current != version) {
+            return false;
+        }
+        self.fetches.invalidate(queue);
+        let is_acceptable = self.is_uncontended(&token, shard) && context.memory.can_run_stop();
+        let Some(writes) = decode_writes(&writes).ok().filter(|_| is_acceptable) else { return false };
+        let inbound = Inbound { id: token.id, holder: delegate };
+        self.inbox.admit_without_state(token, delegate);
+        self.propose_stop(Some(inbound), stop, writes, Successor::Delegate(inbound), context);
+        true
+    }
+}
+
+/// A stop that a delegate has run on the copy `version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FetchedStop {
+    pub token: FencingToken,
+    pub version: CopyVersion,
+    pub stop: PreparedStop,
+    pub writes: Bytes,
+}

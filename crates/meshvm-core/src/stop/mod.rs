@@ -1,0 +1,75 @@
+//! The execution of one stop, wherever it runs: at the leader of its partition, or at a delegate that has fetched
+//! the partition. Both use this code, so results, gas and log records do not depend on the placement.
+
+mod host;
+mod prepared;
+
+use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
+use meshvm_vm::{Machine, State, Step, read_summary};
+
+use self::host::StopHost;
+pub(crate) use self::host::scan_partition;
+pub(crate) use self::prepared::{Ending, PreparedStop};
+use crate::context::Context;
+use crate::error::Result;
+use crate::modules::LoadedJob;
+use crate::store::{Key, Memtable, TableReader, keys};
+
+/// A machine that has grown beyond this is freed instead of reused.
+const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
+
+pub(crate) struct RunningStop {
+    machine: Box<Machine>,
+    partition_prefix: Key,
+    writes: Memtable,
+    /// The gas that the program had used before this stop.
+    pub initial_gas: u64,
+}
+
+impl RunningStop {
+    /// Begins stop 0. The error says why the input is unusable.
+    pub(crate) fn start(job: &LoadedJob, packed_input: &[u8], context: &mut Context) -> Result<Self, String> {
+        let input = unpack(packed_input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
+        // The VM refuses data access before the first hop, so the partition is not used.
+        let mut stop = Self::new("", 0, context);
+        stop.machine.start(&job.module, job.budget, input).map_err(|error| error.to_string())?;
+        Ok(stop)
+    }
+
+    /// Begins the stop that `state` has hopped to. The error says why the state is unusable.
+    pub(crate) fn resume(job: &LoadedJob, state: &State, context: &mut Context) -> Result<Self, String> {
+        let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
+        let mut stop = Self::new(summary.partition, summary.usage.gas_used, context);
+        stop.machine.resume(&job.module, job.budget, state).map_err(|error| error.to_string())?;
+        Ok(stop)
+    }
+
+    fn new(partition: &str, initial_gas: u64, context: &mut Context) -> Self {
+        let machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
+        Self { machine, partition_prefix: keys::record(partition, ""), writes: Memtable::default(), initial_gas }
+    }
+
+    /// Runs against the records of `reader` for one slice. Returns `None` if the stop has not ended yet.
+    pub(crate) fn run_slice(&mut self, reader: TableReader<'_>, context: &Context) -> Result<Option<Ending>> {
+        let mut host =
+            StopHost { reader, partition_prefix: &self.partition_prefix, writes: &mut self.writes, failure: None };
+        let step = self.machine.run(&mut host, context.config.slice_gas);
+        host.failure.map_or(Ok(()), Err)?;
+        Ok(match step {
+            Step::Yielded => None,
+            Step::Hopped(state) => Some(Ending::Hopped(state)),
+            Step::Finished(outcome) => Some(Ending::Finished(outcome)),
+        })
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Machine>() + self.machine.memory_bytes() + self.writes.memory_bytes()
+    }
+
+    pub(crate) fn into_writes(self, context: &mut Context) -> Memtable {
+        if self.machine.memory_bytes() <= SPARE_MACHINE_BYTES_MAX {
+            context.spare_machine = Some(self.machine);
+        }
+        self.writes
+    }
+}

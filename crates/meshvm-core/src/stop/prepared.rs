@@ -1,0 +1,78 @@
+//! Turns the end of a stop into its link and its outbound transfer.
+
+use bytes::Bytes;
+use meshvm_protocol::{ClusterMap, Outcome, ProgramResult, ShardId};
+use meshvm_vm::{State, Summary, read_summary};
+use serde::{Deserialize, Serialize};
+
+use crate::state::link::{Predecessor, build_link};
+use crate::token::{FencingToken, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
+
+/// A chain that a checkpoint replaces is collected at once if its links may be this large, or if the program has
+/// made this many stops. Other links wait for the program's result, which costs no message per link.
+const EARLY_COLLECTION_BYTES_MIN: usize = 8 << 10;
+const EARLY_COLLECTION_STOP_COUNT_MIN: u32 = 64;
+
+pub(crate) enum Ending {
+    Hopped(State),
+    Finished(Outcome),
+}
+
+fn summarize(state: &State) -> Summary<'_> {
+    read_summary(&state.image).expect("the VM reads the image that it wrote")
+}
+
+impl Ending {
+    pub(crate) fn get_gas_used(&self) -> u64 {
+        match self {
+            Self::Hopped(state) => summarize(state).usage.gas_used,
+            Self::Finished(outcome) => outcome.usage.gas_used,
+        }
+    }
+}
+
+/// A stop's record, without its writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PreparedStop {
+    pub destination: ShardId,
+    pub outbound: Transfer,
+    pub link: Bytes,
+    /// The link is a checkpoint, and the chain before it is worth collecting at once.
+    pub supersedes_chain: bool,
+}
+
+impl PreparedStop {
+    /// `inbound` is the token and image from which the stop began, except for stop 0. Also returns the outbound state.
+    pub(crate) fn new(
+        program: ProgramKey,
+        inbound: Option<(&FencingToken, &[u8])>,
+        ending: Ending,
+        map: &ClusterMap,
+    ) -> (Self, State) {
+        let stop_index = inbound.map_or(0, |(token, _)| token.transfer.stop_index.saturating_add(1));
+        let (state, destination, queue, kind, inbound) = match ending {
+            Ending::Hopped(state) => {
+                let partition = summarize(&state).partition;
+                let (destination, queue) = (map.locate_partition(partition), QueueKey::hash(partition.as_bytes()));
+                let kind = TransferKind::Hop { has_input: !state.input.is_empty() };
+                (state, destination, queue, kind, inbound)
+            }
+            Ending::Finished(outcome) => {
+                let state = State { image: ProgramResult::pack_outcome(&outcome), input: Bytes::new() };
+                (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), None)
+            }
+        };
+        let state_bytes = measure_state(&state);
+        let predecessor =
+            inbound.map(|(token, image)| Predecessor { shard: token.id.source, image, chain: token.transfer.chain });
+        let (link, chain) = build_link(predecessor, &state.image, state_bytes);
+        let supersedes_chain = chain.delta_count == 0
+            && inbound.is_some_and(|(_, image)| {
+                image.len() >= EARLY_COLLECTION_BYTES_MIN || stop_index >= EARLY_COLLECTION_STOP_COUNT_MIN
+            });
+        let state_hash = hash_state(&state);
+        let outbound =
+            Transfer { program, stop_index, kind, queue, state_hash, state_bytes: state_bytes as u32, chain };
+        (Self { destination, outbound, link, supersedes_chain }, state)
+    }
+}
