@@ -1,0 +1,145 @@
+use meshvm_vm::{Budget, Machine, State, StateError, read_summary};
+
+use crate::new_runner;
+use crate::support::{Runner, count_changed_bytes, format_result, new_manifest, new_reconcile_request};
+
+/// Mutates old objects of every kind between hops, and makes enough garbage for collections within a stop.
+pub(crate) const MIXED_SOURCE: &str = "
+from meshvm import add, hop, put, scan
+def main(request):
+    state = {'items': [], 'table': {}, 'members': set(), 'text': '', 'large': 2**62}
+    def visit(index):
+        nonlocal visit_count
+        visit_count += 1
+        hop(f'p{index % 3}')
+        return index * 1e100
+    visit_count = 0
+    numbers = (visit(index) for index in range(request['count']))
+    for (index, word), number in zip(enumerate(request['words'] * 100), numbers):
+        try:
+            state['items'].insert(index // 2, (word + '!', number, [index]))
+            state['table'][f'{word}{index % 17}'] = request['nested'][index % 2]
+            state['members'] ^= {index % 5, word}
+            state['text'] += word * 30
+            state['large'] += index
+            add('counter', word, index)
+            if index % 4 == 3:
+                raise KeyError(state['items'].pop(0), sorted(state['table'], key=lambda key: -len(key))[0])
+        except KeyError as error:
+            print(error.args[1], [len([0] * request['garbage']) for _ in range(3)])
+            state['table'].pop(error.args[1])
+            put(word, {'error': repr(error), 'records': scan(limit=1)[0][0]})
+    return {**state, 'members': sorted(map(str, state['members'])), 'visit_count': visit_count}
+";
+
+pub(crate) fn new_mixed_request(count: usize, garbage: usize) -> String {
+    let nested = r#"[{"a": [1, {"b": null}], "c": -1.5}, [300, 70000, "a string that is longer than thirty-two bytes"]]"#;
+    format!(r#"{{"count": {count}, "garbage": {garbage}, "words": ["one", "twö", "three"], "nested": {nested}}}"#)
+}
+
+pub(crate) fn new_mixed_runner() -> Runner {
+    Runner::new(MIXED_SOURCE)
+}
+
+#[test]
+fn images_and_gas_depend_on_neither_slices_nor_machine_reuse() {
+    let request = new_mixed_request(70, 30_000);
+    let mut runner = new_mixed_runner();
+    let expected = (runner.run(&request), runner.states.clone());
+    assert_eq!((&expected.0.error, expected.1.len()), (&None, 70));
+    for slice_gas in [1, 7, 1000] {
+        let mut other = new_runner("items = [[1.5, 'garbage']] * 1000; hop('another partition'); return items");
+        other.run("null");
+        (runner.machine, runner.slice_gas) = (other.machine, slice_gas);
+        runner.partitions.clear();
+        assert!((runner.run(&request), runner.states.clone()) == expected, "slice_gas {slice_gas}");
+    }
+}
+
+#[test]
+fn collections_within_a_stop_change_no_result() {
+    let run = |garbage| new_mixed_runner().run(&new_mixed_request(70, garbage));
+    assert_eq!(format_result(&run(0)), format_result(&run(50_000)));
+}
+
+#[test]
+fn reconciliation_changes_few_bytes_and_never_copies_its_input() {
+    let mut runner = Runner::new(include_str!("../../../../workload/reconcile.py"));
+    runner.partitions.insert("manifest".to_owned(), new_manifest(16));
+    let outcome = runner.run(&new_reconcile_request(40));
+    assert_eq!((outcome.error, outcome.usage.hop_count), (None, 40));
+    let changed_bytes: usize = runner.states.windows(2).map(|pair| count_changed_bytes(&pair[0], &pair[1])).sum();
+    assert!(changed_bytes / 39 < 150, "{changed_bytes} bytes changed");
+    for (state, hop_count) in runner.states.iter().zip(1..) {
+        assert!(state.image.len() < 8000);
+        assert_eq!(state.input.as_ptr(), runner.states[0].input.as_ptr());
+        let summary = read_summary(&state.image).unwrap();
+        assert_eq!((summary.partition, summary.usage.hop_count), ("manifest", hop_count));
+    }
+}
+
+#[test]
+fn old_objects_keep_their_offsets() {
+    let mut runner = new_runner(
+        "
+        rows = [{'id': index, 'name': f'row {index}'} for index in range(1000)]
+        for index in range(130):
+            hop('a')
+            rows[index]['name'] += '!'
+    ",
+    );
+    runner.run("null");
+    assert!(runner.states[0].image.len() > 64_000);
+    assert!(runner.states.windows(2).all(|pair| count_changed_bytes(&pair[0], &pair[1]) < 40));
+}
+
+#[test]
+fn dead_registers_and_garbage_do_not_travel() {
+    let mut runner = new_runner(
+        "
+        unused = [0] * 10_000
+        total = len(unused)
+        for index in range(100):
+            scratch = [index] * 500
+            hop('a')
+            total += scratch[0]
+        return total
+    ",
+    );
+    assert_eq!(format_result(&runner.run("null")), "14950");
+    assert!(runner.states.iter().all(|state| state.image.len() < 14_000));
+}
+
+#[test]
+fn dropped_object_stops_travelling() {
+    let mut runner = new_runner("items = [0] * 10_000; hop('a'); items.clear(); hop('a'); return items");
+    runner.run("null");
+    assert!(runner.states[0].image.len() > 80_000 && runner.states[1].image.len() < 500);
+}
+
+#[test]
+fn input_is_dropped_once_little_of_it_is_referenced() {
+    let mut runner = new_runner("text = request['text']; hop('a'); text = text[:3]; hop('a'); return text");
+    let outcome = runner.run(&format!(r#"{{"text": "{}"}}"#, "abcd".repeat(5000)));
+    assert_eq!(format_result(&outcome), r#""abc""#);
+    let lengths: Vec<_> = runner.states.iter().map(|state| (state.image.len() < 500, state.input.len())).collect();
+    assert_eq!(lengths, [(true, 20_009), (true, 0)]);
+}
+
+#[test]
+fn mismatched_state_is_refused() {
+    let mut runner = new_runner("hop('a'); return request");
+    runner.run(r#"["a string that stays in the input"]"#);
+    let (state, budget) = (&runner.states[0], Budget::default());
+    let resume = |module, budget, state: &State| Machine::new().resume(module, budget, state).unwrap_err();
+    let other_module = new_runner("hop('b'); return request").module;
+    assert_eq!(resume(&other_module, budget, state), StateError::ModuleMismatch);
+    let module = &runner.module;
+    assert!(matches!(resume(module, Budget { gas: 1, ..budget }, state), StateError::BudgetExceeded { gas_budget: 1, .. }));
+    let without_input = State { input: Default::default(), ..state.clone() };
+    assert!(matches!(resume(module, budget, &without_input), StateError::InputMismatch { actual_length: 0, .. }));
+    for length in 0..state.image.len() {
+        let error = resume(module, budget, &State { image: state.image.slice(..length), ..state.clone() });
+        assert!(matches!(error, StateError::UnknownFormat | StateError::Corrupt { part: "length" }));
+    }
+}

@@ -1,0 +1,91 @@
+//! Seeded mutations of modules, images, inputs and records. Each must be refused or run to an outcome within its
+//! budget, without a panic. `SEED_COUNT=n` sets the number of mutations of each kind.
+
+use std::sync::Arc;
+
+use meshvm_vm::bytecode::MAGIC;
+use meshvm_vm::{Budget, Module, State};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::images::{new_mixed_request, new_mixed_runner};
+use crate::support::{Runner, compile, new_manifest, new_reconcile_request, parse_json};
+
+const BUDGET: Budget = Budget { gas: 200_000, hops: 20 };
+
+/// Runs `try_mutation` for each seed. It returns whether the mutation was accepted, which must happen sometimes.
+fn check_mutations(mut try_mutation: impl FnMut(&mut StdRng) -> bool) {
+    let seed_count = std::env::var("SEED_COUNT").map_or(10_000, |count| count.parse().unwrap());
+    let mut accepted_count = 0;
+    for seed in 0..seed_count {
+        let attempt = std::panic::AssertUnwindSafe(|| try_mutation(&mut StdRng::seed_from_u64(seed)));
+        accepted_count += u64::from(std::panic::catch_unwind(attempt).unwrap_or_else(|_| panic!("seed {seed} panicked")));
+    }
+    assert!(accepted_count > seed_count / 20, "only {accepted_count} of {seed_count} mutations ran");
+}
+
+/// Changes bits, bytes and whole words. A word that is copied is a well-formed reference with an unexpected kind.
+fn mutate(original: &[u8], random: &mut StdRng) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for _ in 0..random.random_range(1..=3) {
+        let (index, other_index) = (random.random_range(0..bytes.len()), random.random_range(0..bytes.len()));
+        let (word, other_word) = (index / 8 * 8, other_index / 8 * 8);
+        match random.random_range(0..6) {
+            0 => bytes[index] ^= 1 << random.random_range(0..8),
+            1 => bytes[index] = random.random(),
+            2 => bytes[index] = bytes[index].wrapping_add(if random.random() { 1 } else { 0xff }),
+            3 => bytes[word] = random.random_range(0..44) << 2 | 3,
+            _ if word.max(other_word) + 8 <= bytes.len() => bytes.copy_within(other_word..other_word + 8, word),
+            _ => bytes[index] = 0xff,
+        }
+    }
+    bytes
+}
+
+fn finish_within_budget(runner: &mut Runner) {
+    runner.partitions.retain(|name, _| name == "manifest");
+    assert!(runner.run_to_end(String::new()).usage.gas_used <= BUDGET.gas);
+}
+
+#[test]
+fn mutated_module_is_refused_or_runs() {
+    let mut runner = Runner { budget: BUDGET, ..new_mixed_runner() };
+    let (module, input) = (compile(crate::images::MIXED_SOURCE), parse_json(&new_mixed_request(8, 10)));
+    check_mutations(|random| {
+        let bytes = [&MAGIC[..], &mutate(&module[MAGIC.len()..], random)].concat();
+        let Ok(module) = Module::load(&bytes) else { return false };
+        runner.module = Arc::new(module);
+        runner.machine.start(&runner.module, BUDGET, input.clone()).unwrap();
+        finish_within_budget(&mut runner);
+        true
+    });
+}
+
+#[test]
+fn mutated_state_is_refused_or_runs() {
+    let mut runner = Runner { budget: BUDGET, ..new_mixed_runner() };
+    assert_eq!(runner.run(&new_mixed_request(18, 10)).error, None);
+    let states = runner.states.clone();
+    check_mutations(|random| {
+        let State { image, input } = states[random.random_range(0..states.len())].clone();
+        let state = match input.is_empty() || random.random_bool(0.9) {
+            true => State { image: mutate(&image, random).into(), input },
+            false => State { image, input: mutate(&input, random).into() },
+        };
+        let is_accepted = runner.machine.resume(&runner.module, BUDGET, &state).is_ok();
+        is_accepted.then(|| finish_within_budget(&mut runner)).is_some()
+    });
+}
+
+#[test]
+fn mutated_record_is_refused_or_read() {
+    let mut runner = Runner { budget: BUDGET, ..Runner::new(include_str!("../../../../workload/reconcile.py")) };
+    let (manifest, input) = (new_manifest(2), parse_json(&new_reconcile_request(3)));
+    check_mutations(|random| {
+        let records = manifest.iter().map(|(key, record)| (key.clone(), mutate(record, random)));
+        runner.partitions.insert("manifest".to_owned(), records.collect());
+        runner.machine.start(&runner.module, BUDGET, input.clone()).unwrap();
+        finish_within_budget(&mut runner);
+        true
+    });
+}
