@@ -120,7 +120,7 @@ struct PartitionHost<'a>(&'a mut Partition);
 
 impl Host for PartitionHost<'_> {
     fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
-        if let Some(document) = self.0.get(key) {
+        if let Some(document) = Partition::get(self.0, key) {
             visit(document);
         }
     }
