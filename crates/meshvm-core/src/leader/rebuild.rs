@@ -16,9 +16,9 @@ use crate::context::Context;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::PayloadId;
-use crate::state::link::{get_previous_shard, read_full_link};
+use crate::state::link::{apply_link, get_previous_shard};
 use crate::store::LinkId;
-use crate::token::{Transfer, hash_state};
+use crate::token::{Transfer, TransferKind, hash_state};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_COUNT_MAX: u32 = 12;
@@ -49,7 +49,9 @@ impl Rebuild {
     }
 
     fn assemble(self) -> Option<State> {
-        let state = read_full_link(self.links.first()?)?;
+        let mut image = Vec::new();
+        self.links.iter().rev().try_for_each(|link| apply_link(link, &mut image))?;
+        let state = State { image: image.into(), input: self.input? };
         (hash_state(&state) == self.transfer.state_hash).then_some(state)
     }
 }
@@ -100,7 +102,7 @@ impl Rebuilder {
                 transfer,
                 links: Vec::new(),
                 next_shard: Some(self.shard),
-                input: Some(Bytes::new()),
+                input: (transfer.kind != TransferKind::Hop { has_input: true }).then(Bytes::new),
                 next_retry: context.now + RETRY_INTERVAL,
                 retry_count: 0,
                 _reservation: context.memory.rebuilds.reserve(bytes),

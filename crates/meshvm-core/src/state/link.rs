@@ -1,20 +1,171 @@
-//! The link that a stop logs: its whole state.
+//! The links of a custody chain.
+//!
+//! A stop logs a link, not its whole state. A checkpoint link holds the image. A delta link holds the bytes that
+//! the stop changed and names the shard that has the previous link. The launch input is in no link: the home shard
+//! has it. So the state at any hop can be rebuilt from replicated data without running bytecode.
 
 use bytes::Bytes;
-use meshvm_protocol::ShardId;
-use meshvm_vm::State;
+use meshvm_protocol::{ShardId, pack, unpack};
+use serde::{Deserialize, Serialize};
 
-use crate::error::{decode, encode};
+use crate::error::{decode_next, encode_into};
+use crate::token::ChainSize;
 
-pub(crate) fn build_full_link(state: &State) -> Bytes {
-    encode(state).into()
+const WORD_BYTES: usize = 8;
+/// Unchanged regions are skipped in blocks of this length.
+const BLOCK_BYTES: usize = 256;
+/// Bounds the round trips of a rebuild.
+const DELTA_COUNT_MAX: u8 = 48;
+/// Deltas may always add up to this, however small the state is.
+const DELTA_ALLOWANCE_BYTES: usize = 8 << 10;
+/// Shorter links compress better together, in their entry.
+const PACKED_BYTES_MIN: usize = 1024;
+/// Above the VM's limits on a state and on an outcome.
+const IMAGE_BYTES_MAX: usize = 128 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    /// `None` for a checkpoint.
+    previous_shard: Option<ShardId>,
+    is_packed: bool,
 }
 
-pub(crate) fn read_full_link(link: &[u8]) -> Option<State> {
-    decode(link).ok()
+/// The image from which a stop started, and the end of its chain.
+pub(crate) struct Predecessor<'a> {
+    pub shard: ShardId,
+    pub image: &'a [u8],
+    pub chain: ChainSize,
 }
 
-/// A full state has no predecessor.
-pub(crate) fn get_previous_shard(_: &[u8]) -> Option<ShardId> {
-    None
+/// Returns the link that leads to `image`, and the size of the chain with it. `state_bytes` includes the input.
+pub(crate) fn build_link(predecessor: Option<Predecessor<'_>>, image: &[u8], state_bytes: usize) -> (Bytes, ChainSize) {
+    if let Some(Predecessor { shard, image: previous_image, chain }) = predecessor
+        && chain.delta_count < DELTA_COUNT_MAX
+    {
+        let delta = encode_delta(previous_image, image);
+        let delta_bytes = chain.delta_bytes as usize + delta.len();
+        if delta.len() < image.len() && delta_bytes <= state_bytes.max(DELTA_ALLOWANCE_BYTES) {
+            let chain = ChainSize { delta_count: chain.delta_count + 1, delta_bytes: delta_bytes as u32 };
+            return (encode_link(Some(shard), &delta), chain);
+        }
+    }
+    (encode_link(None, image), ChainSize::default())
+}
+
+fn encode_link(previous_shard: Option<ShardId>, data: &[u8]) -> Bytes {
+    let packed = (data.len() >= PACKED_BYTES_MIN).then(|| pack(data));
+    let data = packed.as_deref().unwrap_or(data);
+    let mut link = Vec::with_capacity(size_of::<Header>() + data.len());
+    encode_into(&Header { previous_shard, is_packed: packed.is_some() }, &mut link);
+    link.extend_from_slice(data);
+    link.into()
+}
+
+/// Returns the shard that has the link before `link`, or `None` if `link` is a checkpoint.
+pub(crate) fn get_previous_shard(mut link: &[u8]) -> Option<ShardId> {
+    decode_next::<Header>(&mut link).ok()?.previous_shard
+}
+
+/// Turns the image before `link` into the image after it. Returns `None` if `link` is malformed.
+pub(crate) fn apply_link(mut link: &[u8], image: &mut Vec<u8>) -> Option<()> {
+    let header: Header = decode_next(&mut link).ok()?;
+    let unpacked = if header.is_packed { Some(unpack(link, IMAGE_BYTES_MAX).ok()?) } else { None };
+    let data = unpacked.as_deref().unwrap_or(link);
+    if header.previous_shard.is_some() {
+        return apply_delta(data, image);
+    }
+    data.clone_into(image);
+    Some(())
+}
+
+/// A delta is the new length, then runs: the count of unchanged bytes, the count of changed bytes, and those bytes.
+fn encode_delta(before: &[u8], after: &[u8]) -> Vec<u8> {
+    let mut delta = Vec::with_capacity(512);
+    encode_into(&after.len(), &mut delta);
+    let comparable_end = before.len().min(after.len()) / WORD_BYTES * WORD_BYTES;
+    let is_equal = |offset: usize, length: usize| {
+        offset + length <= comparable_end && before[offset..offset + length] == after[offset..offset + length]
+    };
+    let (mut offset, mut previous_end) = (0, 0);
+    while offset < after.len() {
+        if offset % BLOCK_BYTES == 0 && is_equal(offset, BLOCK_BYTES) {
+            offset += BLOCK_BYTES;
+        } else if is_equal(offset, WORD_BYTES) {
+            offset += WORD_BYTES;
+        } else {
+            let start = offset;
+            while offset < after.len() && !is_equal(offset, WORD_BYTES) {
+                offset = (offset + WORD_BYTES).min(after.len());
+            }
+            encode_into(&(start - previous_end, offset - start), &mut delta);
+            delta.extend_from_slice(&after[start..offset]);
+            previous_end = offset;
+        }
+    }
+    delta
+}
+
+fn apply_delta(mut delta: &[u8], image: &mut Vec<u8>) -> Option<()> {
+    let length = decode_next(&mut delta).ok().filter(|&length: &usize| length <= image.len() + delta.len())?;
+    image.resize(length, 0);
+    let mut rest = &mut image[..];
+    while !delta.is_empty() {
+        let (unchanged_count, changed_count): (usize, usize) = decode_next(&mut delta).ok()?;
+        rest.split_off_mut(..unchanged_count)?;
+        rest.split_off_mut(..changed_count)?.copy_from_slice(delta.split_off(..changed_count)?);
+    }
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn follow(image: &[u8], chain: ChainSize) -> Option<Predecessor<'_>> {
+        Some(Predecessor { shard: ShardId(3), image, chain })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn link_rebuilds_the_image(
+            before in vec(0..3u8, 0..4000),
+            length in 0..4000usize,
+            edits in vec(any::<(usize, u8)>(), 0..300),
+        ) {
+            let mut after = before.clone();
+            after.resize(length + 1, 0);
+            edits.into_iter().for_each(|(offset, byte)| after[offset % (length + 1)] = byte);
+            let (link, _) = build_link(follow(&before, ChainSize::default()), &after, after.len());
+            let mut image = before;
+            apply_link(&link, &mut image).unwrap();
+            prop_assert_eq!(image, after);
+        }
+
+        #[test]
+        fn arbitrary_link_grows_the_image_by_at_most_its_length(data in vec(0..40u8, 0..64)) {
+            let mut image = vec![0; 100];
+            apply_link(&encode_link(Some(ShardId(1)), &data), &mut image);
+            prop_assert!(image.len() <= 100 + data.len());
+        }
+    }
+
+    #[test]
+    fn small_change_is_a_small_delta_until_the_chain_is_long() {
+        let before = vec![7; 60_000];
+        let mut after = before.clone();
+        after[30_000] = 8;
+        let (link, chain) = build_link(follow(&before, ChainSize::default()), &after, after.len());
+        assert!(link.len() < 24, "{} bytes", link.len());
+        assert_eq!((get_previous_shard(&link), chain.delta_count), (Some(ShardId(3)), 1));
+
+        let long_chain = ChainSize { delta_count: DELTA_COUNT_MAX, delta_bytes: 0 };
+        let (link, chain) = build_link(follow(&before, long_chain), &after, after.len());
+        assert_eq!((get_previous_shard(&link), chain), (None, ChainSize::default()));
+    }
 }

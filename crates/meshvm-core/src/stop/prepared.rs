@@ -5,8 +5,13 @@ use meshvm_protocol::{ClusterMap, Outcome, ProgramResult, ShardId};
 use meshvm_vm::{State, Summary, read_summary};
 use serde::{Deserialize, Serialize};
 
-use crate::state::link::build_full_link;
-use crate::token::{ChainSize, FencingToken, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
+use crate::state::link::{Predecessor, build_link};
+use crate::token::{FencingToken, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
+
+/// A chain that a checkpoint replaces is collected at once if its links may be this large, or if the program has
+/// made this many stops. Other links wait for the program's result, which costs no message per link.
+const EARLY_COLLECTION_BYTES_MIN: usize = 8 << 10;
+const EARLY_COLLECTION_STOP_COUNT_MIN: u32 = 64;
 
 pub(crate) enum Ending {
     Hopped(State),
@@ -58,8 +63,13 @@ impl PreparedStop {
             }
         };
         let state_bytes = measure_state(&state);
-        let (link, chain) = (build_full_link(&state), ChainSize::default());
-        let supersedes_chain = inbound.is_some();
+        let predecessor =
+            inbound.map(|(token, image)| Predecessor { shard: token.id.source, image, chain: token.transfer.chain });
+        let (link, chain) = build_link(predecessor, &state.image, state_bytes);
+        let supersedes_chain = chain.delta_count == 0
+            && inbound.is_some_and(|(_, image)| {
+                image.len() >= EARLY_COLLECTION_BYTES_MIN || stop_index >= EARLY_COLLECTION_STOP_COUNT_MIN
+            });
         let state_hash = hash_state(&state);
         let outbound =
             Transfer { program, stop_index, kind, queue, state_hash, state_bytes: state_bytes as u32, chain };
