@@ -35,7 +35,7 @@ use crate::workload::Workload;
 
 pub enum Target {
     /// A temporary cluster on this machine, into which the run injects faults.
-    Local { node_count: usize },
+    Local { node_count: usize, node_arguments: Vec<String> },
     /// A running cluster, whose node faults come from outside. The run leaves its jobs and records there.
     Existing { addresses: Vec<String>, credentials: Option<PathBuf> },
 }
@@ -62,9 +62,9 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let workload = Workload::generate(&run_id, options.seed, options.program_count, options.round_count)?;
     let scope = TemporaryScope::new()?;
     let (cluster, addresses, credentials) = match &options.target {
-        &Target::Local { node_count } => {
-            let node_arguments = vec![faults::format_node_argument(scope.directory())];
-            let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(node_count) };
+        Target::Local { node_count, node_arguments } => {
+            let node_arguments = [&node_arguments[..], &[faults::format_node_argument(scope.directory())]].concat();
+            let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(*node_count) };
             let cluster = LocalCluster::start_temporary(&options.executable, &scope, cluster_options)?;
             let addresses = cluster.nodes().iter().map(|node| node.address.clone()).collect();
             (Some(cluster), addresses, None)

@@ -31,6 +31,9 @@ pub(crate) struct Arguments {
     /// Number of nodes of the local cluster [default: 5]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
+    /// A further option of `node start`, such as --node-option=--memory-budget=64MiB
+    #[arg(long, allow_hyphen_values = true, value_name = "OPTION")]
+    node_option: Vec<String>,
     /// Number of rounds of launches; each takes at least 2 s
     #[arg(long, default_value = "16", value_name = "N")]
     rounds: NonZeroUsize,
@@ -50,12 +53,15 @@ pub(crate) struct Arguments {
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     let target = if options.address.is_empty() {
-        Target::Local { node_count: arguments.nodes.unwrap_or(DEFAULT_NODE_COUNT) }
+        Target::Local {
+            node_count: arguments.nodes.unwrap_or(DEFAULT_NODE_COUNT),
+            node_arguments: arguments.node_option,
+        }
     } else {
         let has_node_faults = arguments.faults.iter().flatten().any(|&kind| kind != FaultKind::ClientKill);
         ensure!(
-            arguments.nodes.is_none() && !has_node_faults,
-            "--nodes and node faults need a temporary cluster, but --address or MESHVM_ADDRESS names an existing one"
+            arguments.nodes.is_none() && arguments.node_option.is_empty() && !has_node_faults,
+            "--nodes, --node-option and node faults need a temporary cluster, but --address or MESHVM_ADDRESS is set"
         );
         eprintln!("using the existing cluster at {}; no node faults are injected", options.address.join(","));
         Target::Existing { addresses: options.address.clone(), credentials: options.credentials.clone() }
