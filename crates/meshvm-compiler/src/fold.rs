@@ -7,6 +7,13 @@ use crate::ir::{Constant, Item};
 /// Bounds a folded tuple or string, because `b = (a, a)` and `b = a + a` double the size with each line.
 const FOLDED_SIZE_MAX: usize = 4096;
 
+/// Bounds a global constant that replaces its uses, each of which hashes it. A larger one is read from its global.
+const PROPAGATED_SIZE_MAX: usize = 256;
+
+pub(crate) fn is_worth_propagating(constant: &Constant) -> bool {
+    measure_size(constant) <= PROPAGATED_SIZE_MAX
+}
+
 /// Returns `bool(constant)` if it is known without the VM.
 pub(crate) fn fold_truth(constant: &Constant) -> Option<bool> {
     match constant {
@@ -60,18 +67,21 @@ fn fold_ints(operator: BinaryOperator, left: i64, right: i64) -> Option<i64> {
 
 /// Returns the tuple of `items` if all are constants.
 pub(crate) fn fold_tuple(items: &[Item]) -> Option<Constant> {
-    let mut node_count = 1;
+    let mut size = 1;
     let constants = items.iter().map(|item| {
         let constant = item.as_single()?.as_constant()?;
-        node_count += count_nodes(constant);
-        (node_count <= FOLDED_SIZE_MAX).then(|| constant.clone())
+        size += measure_size(constant);
+        (size <= FOLDED_SIZE_MAX).then(|| constant.clone())
     });
     constants.collect::<Option<_>>().map(Constant::Tuple)
 }
 
-fn count_nodes(constant: &Constant) -> usize {
+/// Counts values, and text in words of 8 bytes.
+fn measure_size(constant: &Constant) -> usize {
     match constant {
-        Constant::Tuple(items) => 1 + items.iter().map(count_nodes).sum::<usize>(),
+        Constant::Tuple(items) => 1 + items.iter().map(measure_size).sum::<usize>(),
+        Constant::Str(text) => 1 + text.len() / 8,
+        Constant::Bytes(bytes) => 1 + bytes.len() / 8,
         _ => 1,
     }
 }

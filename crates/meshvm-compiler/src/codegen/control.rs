@@ -114,7 +114,6 @@ impl Generator<'_> {
         self.assembler.bind_label(end);
     }
 
-    /// Emits the condition before the loop and after the body, which saves one jump per iteration.
     pub(super) fn emit_while(
         &mut self,
         id: LoopId,
@@ -122,15 +121,7 @@ impl Generator<'_> {
         body: &[Statement],
         otherwise: &[Statement],
     ) {
-        let [exhausted, continue_label, break_label] = std::array::from_fn(|_| self.assembler.create_label());
-        self.emit_branch(condition, false, exhausted);
-        let start = self.assembler.mark_position();
-        self.emit_enclosed(Enclosure::Loop { id, break_label, continue_label }, body);
-        self.assembler.bind_label(continue_label);
-        self.emit_branch(condition, true, start);
-        self.assembler.bind_label(exhausted);
-        self.emit_statements(otherwise);
-        self.assembler.bind_label(break_label);
+        self.emit_loop(id, body, otherwise, |generator, exhausted| generator.emit_branch(condition, false, exhausted));
     }
 
     pub(super) fn emit_for(
@@ -141,15 +132,26 @@ impl Generator<'_> {
         body: &[Statement],
         otherwise: &[Statement],
     ) {
-        let [exhausted, break_label] = std::array::from_fn(|_| self.assembler.create_label());
         let iterator = self.allocate_register();
         self.emit_iterator(iterable, iterator);
-        let continue_label = self.assembler.mark_position();
-        self.generate_scoped(self.line, |generator| {
+        self.emit_loop(id, body, otherwise, |generator, exhausted| {
             let destination = generator.find_target_register(target).unwrap_or_else(|| generator.allocate_register());
             generator.emit(Instruction::ForNext { destination, iterator, exit: exhausted.0 });
             generator.emit_target_store(target, Operand::Register(destination));
         });
+    }
+
+    /// `emit_header` starts an iteration, or jumps to its label if there is none.
+    fn emit_loop(
+        &mut self,
+        id: LoopId,
+        body: &[Statement],
+        otherwise: &[Statement],
+        emit_header: impl FnOnce(&mut Self, Label),
+    ) {
+        let [exhausted, break_label] = std::array::from_fn(|_| self.assembler.create_label());
+        let continue_label = self.assembler.mark_position();
+        self.generate_scoped(self.line, |generator| emit_header(generator, exhausted));
         self.emit_enclosed(Enclosure::Loop { id, break_label, continue_label }, body);
         self.emit_jump(continue_label);
         self.assembler.bind_label(exhausted);

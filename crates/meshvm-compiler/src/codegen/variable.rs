@@ -80,7 +80,6 @@ impl Generator<'_> {
         let mut optional_clears = Vec::new();
         for &id in locals {
             let register = self.allocate_variable(id);
-            self.checked_variables.remove(&id);
             let position = self.assembler.emit(Instruction::Clear { register }, self.line);
             match self.find_storage(id) {
                 Storage::Cell(_) => self.emit(Instruction::MakeCell { register }),

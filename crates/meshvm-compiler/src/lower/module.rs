@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 use super::scope::{Scope, ScopeKind, Symbol};
 use super::{Lowerer, hints};
 use crate::bindings::{Bindings, collect_statement_names, find_first_reads, get_bound_name, get_clauses, get_defaults};
+use crate::fold::is_worth_propagating;
 use crate::ir::{Constant, Signature, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
@@ -146,10 +147,14 @@ impl<'a> Lowerer<'a> {
         Ok(symbol)
     }
 
-    /// Returns the value of `expression` if it folds. An invalid expression is refused when its statement is lowered.
+    /// Returns the value of `expression` if it folds to a small constant. An invalid expression is refused when its statement is lowered.
     fn evaluate_constant(&mut self, expression: &'a Expr) -> Option<Constant> {
         let opens_scope = any_over_expr(expression, |part| part.is_lambda_expr() || !get_clauses(part).is_empty());
-        if opens_scope { None } else { self.lower_expression(expression).ok()?.as_constant().cloned() }
+        if opens_scope {
+            None
+        } else {
+            self.lower_expression(expression).ok()?.as_constant().cloned().filter(is_worth_propagating)
+        }
     }
 
     /// An unassigned global falls back to the builtin of the same name, as in `max = max(limits)`.

@@ -49,7 +49,8 @@ impl Lowerer<'_> {
     }
 
     fn link_fallback(&mut self, native_name: &str) {
-        if let Some(function) = self.link_function(&format!("fallback_{}", native_name.replace('.', "_").to_lowercase()))
+        if let Some(function) =
+            self.link_function(&format!("fallback_{}", native_name.replace('.', "_").to_lowercase()))
             && self.module.fallbacks.iter().all(|(_, linked)| *linked != function)
         {
             self.module.fallbacks.push((native_name.to_owned(), function));

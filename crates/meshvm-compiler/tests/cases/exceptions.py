@@ -248,3 +248,22 @@ def test_exception_does_not_catch_base_exception():
             return "wrong"
     except BaseException as error:
         return error
+
+
+def test_traceback_of_a_multiline_expression():
+    return [
+        mark(1),
+        "text"
+        .upper()
+        .index("?"),
+    ]
+
+
+def test_traceback_through_a_sort_key_and_a_finalizer():
+    def rank(item):
+        try:
+            return fail(KeyError(item))
+        finally:
+            mark("cleanup")
+
+    return sorted([1, 2], key=lambda item: rank(item))

@@ -88,7 +88,9 @@ def generate_operation(rng: random.Random) -> tuple[list[str], str]:
 
 def is_comparable(operands: list[str], statement: str) -> bool:
     """Whether CPython's result is small, independent of addresses and representable in the subset."""
-    if re.search(r"\*|<<|::|pow|bytes|round|range|chr|reverse", statement) and any("2**" in operand for operand in operands):
+    if re.search(r"\*|<<|::|pow|bytes|round|range|chr|reverse", statement) and any(
+        "2**" in operand for operand in operands
+    ):
         return False
     # The VM raises TypeError for an argument that CPython does not check: see docs/language.md.
     if re.search(r"^\{\}.*\.pop\(|^range.*\.index\(", operands[0] + statement) and not operands[1].isdigit():

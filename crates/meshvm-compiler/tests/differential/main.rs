@@ -1,5 +1,5 @@
 //! Runs programs under CPython 3.11 (`python3`, or `$PYTHON`) and under the VM, and compares the result or the
-//! exception type, the printed output, the hop count and the final records.
+//! exception type and traceback, the printed output, the hop count and the final records.
 //!
 //! Every file in `tests/cases` and `tests/programs` is picked up:
 //!
@@ -56,6 +56,16 @@ fn cases_match_cpython() {
 #[test]
 fn realistic_programs_match_cpython() {
     check_cases(cases::load_directory(&get_test_path("programs")));
+}
+
+#[test]
+fn documented_examples_match_cpython() {
+    let examples = include_str!("../../../../docs/language.md").split("```python\n").skip(1);
+    let build_case = |text: &str| {
+        let (source, _) = text.split_once("```").unwrap();
+        Case { name: source.to_owned(), source: source.to_owned(), request: "null".to_owned() }
+    };
+    check_cases(examples.map(build_case).collect());
 }
 
 #[test]

@@ -5,11 +5,13 @@ import io
 import json
 import runpy
 import sys
+import traceback
 import types
 from pathlib import Path
 from typing import Any
 
 DIRECTORY = Path(__file__).resolve().parent
+COMPREHENSION_FRAMES = ("<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>")
 
 
 class Itinerary:
@@ -41,15 +43,23 @@ def observe_case(case: dict[str, str], checker: dict[str, Any], itinerary: Itine
     store = checker["load_store"](DIRECTORY / "records.jsonl")
     sys.modules["meshvm"] = checker["build_reference_module"](store)
     itinerary.partitions.clear()
-    code = compile(case["source"], case["name"], "exec", dont_inherit=True)
+    code = compile(case["source"], "case.py", "exec", dont_inherit=True)
     namespace: dict[str, Any] = {"__name__": "__program__"}
+    frames: list[traceback.FrameSummary] = []
     with contextlib.redirect_stdout(io.StringIO()) as output:
         try:
             exec(code, namespace)
             result = {"value": json.dumps(namespace["main"](json.loads(case["request"])))}
         except BaseException as error:
             result = {"error_type": type(error).__name__, "error_message": str(error)}
-    return {**result, "output": output.getvalue(), "hop_count": len(itinerary.partitions), "records": store}
+            frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename == "case.py"]
+    return {
+        **result,
+        "traceback": [(frame.name, frame.lineno) for frame in frames if frame.name not in COMPREHENSION_FRAMES],
+        "output": output.getvalue(),
+        "hop_count": len(itinerary.partitions),
+        "records": store,
+    }
 
 
 def main() -> None:

@@ -16,6 +16,8 @@ pub(crate) struct Observation {
     pub(crate) value: Option<String>,
     pub(crate) error_type: Option<String>,
     pub(crate) error_message: Option<String>,
+    /// The function and line of each frame of an uncaught exception, the outermost first, without comprehensions.
+    pub(crate) traceback: Vec<(String, u32)>,
     pub(crate) output: String,
     pub(crate) hop_count: u32,
     /// By partition and key.
@@ -40,7 +42,12 @@ impl Observation {
             (_, Some(error_type)) => error_type.clone(),
             (value, None) => normalize_json(value.as_deref().unwrap_or_default()),
         };
-        let facts = [("result", result), ("output", self.output.clone()), ("hop_count", self.hop_count.to_string())];
+        let facts = [
+            ("result", result),
+            ("output", self.output.clone()),
+            ("hop_count", self.hop_count.to_string()),
+            ("traceback", format!("{:?}", self.traceback)),
+        ];
         let records = self.records.iter().flat_map(|(partition, records)| {
             records.iter().map(move |(key, value)| (format!("value of {partition:?} {key:?}"), normalize_json(value)))
         });

@@ -80,6 +80,10 @@ pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
     Ok(Observation {
         value: outcome.value.as_deref().map(format_document),
         error_type: outcome.error.as_ref().map(|error| error.type_name.clone()),
+        traceback: (outcome.error.iter().flat_map(|error| &error.traceback))
+            .filter(|frame| frame.function != "<genexpr>")
+            .map(|frame| (frame.function.clone(), frame.line))
+            .collect(),
         error_message: outcome.error.map(|error| error.message),
         output: outcome.output,
         hop_count: outcome.usage.hop_count,
