@@ -178,7 +178,7 @@ impl Replica {
         let is_copying = self.snapshots.is_downloading() || self.durability != Durability::Durable;
         let role = match &self.leader {
             Some(_) => ReplicaRole::Leader,
-            None if is_copying || !self.group.has_caught_up() => ReplicaRole::Recovering,
+            None if is_copying || !self.group.has_caught_up(context) => ReplicaRole::Recovering,
             None if self.group.is_follower() => ReplicaRole::Follower,
             None => ReplicaRole::Candidate,
         };

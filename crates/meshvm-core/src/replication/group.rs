@@ -48,6 +48,8 @@ pub(crate) struct Group {
     pub(super) election: Election,
     /// The end of this group's last log record.
     written_position: LogPosition,
+    /// The end of the record that made a blank disk a member of the shard, if this process logged it.
+    pub(super) first_vote_position: LogPosition,
     unsynced: VecDeque<Unsynced>,
     /// Up to here, entries are both committed and durable on this node.
     applicable_index: u64,
@@ -66,6 +68,7 @@ impl Group {
             rejoin: Some(Rejoin::default()),
             election: Election::default(),
             written_position: 0,
+            first_vote_position: 0,
             unsynced: VecDeque::new(),
         }
     }
@@ -290,8 +293,10 @@ impl Group {
         let vote = self.get_vote();
         if self.rejoin.is_none() && self.saved_vote != Some(vote) {
             LogRecord::Vote { shard: self.shard, vote }.append_to(&context.log, Bytes::new());
-            self.saved_vote = Some(vote);
             self.written_position = context.log.end();
+            if self.saved_vote.replace(vote).is_none() {
+                self.first_vote_position = self.written_position;
+            }
         }
     }
 

@@ -78,9 +78,11 @@ impl Group {
         self.schedule_first_campaign(context);
     }
 
-    /// Whether this replica has applied everything that it may have acknowledged before its start.
-    pub(crate) fn has_caught_up(&self) -> bool {
-        self.rejoin.is_none() && self.floor.is_none()
+    /// Whether this replica has applied everything that it may have acknowledged before its start, and would not
+    /// come back blank from a power loss. From then on the shard tolerates the loss of another disk.
+    pub(crate) fn has_caught_up(&self, context: &Context) -> bool {
+        let is_member = self.saved_vote.is_some() && self.first_vote_position <= context.synced_position;
+        self.rejoin.is_none() && self.floor.is_none() && is_member
     }
 
     /// Says why this replica is not a working member of a shard with a leader.
