@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::error::FatalError;
 use crate::io::{Effects, Input, RequestId, Timestamp};
-use crate::message::Body;
+use crate::message::{Body, GroupMessage};
 use crate::replica::Replica;
 
 /// The resolution of all timeouts while any is pending.
@@ -167,10 +167,15 @@ impl Node {
                 if context.liveness.record_message(sender, boot_id, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
                 }
+                let has_rejoin_answer =
+                    messages.iter().any(|(_, message)| matches!(message, GroupMessage::RejoinAnswer(_)));
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, boot_id, message, context);
                     }
+                }
+                if has_rejoin_answer && replicas.values().all(|replica| replica.group.has_ruled_out_loss()) {
+                    replicas.values_mut().for_each(|replica| replica.group.finish_rejoin(context));
                 }
             }
             Body::Custody(shard, message) => {

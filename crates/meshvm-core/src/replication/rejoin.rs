@@ -5,6 +5,10 @@
 //! adopts their highest epoch as one in which it has already voted, and takes their best log as its floor: it
 //! neither campaigns with, nor votes for, a log behind the floor. Asking one peer would be unsafe, because that
 //! peer may be the one that missed a commit.
+//!
+//! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
+//! again, empty and without its deduplication state. The node's other shards tell the two apart: they have replicas
+//! on other nodes, so a loss of several disks leaves one of them with entries and two blank replicas.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +36,8 @@ pub(super) struct Rejoin {
     answers: BTreeMap<NodeId, RejoinAnswer>,
     /// The last complete set of answers showed that committed entries may be lost.
     has_lost_quorum: bool,
+    /// The answers are complete and show a shard that is new, as far as its own replicas know.
+    appears_new: bool,
 }
 
 impl Group {
@@ -61,15 +67,29 @@ impl Group {
             return;
         }
         let disks = || rejoin.answers.values().chain([&own_disk]);
+        if disks().filter(|disk| disk.is_blank).count() < 2 {
+            self.finish_rejoin(context);
+        } else if disks().any(|disk| disk.position.index > 0) {
+            // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
+            // different times, so the next ones may differ.
+            *rejoin = Rejoin { has_lost_quorum: true, ..Rejoin::default() };
+        } else {
+            (rejoin.has_lost_quorum, rejoin.appears_new) = (false, true);
+        }
+    }
+
+    /// Whether the peers have answered, and their answers show no loss of committed entries.
+    pub(crate) fn has_ruled_out_loss(&self) -> bool {
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.appears_new)
+    }
+
+    /// Does nothing if the replica has rejoined. Otherwise both peers must have answered.
+    pub(crate) fn finish_rejoin(&mut self, context: &Context) {
+        let own_disk = self.describe_disk(context.boot_id);
+        let Some(rejoin) = self.rejoin.take() else { return };
+        let disks = || rejoin.answers.values().chain([&own_disk]);
         let epoch = disks().map(|disk| disk.epoch).max().unwrap_or_default();
         let floor = disks().map(|disk| disk.position).max().unwrap_or_default();
-        // An entry needs an election, which leaves two disks that are not blank.
-        if floor.index > 0 && disks().filter(|disk| disk.is_blank).count() >= 2 {
-            // The answers were given at different times, so the next ones may differ.
-            *rejoin = Rejoin { answers: BTreeMap::new(), has_lost_quorum: true };
-            return;
-        }
-        self.rejoin = None;
         self.floor = (floor.index > 0).then_some(floor);
         self.observe_epoch(epoch);
         if self.raw.raft.vote == INVALID_ID && epoch > Epoch(0) {
@@ -95,6 +115,10 @@ impl Group {
             Some(Rejoin { has_lost_quorum: true, .. }) => Some(
                 "two of the three replicas have lost their disks, and the third may lack committed writes; \
                  put one of the lost data directories back"
+                    .to_owned(),
+            ),
+            Some(Rejoin { appears_new: true, .. }) => Some(
+                "no replica has any data, and the node's other shards have not confirmed that the cluster is new"
                     .to_owned(),
             ),
             Some(Rejoin { answers, .. }) => Some(format!(
