@@ -1,0 +1,142 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in a scratch copy of meshvm-core, and requires that the simulator catches it."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+# Panics unwind, so that each one is reported as the failure of its seed.
+BUILD_ENVIRONMENT = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_PANIC": "unwind", "RUST_BACKTRACE": "0"}
+
+
+@dataclass(frozen=True)
+class Edit:
+    """Replaces `old`, whatever its whitespace, in a source file of meshvm-core."""
+
+    path: str
+    old: str
+    new: str
+
+
+@dataclass(frozen=True)
+class Bug:
+    edits: tuple[Edit, ...] = ()
+    simulator_arguments: tuple[str, ...] = ()
+
+
+def plant(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(path, old, new),))
+
+
+BUGS = {
+    "no-deduplication": plant("state/mod.rs", "sequences.insert(id.sequence..id.sequence + 1);", ""),
+    "no-epoch-check": plant(
+        "replication/group.rs",
+        "let kind = message.kind;",
+        """let (kind, mut message) = (message.kind, message);
+        if kind == RaftKind::Append && message.epoch < self.epoch() && self.is_follower() {
+            let reply = (message.epoch.0, self.raw.raft.msgs.len());
+            message.epoch = self.epoch();
+            self.raw.step(message.into_raft(sender, context.node)).ok();
+            self.raw.raft.msgs[reply.1..].iter_mut().for_each(|message| message.term = reply.0);
+            return;
+        }""",
+    ),
+    "offer-before-commit": Bug(
+        (
+            Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
+            Edit("leader/mod.rs", "write_buffer: Vec<u8>,", "write_buffer: Vec<u8>, ledger: crate::state::Ledger,"),
+            Edit("leader/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"),
+            Edit(
+                "leader/stop_record.rs",
+                "context.counters.link_bytes_proposed +=",
+                """let queue = self.ledger.outbox.entry(destination).or_default();
+                self.outbox.offer((destination, queue.next_sequence), outbound, state.clone(), context);
+                queue.next_sequence += 1;
+                context.counters.link_bytes_proposed +=""",
+            ),
+        )
+    ),
+    "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
+    "voting-after-disk-loss": plant("replication/group.rs", "rejoin: Some(Rejoin::default()),", "rejoin: None,"),
+    "voting-before-catching-up": plant(
+        "replication/election.rs", "self.floor.is_none_or(|floor| request.position >= floor)", "true"
+    ),
+    "import-applied-again": plant("leader/requests.rs", "if batch_index < next_index {", "if false {"),
+    "import-within-a-stop": plant("leader/requests.rs", "self.interrupt_partition(&record.partition)", "drop(record)"),
+    "read-without-quorum": plant(
+        "leader/requests.rs",
+        "self.respond_after(Memtable::default(), id, response, bytes, context);",
+        "context.respond(id, response);",
+    ),
+    "uncommitted-tail-not-read": plant("leader/stop_record.rs", "batch.overlay.absorb(writes);", ""),
+    "links-collected-early": plant("leader/collector.rs", "finished_serials.contains(&link.serial)", "true"),
+    "links-never-collected": plant("leader/collector.rs", "finished_serials.contains(&link.serial)", "false"),
+    "checkpoint-before-fsync": plant("checkpoint.rs", "if position <= context.synced_position", ""),
+    "snapshot-acknowledged-before-checkpoint": plant(
+        "replica.rs", "self.durability != Durability::Durable || !self.group.has_peer", "!self.group.has_peer"
+    ),
+}
+
+
+def apply_edit(source_directory: Path, edit: Edit) -> None:
+    path = source_directory / edit.path
+    pattern = r"\s*".join(re.escape(word) for word in edit.old.split())
+    source, match_count = re.subn(pattern, lambda _: edit.new, path.read_text())
+    if match_count != 1:
+        sys.exit(f"{edit.path} contains {edit.old!r} {match_count} times; update the planted bug")
+    path.write_text(source)
+
+
+def find_failure(workspace: Path, bug: Bug, simulator_arguments: list[str]) -> str | None:
+    """Returns the simulator's report of the first failed seed."""
+    source_directory = workspace / "crates/meshvm-core/src"
+    # Copying without the modification times makes Cargo rebuild the previous bug's files.
+    shutil.copytree(workspace / "original", source_directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
+    for edit in bug.edits:
+        apply_edit(source_directory, edit)
+    environment = {**os.environ, **BUILD_ENVIRONMENT, "CARGO_TARGET_DIR": str(workspace / "target")}
+    build_command = ["cargo", "build", "--release", "--package", "meshvm-sim"]
+    build = subprocess.run(build_command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    if build.returncode != 0:
+        sys.exit(build.stderr)
+    command = [str(workspace / "target/release/meshvm-sim"), *simulator_arguments, *bug.simulator_arguments]
+    run = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    if run.returncode == 0:
+        return None
+    failures = [line for line in run.stdout.splitlines() if line.startswith("seed ")]
+    return failures[0] if failures else " ".join(run.stderr.split())
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(BUGS)}")
+    parser.add_argument("--count", default="20000", help="the number of seeds within which each bug must be caught")
+    parser.add_argument("--threads", default="4")
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.names) - BUGS.keys():
+        parser.error(f"there is no planted bug {', '.join(unknown_names)}")
+    simulator_arguments = ["--count", arguments.count, "--threads", arguments.threads, "--max-failures", "1"]
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        workspace = Path(directory)
+        shutil.copytree(REPOSITORY / "crates", workspace / "crates")
+        shutil.copytree(workspace / "crates/meshvm-core/src", workspace / "original")
+        for manifest in REPOSITORY.glob("Cargo.*"):
+            shutil.copy(manifest, workspace)
+        for name in arguments.names or BUGS:
+            failure = find_failure(workspace, BUGS[name], simulator_arguments)
+            missed_count += failure is None
+            print(f"{name}: {'MISSED' if failure is None else 'caught by ' + failure[:200]}", flush=True)
+    return int(missed_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

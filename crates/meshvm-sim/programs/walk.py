@@ -1,0 +1,58 @@
+"""The simulator's program. Every stop that writes first takes a ticket, so the records show the order of the stops."""
+
+from typing import Any
+
+from meshvm import add, delete, get, hop, put, put_many, scan
+
+MODULUS = 1_000_003
+
+
+def take_ticket(program_id: str, hop_index: int) -> int:
+    """All tickets have seven digits, so a stop that runs out of gas here does so wherever it is in the order."""
+    ticket: int = get("ticket")
+    put_many({"ticket": ticket + 1, "trail/" + str(ticket): [program_id, hop_index]})
+    return ticket
+
+
+def update_parcels(digest: int) -> int:
+    for _, parcel in scan("parcel/"):
+        digest = (digest * 31 + parcel["weight"]) % MODULUS
+    key = "parcel/" + str(digest % 5)
+    if digest % 3 == 0:
+        delete(key)
+    elif digest % 3 == 1:
+        put(key, {"weight": digest, "note": "n" * (digest % 200)})
+    else:
+        add(key, "weight", digest % 100)
+    return digest
+
+
+def main(request: dict[str, Any]) -> dict[str, Any]:
+    digest: int = request["seed"]
+    tickets: list[int] = []
+    notes: list[str] = []
+    scratch = ""
+    for hop_index in range(1, request["stop_count"] + 1):
+        hop("p" + str(digest % request["partition_count"]))
+        if hop_index in request["read_only_hops"]:
+            digest = (digest * 17 + get("constant")) % MODULUS
+            continue
+        tickets.append(take_ticket(request["id"], hop_index))
+        if hop_index == request["long_hop"]:
+            version = get("version")
+            for step in range(request["spin_count"]):
+                digest = (digest * 7 + step) % MODULUS
+            assert get("version") == version, "an import took effect within a stop"
+        digest = update_parcels(digest + tickets[-1])
+        if hop_index == request["failing_hop"]:
+            raise ValueError("digest " + str(digest))
+        notes.append(str(digest) * request["growth_count"])
+        notes[digest % len(notes)] += "+"
+        scratch = scratch[:8] + str(digest) * request["rewrite_count"]
+    return {
+        "digest": digest,
+        "tickets": tickets,
+        "notes": [note[-12:] for note in notes],
+        "scratch": scratch[:16] + scratch[-16:],
+        "padding": request["padding"][digest % 7 :: 97],
+    }

@@ -1,0 +1,81 @@
+//! One checker per promise. Each uses only the scenario and the [`History`].
+
+mod freshness;
+mod replay;
+mod trail;
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::Status;
+
+use crate::history::{History, ProgramHistory};
+use crate::violation::require;
+use crate::{JobPlan, Scenario, Violation};
+
+/// Checks a run in which every client finished.
+pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    check_no_duplicates(scenario, history)?;
+    check_no_program_is_lost(scenario, history)?;
+    let trails = trail::read_final_trails(history)?;
+    freshness::check_freshness(history, &trails)?;
+    replay::check_against_replay(scenario, history, &trails)
+}
+
+/// Checks what must hold even in a run that stalled or lost data.
+pub(crate) fn check_no_duplicates(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    trail::check_stops_ran_once(history)?;
+    check_results_are_unique(history)?;
+    check_budgets(scenario, history)
+}
+
+pub(crate) fn check_no_program_is_lost(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    for (job, id, program) in list_launched_programs(scenario, history) {
+        let is_lost =
+            program.is_acknowledged && program.results.is_empty() && !history.deleted_jobs.contains(&job.name);
+        require!(!is_lost, NoProgramIsLost, "the launch of {id} was acknowledged, but it has no result");
+    }
+    Ok(())
+}
+
+fn check_results_are_unique(history: &History) -> Result<(), Violation> {
+    for (id, program) in &history.programs {
+        for pair in program.results.windows(2) {
+            let [first, second] = [&pair[0], &pair[1]].map(|result| (result.index, &result.outcome));
+            require!(first == second, OneCorrectResult, "{id} has two results: {first:?} and {second:?}");
+        }
+    }
+    Ok(())
+}
+
+fn check_budgets(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    for (job, id, program) in list_launched_programs(scenario, history) {
+        let Some(outcome) = program.results.first().map(|result| &result.outcome) else { continue };
+        let expected_limit = match outcome.status {
+            Status::GasExhausted => Some(job.budget.gas),
+            Status::HopsExhausted => Some(job.budget.hops.into()),
+            _ => None,
+        };
+        let is_within_budget = outcome.usage.gas_used <= job.budget.gas && outcome.usage.hop_count <= job.budget.hops;
+        let names_limit = outcome.error.as_ref().and_then(|error| error.limit) == expected_limit;
+        require!(is_within_budget && names_limit, BudgetsHold, "{id} with {:?} reported {outcome:?}", job.budget);
+    }
+    Ok(())
+}
+
+/// Counts the programs that have a result, by status.
+pub(crate) fn count_statuses(history: &History) -> BTreeMap<Status, u64> {
+    let mut counts = BTreeMap::new();
+    for result in history.programs.values().filter_map(|program| program.results.first()) {
+        *counts.entry(result.outcome.status).or_default() += 1;
+    }
+    counts
+}
+
+fn list_launched_programs<'a>(
+    scenario: &'a Scenario,
+    history: &'a History,
+) -> impl Iterator<Item = (&'a JobPlan, &'a str, &'a ProgramHistory)> {
+    scenario.jobs.iter().flat_map(move |job| {
+        job.list_programs().filter_map(move |input| Some((job, input.id.as_str(), history.programs.get(&input.id)?)))
+    })
+}

@@ -1,0 +1,118 @@
+//! The simulated clients. They are futures that the simulation polls after each completed call.
+
+mod jobs;
+mod records;
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::history::History;
+use crate::scheduler::{Event, Scheduler};
+use crate::violation::violation;
+use crate::{NetworkConditions, Scenario, Violation};
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(700);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(100);
+
+/// What the clients share with the simulation.
+pub(crate) struct Context {
+    scheduler: RefCell<Scheduler>,
+    pub(crate) network: Cell<NetworkConditions>,
+    pub(crate) history: RefCell<History>,
+    pub(crate) map: ClusterMap,
+    leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
+    /// The last error of each shard, for the report of a stall.
+    pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
+}
+
+impl Context {
+    pub(crate) fn new(scheduler: Scheduler, network: NetworkConditions, map: ClusterMap) -> Self {
+        Self {
+            scheduler: RefCell::new(scheduler),
+            network: Cell::new(network),
+            history: RefCell::default(),
+            map,
+            leader_hints: RefCell::default(),
+            last_errors: RefCell::default(),
+        }
+    }
+
+    pub(crate) fn get_scheduler(&self) -> RefMut<'_, Scheduler> {
+        self.scheduler.borrow_mut()
+    }
+
+    pub(crate) fn get_time(&self) -> Duration {
+        self.scheduler.borrow().now
+    }
+
+    /// Imports the records, runs every job beside the readers and importers, and deletes the jobs.
+    pub(crate) async fn run_workload(&self, scenario: &Scenario) -> Result<(), Violation> {
+        self.import_initial_records(scenario).await?;
+        let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
+        try_join(jobs, try_join(self.read_partitions(scenario), self.import_versions(scenario))).await?;
+        try_join_all(scenario.jobs.iter().map(|plan| self.retire_job(plan))).await?;
+        Ok(())
+    }
+
+    async fn sleep_until(&self, time: Duration) {
+        let delay = time.saturating_sub(self.get_time());
+        let (_, completion) = self.get_scheduler().open_call(delay);
+        completion.await.ok();
+    }
+
+    async fn sleep_randomly(&self, duration_max: Duration) {
+        let duration = self.get_scheduler().draw_duration(duration_max);
+        self.sleep_until(self.get_time() + duration).await;
+    }
+
+    /// Repeats `request` until a leader answers it.
+    async fn call_shard(&self, shard: ShardId, request: ShardRequest) -> Response {
+        let encoded = postcard::to_stdvec(&Request::Shard(shard, request)).expect("a request is serializable");
+        loop {
+            let recipient = self.choose_replica(shard);
+            match self.call_node(recipient, &encoded).await {
+                Some(Response::Error(error @ (RequestError::NotLeader { .. } | RequestError::Busy { .. }))) => {
+                    if let RequestError::NotLeader { leader: Some(leader), .. } = error {
+                        self.leader_hints.borrow_mut().insert(shard, leader);
+                    }
+                    self.last_errors.borrow_mut().insert(shard, error);
+                    self.sleep_randomly(RETRY_DELAY_MAX).await;
+                }
+                Some(response) => {
+                    self.leader_hints.borrow_mut().insert(shard, recipient);
+                    return response;
+                }
+                None => drop(self.leader_hints.borrow_mut().remove(&shard)),
+            }
+        }
+    }
+
+    /// Often ignores the known leader, so that zombies get requests too.
+    fn choose_replica(&self, shard: ShardId) -> NodeId {
+        let random = &mut self.get_scheduler().random;
+        let hint = self.leader_hints.borrow().get(&shard).copied().filter(|_| random.random_bool(0.7));
+        hint.unwrap_or_else(|| *self.map.get_replicas(shard).choose(random).expect("a shard has replicas"))
+    }
+
+    async fn call_node(&self, recipient: NodeId, encoded: &[u8]) -> Option<Response> {
+        let completion = {
+            let scheduler = &mut *self.get_scheduler();
+            let (call_id, completion) = scheduler.open_call(CALL_TIMEOUT);
+            for delay in self.network.get().draw_delays(scheduler) {
+                scheduler.schedule_event(delay, Event::Request { recipient, call_id, encoded: encoded.to_vec() });
+            }
+            completion
+        };
+        completion.await.ok()?
+    }
+}
+
+fn reject_response(request_name: &str, response: &Response) -> Violation {
+    violation!(ResponsesAreValid, "{request_name} was answered with {response:?}")
+}

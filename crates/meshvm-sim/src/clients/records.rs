@@ -1,0 +1,99 @@
+//! The clients that import and read records.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use meshvm_protocol::{Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
+use rand::Rng;
+
+use super::{Context, reject_response};
+use crate::history::{PartitionRead, PartitionRecords};
+use crate::violation::require;
+use crate::workload::{FIRST_VERSION, VERSION_KEY, encode_document, list_initial_records, list_partitions};
+use crate::{Scenario, Violation};
+
+const READ_INTERVAL_MAX: Duration = Duration::from_millis(800);
+
+impl Context {
+    /// A duplicate of one of these batches that was applied would reset a ticket counter.
+    pub(super) async fn import_initial_records(&self, scenario: &Scenario) -> Result<(), Violation> {
+        let imports = list_partitions(scenario.partition_count).map(async |partition| {
+            let import_id = self.get_scheduler().random.random();
+            self.import_batch(import_id, 0, list_initial_records(&partition)).await
+        });
+        try_join_all(imports).await.map(drop)
+    }
+
+    /// Imports ascending versions into one partition until the faults end, and reads each back.
+    pub(super) async fn import_versions(&self, scenario: &Scenario) -> Result<(), Violation> {
+        let import_id = self.get_scheduler().random.random();
+        let partition = list_partitions(scenario.partition_count).next().expect("the scenario has a partition");
+        for batch_index in (0..).take_while(|_| self.get_time() < scenario.heal_time) {
+            let value = encode_document(&(FIRST_VERSION + 1 + batch_index));
+            let record = Record { partition: partition.clone(), key: VERSION_KEY.into(), value: value.clone() };
+            self.import_batch(import_id, batch_index, vec![record]).await?;
+            self.sleep_randomly(READ_INTERVAL_MAX / 2).await;
+            let version = self.read_partition(&partition).await?.remove(VERSION_KEY);
+            require!(version == Some(value), ReadsAreFresh, "read {version:?} after import batch {batch_index}");
+        }
+        Ok(())
+    }
+
+    /// Reads every partition again and again until the faults end.
+    pub(super) async fn read_partitions(&self, scenario: &Scenario) -> Result<(), Violation> {
+        let readers = list_partitions(scenario.partition_count).map(async |partition| {
+            while self.get_time() < scenario.heal_time {
+                self.sleep_randomly(READ_INTERVAL_MAX).await;
+                let sent_time = self.get_time();
+                let records = self.read_partition(&partition).await?;
+                let read =
+                    PartitionRead { partition: partition.clone(), sent_time, received_time: self.get_time(), records };
+                self.history.borrow_mut().reads.push(read);
+            }
+            Ok(())
+        });
+        try_join_all(readers).await.map(drop)
+    }
+
+    /// Reads every data shard in pages.
+    pub(crate) async fn export_records(&self) -> Result<(), Violation> {
+        let exports = self.map.data_shards().map(async |shard| {
+            let mut query = RecordQuery { limit: Some(50), ..RecordQuery::default() };
+            loop {
+                let records = self.read_records(shard, query.clone()).await?;
+                if records.is_empty() {
+                    return Ok(());
+                }
+                let final_records = &mut self.history.borrow_mut().final_records;
+                for Record { partition, key, value } in records {
+                    let previous = final_records.entry(partition.clone()).or_default().insert(key.clone(), value);
+                    require!(previous.is_none(), ResponsesAreValid, "the export repeats {partition}/{key}");
+                    query.start_after = Some(RecordCursor { partition, key });
+                }
+            }
+        });
+        try_join_all(exports).await.map(drop)
+    }
+
+    async fn import_batch(&self, import_id: u128, batch_index: u64, records: Vec<Record>) -> Result<(), Violation> {
+        let shard = self.map.locate_partition(&records[0].partition);
+        match self.call_shard(shard, ShardRequest::Import { import_id, batch_index, records }).await {
+            Response::Done => Ok(()),
+            response => Err(reject_response("Import", &response)),
+        }
+    }
+
+    /// A partition of the workload fits in one response.
+    async fn read_partition(&self, partition: &str) -> Result<PartitionRecords, Violation> {
+        let query = RecordQuery { partition: Some(partition.to_owned()), ..RecordQuery::default() };
+        let records = self.read_records(self.map.locate_partition(partition), query).await?;
+        Ok(records.into_iter().map(|record| (record.key, record.value)).collect())
+    }
+
+    async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<Vec<Record>, Violation> {
+        match self.call_shard(shard, ShardRequest::ReadRecords(query)).await {
+            Response::Records { records, .. } => Ok(records),
+            response => Err(reject_response("ReadRecords", &response)),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! A node's disk: a write-ahead log and a store that enforce the contracts of the core's traits.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use meshvm_core::{Checkpoint, FatalError, Log, LogPosition, LogReader, StoreCursor, StoreView, StoreWrite};
+use rand::Rng;
+
+const FRAME_HEADER_BYTES: u64 = 8;
+const KEY_BYTES_MAX: usize = 1600;
+
+type StoreEntries = BTreeMap<Bytes, Bytes>;
+
+/// What a copy of the data directory holds.
+#[derive(Clone, Default)]
+pub(crate) struct DiskImage {
+    records: BTreeMap<LogPosition, Bytes>,
+    log_end: LogPosition,
+    /// The records before this position survive a crash.
+    durable_end: LogPosition,
+    discarded_before: LogPosition,
+    store: Rc<StoreEntries>,
+}
+
+impl DiskImage {
+    /// Keeps a random prefix of the records that are not durable.
+    pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
+        let unsynced_count = self.records.range(self.durable_end..).count();
+        let kept_count = if random.random() { 0 } else { random.random_range(0..=unsynced_count) };
+        self.truncate_log(self.durable_end, kept_count);
+    }
+
+    /// Keeps `kept_count` records from `position`, and makes them durable.
+    fn truncate_log(&mut self, position: LogPosition, kept_count: usize) {
+        if let Some((&first_lost, _)) = self.records.range(position..).nth(kept_count) {
+            self.records.split_off(&first_lost);
+            self.log_end = first_lost - FRAME_HEADER_BYTES;
+        }
+        self.durable_end = self.log_end;
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct DiskState {
+    pub(crate) image: DiskImage,
+    /// The position last reported as synced.
+    synced_end: LogPosition,
+    /// The number of reads that succeed before an injected error.
+    pub(crate) reads_until_error: Option<u32>,
+    pub(crate) has_injected_error: bool,
+    /// The first breach of a trait's contract by the core.
+    pub(crate) misuse: Option<String>,
+}
+
+impl DiskState {
+    fn begin_read(&mut self) -> io::Result<()> {
+        let Some(count) = self.reads_until_error else { return Ok(()) };
+        self.reads_until_error = count.checked_sub(1);
+        self.has_injected_error |= count == 0;
+        if count == 0 { Err(io::Error::other("injected read error")) } else { Ok(()) }
+    }
+
+    fn report_misuse(&mut self, description: String) -> io::Error {
+        io::Error::other(self.misuse.get_or_insert(description).clone())
+    }
+}
+
+/// A handle that the machine and the core share.
+#[derive(Clone, Default)]
+pub(crate) struct Disk(pub(crate) Rc<RefCell<DiskState>>);
+
+impl Disk {
+    /// Prepares a start of the node, and returns the store.
+    pub(crate) fn open_store(&self) -> Rc<dyn StoreView> {
+        let mut state = self.0.borrow_mut();
+        state.synced_end = state.image.log_end;
+        state.has_injected_error = false;
+        drop(state);
+        self.view_store()
+    }
+
+    pub(crate) fn view_store(&self) -> Rc<dyn StoreView> {
+        Rc::new(Store { entries: self.0.borrow().image.store.clone(), disk: self.clone() })
+    }
+
+    /// Drops a random suffix of the records from `position`, as opening the log does at a corrupt record.
+    pub(crate) fn corrupt_log(&self, position: LogPosition, random: &mut impl Rng) {
+        let mut state = self.0.borrow_mut();
+        let kept_count = random.random_range(0..=state.image.records.range(position..).count());
+        state.image.truncate_log(position, kept_count);
+        state.synced_end = state.image.log_end;
+    }
+
+    pub(crate) fn list_records(&self, position: LogPosition) -> io::Result<Vec<(LogPosition, Bytes)>> {
+        let mut state = self.0.borrow_mut();
+        let available = state.image.discarded_before..=state.image.log_end;
+        if !available.contains(&position) {
+            return Err(state.report_misuse(format!("replay position {position} is outside the log {available:?}")));
+        }
+        Ok(state.image.records.range(position..).map(|(&position, record)| (position, record.clone())).collect())
+    }
+
+    /// Unless `is_durable`, the disk only claims to have synced.
+    pub(crate) fn sync_log(&self, position: LogPosition, is_durable: bool) {
+        let mut state = self.0.borrow_mut();
+        state.synced_end = position;
+        if is_durable {
+            state.image.durable_end = position;
+        }
+    }
+
+    pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
+        let mut entries = StoreEntries::clone(&self.0.borrow().image.store);
+        checkpoint.write_to(self, &mut |write| {
+            match write {
+                StoreWrite::Put { key, .. } if !(1..=KEY_BYTES_MAX).contains(&key.len()) => {
+                    return Err(self.0.borrow_mut().report_misuse(format!("store key of {} bytes", key.len())));
+                }
+                StoreWrite::Put { key, value } => {
+                    entries.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+                }
+                StoreWrite::Delete { key } => drop(entries.remove(key)),
+                StoreWrite::DeletePrefix { prefix } => entries.retain(|key, _| !key.starts_with(prefix)),
+            }
+            Ok(())
+        })?;
+        let mut state = self.0.borrow_mut();
+        state.image.store = Rc::new(entries);
+        state.image.durable_end = state.synced_end;
+        Ok(())
+    }
+}
+
+impl LogReader for Disk {
+    fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes> {
+        let mut state = self.0.borrow_mut();
+        state.begin_read()?;
+        let readable = state.image.discarded_before..state.synced_end;
+        let bytes = state.image.records.range(..=position).next_back().and_then(|(&start, record)| {
+            let offset = (position - start) as usize;
+            (readable.start <= position && start < readable.end && offset + length <= record.len())
+                .then(|| record.slice(offset..offset + length))
+        });
+        bytes.ok_or_else(|| {
+            state.report_misuse(format!("log read of {length} bytes at {position} is in no record of {readable:?}"))
+        })
+    }
+}
+
+impl Log for Disk {
+    fn append(&mut self, header: &[u8], payload: Bytes) -> LogPosition {
+        let image = &mut self.0.borrow_mut().image;
+        let position = image.log_end + FRAME_HEADER_BYTES;
+        image.log_end = position + (header.len() + payload.len()) as u64;
+        image.records.insert(position, [header, &payload].concat().into());
+        position
+    }
+
+    fn end(&self) -> LogPosition {
+        self.0.borrow().image.log_end
+    }
+
+    fn discard_before(&mut self, position: LogPosition) {
+        let image = &mut self.0.borrow_mut().image;
+        image.discarded_before = image.discarded_before.max(position);
+        // `position` may be inside a record.
+        if let Some((&first_kept, _)) = image.records.range(..=position).next_back() {
+            image.records = image.records.split_off(&first_kept);
+        }
+    }
+}
+
+struct Store {
+    entries: Rc<StoreEntries>,
+    disk: Disk,
+}
+
+impl StoreView for Store {
+    fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {
+        self.disk.0.borrow_mut().begin_read()?;
+        Ok(self.entries.get(key).map(|value| &value[..]))
+    }
+
+    fn scan(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>> {
+        let entries = self.entries.range::<[u8], _>((Bound::Included(first_key), Bound::Unbounded));
+        Ok(Box::new(entries.map(|(key, value)| self.disk.0.borrow_mut().begin_read().map(|()| (&key[..], &value[..])))))
+    }
+}

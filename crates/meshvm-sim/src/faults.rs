@@ -1,0 +1,195 @@
+//! The faults of a scenario, and their injection.
+
+use std::time::Duration;
+
+use meshvm_protocol::NodeId;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::disk::DiskImage;
+use crate::machine::Machine;
+use crate::scheduler::Event;
+use crate::simulation::Simulation;
+use crate::{Mode, NetworkConditions};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub time: Duration,
+    pub target: Target,
+    pub kind: FaultKind,
+    /// How long the node is down, paused, stalled or cut off, or how far its clock jumps.
+    pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Node(NodeId),
+    AllNodes,
+    /// The sender of a message of the custody protocol, after skipping this many from the time of the fault.
+    TransferSender {
+        skipped_count: u32,
+    },
+    /// The recipient of that message, around its arrival.
+    TransferRecipient {
+        skipped_count: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// A power loss, which is also what a failed write or sync amounts to.
+    Crash,
+    Pause,
+    Isolate,
+    CutInbound,
+    CutOutbound,
+    /// Cuts each link from and to the node with probability one half.
+    CutSomeLinks,
+    StallDisk,
+    /// One of the next reads of the log or the store fails.
+    FailRead,
+    JumpClock,
+    WipeDisk,
+    /// Replaces the disk with a copy from an earlier fault.
+    RollBackDisk,
+    /// Loses a suffix of the synced log.
+    CorruptLog,
+}
+
+impl FaultKind {
+    pub const ALL: [Self; 12] = [
+        Self::Crash,
+        Self::Pause,
+        Self::Isolate,
+        Self::CutInbound,
+        Self::CutOutbound,
+        Self::CutSomeLinks,
+        Self::StallDisk,
+        Self::FailRead,
+        Self::JumpClock,
+        Self::WipeDisk,
+        Self::RollBackDisk,
+        Self::CorruptLog,
+    ];
+
+    pub(crate) fn loses_synced_data(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::RollBackDisk | Self::CorruptLog)
+    }
+}
+
+impl Simulation<'_> {
+    pub(crate) fn begin_fault(&mut self, fault: Fault) {
+        match fault.target {
+            Target::Node(node) => self.inject_fault(node, fault.kind, fault.duration),
+            Target::AllNodes => {
+                for node in self.list_nodes() {
+                    let duration = fault.duration + self.context.get_scheduler().draw_duration(fault.duration);
+                    self.inject_fault(node, fault.kind, duration);
+                }
+            }
+            Target::TransferSender { .. } | Target::TransferRecipient { .. } => self.armed_faults.push(fault),
+        }
+    }
+
+    /// Counts a message of the custody protocol towards the faults that wait for one.
+    pub(crate) fn trigger_faults(&mut self, sender: NodeId, recipient: NodeId) {
+        let mut scheduler = self.context.get_scheduler();
+        let commit_duration = self.scenario.network.latency_max + self.scenario.sync_duration_max;
+        self.armed_faults.retain_mut(|fault| {
+            let (node, delay_max, skipped_count) = match &mut fault.target {
+                Target::TransferSender { skipped_count } => (sender, commit_duration / 4, skipped_count),
+                Target::TransferRecipient { skipped_count } => (recipient, commit_duration * 2, skipped_count),
+                Target::Node(_) | Target::AllNodes => unreachable!("{fault:?} waits for no message"),
+            };
+            if let Some(count) = skipped_count.checked_sub(1) {
+                *skipped_count = count;
+                return true;
+            }
+            let delay = scheduler.draw_duration(delay_max);
+            scheduler.schedule_event(delay, Event::Inject { node, kind: fault.kind, duration: fault.duration });
+            false
+        });
+    }
+
+    pub(crate) fn inject_fault(&mut self, node: NodeId, mut kind: FaultKind, duration: Duration) {
+        if self.is_healed {
+            return;
+        }
+        if kind.loses_synced_data() && !self.may_lose_disk(node, kind) {
+            kind = FaultKind::Crash;
+        }
+        self.count_event(&format!("fault {kind:?}"));
+        if kind == FaultKind::Crash || kind.loses_synced_data() {
+            self.crash_node(node, duration);
+        }
+        let peers: Vec<_> = self.list_nodes().filter(|&peer| peer != node).collect();
+        let scheduler = &mut *self.context.get_scheduler();
+        scheduler.trace_event(format_args!("FAULT {kind:?} of node {node} for {duration:?}"));
+        let until = scheduler.now + duration;
+        let machine = self.machines.get_mut(&node).expect("the node exists");
+        machine.last_status.take_if(|_| kind.loses_synced_data());
+        let mut disk = machine.disk.0.borrow_mut();
+        let mut backup = disk.image.clone();
+        backup.lose_power(&mut scheduler.random);
+        match kind {
+            FaultKind::Crash => {}
+            FaultKind::Pause => machine.paused_until = until,
+            FaultKind::StallDisk => machine.disk_stalled_until = until,
+            FaultKind::FailRead => disk.reads_until_error = Some(scheduler.random.random_range(0..8)),
+            FaultKind::JumpClock => {
+                machine.clock_offset += duration * *[1, 10, 5000].choose(&mut scheduler.random).unwrap()
+            }
+            FaultKind::WipeDisk => disk.image = DiskImage::default(),
+            FaultKind::RollBackDisk => {
+                disk.image = machine.backups.choose(&mut scheduler.random).cloned().unwrap_or_default();
+            }
+            FaultKind::CorruptLog => machine.has_corrupt_log = true,
+            FaultKind::Isolate | FaultKind::CutInbound | FaultKind::CutOutbound | FaultKind::CutSomeLinks => {
+                for (sender, recipient) in peers.iter().flat_map(|&peer| [(node, peer), (peer, node)]) {
+                    let is_cut = match kind {
+                        FaultKind::CutInbound => recipient == node,
+                        FaultKind::CutOutbound => sender == node,
+                        FaultKind::CutSomeLinks => scheduler.random.random(),
+                        _ => true,
+                    };
+                    if is_cut {
+                        self.partitions.cut_link(sender, recipient, until);
+                    }
+                }
+            }
+        }
+        machine.backups.push(backup);
+    }
+
+    /// Within the promise, a disk is lost only once the other nodes have recovered from their last start. (A node that
+    /// has just started cannot tell that its own disk is current, so until then the loss counts as a second one.)
+    fn may_lose_disk(&mut self, node: NodeId, kind: FaultKind) -> bool {
+        let list_others = || self.machines.iter().filter(|(id, _)| **id != node).map(|(_, machine)| machine);
+        let is_only_loss = list_others().all(Machine::has_recovered);
+        let map = &self.context.map;
+        let mut shards = map.all_shards().filter(|&shard| map.get_replicas(shard).contains(&node));
+        let is_allowed = match self.scenario.mode {
+            Mode::WithinPromise => is_only_loss,
+            Mode::BeyondPromise => {
+                kind == FaultKind::WipeDisk
+                    && shards.all(|shard| list_others().any(|machine| machine.has_applied_entries(shard)))
+            }
+            Mode::Unrestricted => true,
+        };
+        self.has_exceeded_promise |= is_allowed && !is_only_loss;
+        is_allowed
+    }
+
+    /// Ends every fault. Messages with a long delay still arrive.
+    pub(crate) fn heal_faults(&mut self) {
+        self.is_healed = true;
+        self.partitions = Default::default();
+        self.context.network.set(NetworkConditions::RELIABLE);
+        let mut scheduler = self.context.get_scheduler();
+        scheduler.trace_event(format_args!("HEAL"));
+        for (&node, machine) in &mut self.machines {
+            machine.disk.0.borrow_mut().reads_until_error = None;
+            scheduler.schedule_event(Duration::ZERO, Event::Start(node));
+        }
+    }
+}

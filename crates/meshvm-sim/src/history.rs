@@ -1,0 +1,45 @@
+//! What the clients sent and received. The checkers use nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::Outcome;
+
+pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// By program id: the programs for which a launch was sent.
+    pub(crate) programs: BTreeMap<String, ProgramHistory>,
+    /// The jobs for which a cancellation or a deletion was sent.
+    pub(crate) cancelled_jobs: BTreeSet<String>,
+    /// The jobs whose deletion was sent before their client had all results.
+    pub(crate) deleted_jobs: BTreeSet<String>,
+    /// Reads of whole partitions while programs ran.
+    pub(crate) reads: Vec<PartitionRead>,
+    /// By partition: the records after all jobs were deleted.
+    pub(crate) final_records: BTreeMap<String, PartitionRecords>,
+}
+
+#[derive(Default)]
+pub(crate) struct ProgramHistory {
+    pub(crate) first_sent_time: Duration,
+    pub(crate) is_acknowledged: bool,
+    /// Every delivery of a result, in the order of arrival.
+    pub(crate) results: Vec<ReceivedResult>,
+}
+
+pub(crate) struct ReceivedResult {
+    pub(crate) time: Duration,
+    /// The index in the home shard's result list.
+    pub(crate) index: u64,
+    pub(crate) outcome: Outcome,
+}
+
+pub(crate) struct PartitionRead {
+    pub(crate) partition: String,
+    pub(crate) sent_time: Duration,
+    pub(crate) received_time: Duration,
+    pub(crate) records: PartitionRecords,
+}

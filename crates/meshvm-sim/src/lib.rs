@@ -1,0 +1,25 @@
+//! A deterministic simulator of a meshvm cluster.
+//!
+//! A seed selects a [`Scenario`]: a cluster, jobs and faults. [`run_scenario`] runs the production core in virtual
+//! time, with simulated disks, network and clients. It then heals every fault, requires that every program finishes
+//! and that nothing leaks, and checks what the clients sent and received against each [`Promise`].
+
+mod checks;
+mod clients;
+mod disk;
+mod faults;
+mod history;
+mod machine;
+mod network;
+mod scenario;
+mod scheduler;
+mod simulation;
+mod violation;
+mod workload;
+
+pub use faults::{Fault, FaultKind, Target};
+pub use network::NetworkConditions;
+pub use scenario::{Mode, Scenario};
+pub use simulation::{Report, run_scenario};
+pub use violation::{Promise, Violation};
+pub use workload::{JobEnding, JobPlan, ProgramInput};

@@ -1,0 +1,228 @@
+//! One simulated machine: its disk, its clock, and the process that drives the core.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_core::{Checkpoint, Effects, FatalError, Identity, Input, Log, Node, Recovery, RequestId, Timestamp};
+use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, ReplicaRole, ReplicaStatus, Request, ShardId};
+use rand::Rng;
+
+use crate::Scenario;
+use crate::disk::{Disk, DiskImage};
+use crate::scheduler::{Event, ProcessEvent, Scheduler};
+
+/// Every step takes virtual time, so that a busy node cannot stop the clock.
+const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
+
+pub(crate) struct Machine {
+    id: NodeId,
+    pub(crate) disk: Disk,
+    /// Earlier contents of the disk, to which it can be rolled back.
+    pub(crate) backups: Vec<DiskImage>,
+    /// Whether the next start finds a corrupt record in the log.
+    pub(crate) has_corrupt_log: bool,
+    /// The status of the last process when it ended, unless the disk has lost data since.
+    pub(crate) last_status: Option<NodeStatus>,
+    pub(crate) paused_until: Duration,
+    pub(crate) disk_stalled_until: Duration,
+    pub(crate) clock_offset: Duration,
+    process: Option<Process>,
+}
+
+struct Process {
+    node: Node,
+    boot_id: u64,
+    inputs: Vec<Input>,
+    wake_time: Duration,
+    is_syncing: bool,
+    sync_position: u64,
+    checkpoint: Option<Checkpoint>,
+    /// The call behind each unanswered request. A duplicate arrives as a new request.
+    call_ids: BTreeMap<RequestId, RequestId>,
+    request_count: u64,
+}
+
+impl Process {
+    fn schedule_event(&self, scheduler: &mut Scheduler, node: NodeId, delay: Duration, event: ProcessEvent) {
+        scheduler.schedule_event(delay, Event::Process { node, boot_id: self.boot_id, event });
+    }
+
+    fn wake_by(&mut self, scheduler: &mut Scheduler, node: NodeId, delay: Duration) {
+        if scheduler.now + delay < self.wake_time {
+            self.wake_time = scheduler.now + delay;
+            self.schedule_event(scheduler, node, delay, ProcessEvent::Wake);
+        }
+    }
+}
+
+impl Machine {
+    pub(crate) fn new(id: NodeId) -> Self {
+        Self {
+            id,
+            disk: Disk::default(),
+            backups: Vec::new(),
+            has_corrupt_log: false,
+            last_status: None,
+            paused_until: Duration::ZERO,
+            disk_stalled_until: Duration::ZERO,
+            clock_offset: Duration::ZERO,
+            process: None,
+        }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub(crate) fn get_status(&self) -> Option<NodeStatus> {
+        self.process.as_ref().map(|process| process.node.get_status())
+    }
+
+    /// Returns the replicas as they are, or as the last process left them on a disk that is still intact.
+    fn list_replicas(&self) -> Option<Vec<ReplicaStatus>> {
+        self.get_status().or_else(|| self.last_status.clone()).map(|status| status.replicas)
+    }
+
+    pub(crate) fn has_recovered(&self) -> bool {
+        self.list_replicas()
+            .is_some_and(|replicas| replicas.iter().all(|replica| replica.role != ReplicaRole::Recovering))
+    }
+
+    pub(crate) fn has_applied_entries(&self, shard: ShardId) -> bool {
+        self.list_replicas().into_iter().flatten().any(|replica| replica.shard == shard && replica.applied_index > 0)
+    }
+
+    pub(crate) fn start_process(
+        &mut self,
+        scheduler: &mut Scheduler,
+        scenario: &Scenario,
+        map: &ClusterMap,
+    ) -> Result<(), FatalError> {
+        let boot_id = scheduler.random.random();
+        let identity = Identity { node: self.id, boot_id, map: map.clone() };
+        let mut recovery = Recovery::new(identity, scenario.config.clone(), self.disk.open_store())?;
+        if std::mem::take(&mut self.has_corrupt_log) {
+            self.disk.corrupt_log(recovery.replay_position(), &mut scheduler.random);
+        }
+        for (position, record) in self.disk.list_records(recovery.replay_position()).map_err(FatalError::Io)? {
+            recovery.replay_record(position, record)?;
+        }
+        let sync_position = self.disk.end();
+        self.clock_offset = scheduler.draw_duration(Duration::from_secs(100));
+        let node = recovery.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
+        let process = self.process.insert(Process {
+            node,
+            boot_id,
+            inputs: Vec::new(),
+            wake_time: Duration::MAX,
+            is_syncing: false,
+            sync_position,
+            checkpoint: None,
+            call_ids: BTreeMap::new(),
+            request_count: 0,
+        });
+        process.wake_by(scheduler, self.id, Duration::ZERO);
+        Ok(())
+    }
+
+    /// Returns the last status of the process, if one was running.
+    pub(crate) fn lose_power(&mut self, scheduler: &mut Scheduler) -> Option<NodeStatus> {
+        let status = self.get_status();
+        self.last_status = status.clone().or(self.last_status.take());
+        self.process = None;
+        self.paused_until = Duration::ZERO;
+        self.disk.0.borrow_mut().image.lose_power(&mut scheduler.random);
+        status
+    }
+
+    pub(crate) fn enqueue_input(&mut self, scheduler: &mut Scheduler, input: Input) {
+        if let Some(process) = &mut self.process {
+            process.inputs.push(input);
+            process.wake_by(scheduler, self.id, STEP_DURATION_MIN);
+        }
+    }
+
+    pub(crate) fn enqueue_request(&mut self, scheduler: &mut Scheduler, call_id: RequestId, request: Request) {
+        if let Some(process) = &mut self.process {
+            process.request_count += 1;
+            let id = RequestId(process.request_count);
+            process.call_ids.insert(id, call_id);
+            self.enqueue_input(scheduler, Input::Request { id, request });
+        }
+    }
+
+    /// Returns the call that a response answers, or `None` if the request is not open.
+    pub(crate) fn close_request(&mut self, id: RequestId) -> Option<RequestId> {
+        self.process.as_mut()?.call_ids.remove(&id)
+    }
+
+    pub(crate) fn count_open_requests(&self) -> usize {
+        self.process.as_ref().map_or(0, |process| process.call_ids.len())
+    }
+
+    /// Adds the messages and responses that the event causes to `effects`.
+    pub(crate) fn handle_event(
+        &mut self,
+        scheduler: &mut Scheduler,
+        scenario: &Scenario,
+        boot_id: u64,
+        event: ProcessEvent,
+        effects: &mut Effects,
+    ) -> Result<(), FatalError> {
+        let Some(process) = self.process.as_mut().filter(|process| process.boot_id == boot_id) else { return Ok(()) };
+        let stall_duration = self.disk_stalled_until.saturating_sub(scheduler.now);
+        match event {
+            ProcessEvent::Wake if process.wake_time != scheduler.now => {}
+            ProcessEvent::Wake => self.step_node(scheduler, scenario, effects)?,
+            _ if !stall_duration.is_zero() => process.schedule_event(scheduler, self.id, stall_duration, event),
+            ProcessEvent::SyncLog(position) => {
+                process.is_syncing = false;
+                self.disk.sync_log(position, !scenario.has_lying_disks || scheduler.random.random_bool(0.02));
+                self.enqueue_input(scheduler, Input::LogSynced(position));
+            }
+            ProcessEvent::WriteCheckpoint => {
+                self.disk.write_checkpoint(&process.checkpoint.take().expect("a checkpoint is in progress"))?;
+                let delay = scheduler.draw_duration(scenario.checkpoint_duration_max);
+                process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportCheckpoint);
+            }
+            ProcessEvent::ReportCheckpoint => {
+                self.enqueue_input(scheduler, Input::CheckpointWritten(self.disk.view_store()));
+            }
+        }
+        Ok(())
+    }
+
+    fn step_node(
+        &mut self,
+        scheduler: &mut Scheduler,
+        scenario: &Scenario,
+        effects: &mut Effects,
+    ) -> Result<(), FatalError> {
+        let process = self.process.as_mut().expect("the process is running");
+        process.wake_time = Duration::MAX;
+        if scheduler.now < self.paused_until {
+            process.wake_by(scheduler, self.id, self.paused_until - scheduler.now);
+            return Ok(());
+        }
+        let now = Timestamp(scheduler.now + self.clock_offset);
+        for input in process.inputs.drain(..) {
+            process.node.handle(now, input)?;
+        }
+        let deadline = process.node.step(now, effects)?;
+        let step_duration = STEP_DURATION_MIN + scheduler.draw_duration(scenario.step_duration_max);
+        process.wake_by(scheduler, self.id, (deadline - now).max(step_duration));
+
+        if !process.is_syncing && process.sync_position < self.disk.end() {
+            process.is_syncing = true;
+            process.sync_position = self.disk.end();
+            let delay = scheduler.draw_duration(scenario.sync_duration_max);
+            process.schedule_event(scheduler, self.id, delay, ProcessEvent::SyncLog(process.sync_position));
+        }
+        if let Some(checkpoint) = effects.checkpoint.take() {
+            assert!(process.checkpoint.replace(checkpoint).is_none(), "node {} began two checkpoints", self.id);
+            let delay = scheduler.draw_duration(scenario.checkpoint_duration_max);
+            process.schedule_event(scheduler, self.id, delay, ProcessEvent::WriteCheckpoint);
+        }
+        Ok(())
+    }
+}

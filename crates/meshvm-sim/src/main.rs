@@ -1,0 +1,108 @@
+//! Runs a range of seeds, or replays one with a trace.
+
+use std::collections::BTreeMap;
+use std::panic::{self, AssertUnwindSafe};
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use meshvm_sim::{Mode, Report, Scenario, run_scenario};
+
+/// Runs the meshvm core under simulated faults and checks its promises. Exits with 1 if a seed fails.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of seeds.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Stop after this many failed seeds.
+    #[arg(long, default_value_t = 10)]
+    max_failures: u64,
+    /// Run only the first seed, and print its scenario and every event.
+    #[arg(long)]
+    trace: bool,
+    /// Wipe several disks at once, and require only that nothing runs twice.
+    #[arg(long)]
+    beyond_promise: bool,
+    /// Let disks report syncs that they have not done. Some seeds must then fail.
+    #[arg(long)]
+    lying_disks: bool,
+}
+
+#[derive(Default)]
+struct Totals {
+    passed_count: u64,
+    failed_count: u64,
+    virtual_duration: Duration,
+    /// By counter: its sum, and the number of seeds in which it is not zero.
+    counters: BTreeMap<String, (u64, u64)>,
+}
+
+impl Totals {
+    fn add_report(&mut self, report: Report) {
+        self.passed_count += 1;
+        self.virtual_duration += report.virtual_duration;
+        for (name, count) in report.counters {
+            let (sum, seed_count) = self.counters.entry(name).or_default();
+            *sum += count;
+            *seed_count += u64::from(count > 0);
+        }
+    }
+}
+
+fn run_seed(arguments: &Arguments, seed: u64) -> Option<Report> {
+    let mode = if arguments.beyond_promise { Mode::BeyondPromise } else { Mode::WithinPromise };
+    let scenario = Scenario { has_lying_disks: arguments.lying_disks, ..Scenario::from_seed(seed, mode) };
+    if arguments.trace {
+        println!("{:?}", Scenario { jobs: Vec::new(), faults: Vec::new(), ..scenario.clone() });
+    }
+    // The thread's name identifies the seed of a panic, also in a build that aborts on one.
+    thread::scope(|scope| {
+        let run = || panic::catch_unwind(AssertUnwindSafe(|| run_scenario(&scenario, arguments.trace))).ok();
+        let thread = thread::Builder::new().name(format!("seed {seed}")).spawn_scoped(scope, run);
+        let result = thread.expect("a thread can be started").join().ok()??;
+        result.inspect_err(|violation| println!("seed {seed}: {:.1000}", violation.to_string())).ok()
+    })
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let end_seed = arguments.seed.saturating_add(if arguments.trace { 1 } else { arguments.count });
+    let next_seed = AtomicU64::new(arguments.seed);
+    let totals = Mutex::new(Totals::default());
+    let start_time = Instant::now();
+    let run_seeds = || {
+        for seed in
+            std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed)).take_while(|&seed| seed < end_seed)
+        {
+            let report = run_seed(&arguments, seed);
+            let mut totals = totals.lock().expect("no thread panics with the lock");
+            match report {
+                Some(report) => totals.add_report(report),
+                None => totals.failed_count += 1,
+            }
+            if totals.failed_count >= arguments.max_failures {
+                break;
+            }
+        }
+    };
+    thread::scope(|scope| (0..arguments.threads.max(1)).for_each(|_| drop(scope.spawn(run_seeds))));
+
+    let Totals { passed_count, failed_count, virtual_duration, counters } =
+        totals.into_inner().expect("no thread panics with the lock");
+    for (name, (sum, seed_count)) in counters {
+        println!("{name:<36} {sum:>14} in {seed_count} seeds");
+    }
+    let elapsed = start_time.elapsed();
+    println!(
+        "{passed_count} seeds passed and {failed_count} failed: {virtual_duration:.0?} simulated in {elapsed:.1?}"
+    );
+    ExitCode::from(u8::from(failed_count > 0))
+}

@@ -1,0 +1,191 @@
+//! What a seed selects. Each seed enables its own subset of the faults and program shapes (swarm testing).
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use meshvm_core::Config;
+use meshvm_protocol::{Budget, NodeId};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, ProgramInput, Target};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// A disk is lost only once the replicas of the previous one have recovered. Every promise is checked.
+    WithinPromise,
+    /// Several disks are wiped at once, as long as one replica of each shard keeps an entry. Programs may then stall,
+    /// but nothing may run twice or get a wrong answer.
+    BeyondPromise,
+    /// Every disk loss is injected, and checked as in `BeyondPromise`. It is for scripted scenarios: no protocol can
+    /// tell blank or old disks everywhere from a cluster that is new or lost power earlier.
+    Unrestricted,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Selects the timing of every message, step and sync.
+    pub seed: u64,
+    pub mode: Mode,
+    pub node_count: u32,
+    pub data_shard_count: u32,
+    pub partition_count: u32,
+    pub config: Config,
+    pub network: NetworkConditions,
+    pub step_duration_max: Duration,
+    pub sync_duration_max: Duration,
+    pub checkpoint_duration_max: Duration,
+    /// Disks that report most syncs without doing them. No seed selects this: it tests the checkers.
+    pub has_lying_disks: bool,
+    pub jobs: Vec<JobPlan>,
+    pub faults: Vec<Fault>,
+    /// No fault begins after this time, and the network becomes reliable.
+    pub heal_time: Duration,
+}
+
+impl Scenario {
+    pub fn from_seed(seed: u64, mode: Mode) -> Self {
+        let mut generator = Generator(SmallRng::seed_from_u64(seed));
+        let heal_time = generator.draw_duration(2_000_000..=20_000_000);
+        let node_count = generator.draw_number(3..=7);
+        let partition_count = generator.0.random_range(1..=8);
+        let job_count = generator.draw_number(1..=4);
+        let jobs: Vec<_> = (0..job_count).map(|index| generator.draw_job(index, partition_count, heal_time)).collect();
+        Self {
+            seed,
+            mode,
+            node_count,
+            data_shard_count: generator.0.random_range(1..=7),
+            partition_count,
+            config: generator.draw_config(),
+            network: generator.draw_network(),
+            step_duration_max: generator.draw_duration(10..=2_000),
+            sync_duration_max: generator.draw_duration(100..=30_000),
+            checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
+            has_lying_disks: false,
+            faults: generator.draw_faults(mode, node_count, &jobs, heal_time),
+            jobs,
+            heal_time,
+        }
+    }
+}
+
+struct Generator(SmallRng);
+
+impl Generator {
+    /// Draws so that each order of magnitude in `range` is equally likely.
+    fn draw_number(&mut self, range: RangeInclusive<u32>) -> u32 {
+        let (low, high) = (f64::from(*range.start()), f64::from(*range.end()) + 1.0);
+        ((low * (high / low).powf(self.0.random())) as u32).clamp(*range.start(), *range.end())
+    }
+
+    fn draw_duration(&mut self, microseconds: RangeInclusive<u32>) -> Duration {
+        Duration::from_micros(self.draw_number(microseconds).into())
+    }
+
+    fn draw_time(&mut self, heal_time: Duration) -> Duration {
+        heal_time.mul_f64(self.0.random())
+    }
+
+    /// Draws a number with `probability`, and otherwise returns `None`.
+    fn draw_optional(&mut self, probability: f64, range: RangeInclusive<u32>) -> Option<u32> {
+        self.0.random_bool(probability).then(|| self.draw_number(range))
+    }
+
+    fn draw_config(&mut self) -> Config {
+        let default = Config::default();
+        let mut draw_limit = |range, default: u64| self.draw_optional(0.75, range).map_or(default, u64::from);
+        Config {
+            memory_budget_bytes: draw_limit(4_000..=4_000_000, default.memory_budget_bytes as u64) as usize,
+            checkpoint_log_bytes: draw_limit(2_000..=500_000, default.checkpoint_log_bytes),
+            retained_log_bytes: draw_limit(1..=200_000, default.retained_log_bytes),
+            snapshot_chunk_bytes: draw_limit(500..=50_000, default.snapshot_chunk_bytes as u64) as usize,
+            slice_gas: draw_limit(100..=20_000, default.slice_gas),
+            backlog_max: draw_limit(1..=100, default.backlog_max),
+            ..default
+        }
+    }
+
+    fn draw_network(&mut self) -> NetworkConditions {
+        let mut draw_probability = || f64::from(self.draw_optional(0.6, 1..=200).unwrap_or(0)) / 1000.0;
+        NetworkConditions {
+            loss_probability: draw_probability(),
+            duplicate_probability: draw_probability(),
+            long_delay_probability: draw_probability() / 2.0,
+            latency_max: self.draw_duration(200..=40_000),
+            long_delay_max: self.draw_duration(100_000..=10_000_000),
+        }
+    }
+
+    fn draw_job(&mut self, job_index: u32, partition_count: u32, heal_time: Duration) -> JobPlan {
+        let default = Budget::default();
+        let budget = Budget {
+            gas: self.draw_optional(0.2, 50..=20_000).map_or(default.gas, u64::from),
+            hops: self.draw_optional(0.2, 1..=10).unwrap_or(default.hops),
+        };
+        let shape_probability = if self.0.random() { 0.3 } else { 0.05 };
+        let batches: Vec<_> = (0..self.draw_number(1..=12))
+            .map(|batch_index| {
+                let ids = (0..self.draw_number(1..=20)).map(|index| format!("j{job_index}b{batch_index}i{index}"));
+                let programs = ids.map(|id| self.draw_program(id, partition_count, shape_probability)).collect();
+                (self.draw_time(heal_time), programs)
+            })
+            .collect();
+        // An ending just after a launch meets programs in flight.
+        let ending_time = batches[0].0 + self.draw_duration(1_000..=3_000_000);
+        let ending = [JobEnding::Cancel, JobEnding::Delete].get(self.0.random_range(0..6));
+        let crash_count = self.draw_optional(0.4, 1..=3).unwrap_or(0);
+        let mut client_crash_times: Vec<_> = (0..crash_count).map(|_| self.draw_time(heal_time)).collect();
+        client_crash_times.sort();
+        let ending = ending.map(|&ending| (ending_time, ending));
+        JobPlan { name: format!("j{job_index}"), budget, batches, client_crash_times, ending }
+    }
+
+    fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {
+        let stop_count = self.draw_optional(0.02, 30..=150).unwrap_or_else(|| self.0.random_range(0..=12));
+        let mut draw_shape = |range| self.draw_optional(shape_probability, range).unwrap_or(0);
+        let padding_length = draw_shape(100..=40_000) as usize;
+        ProgramInput {
+            id,
+            stop_count,
+            partition_count,
+            long_hop: draw_shape(1..=6),
+            failing_hop: draw_shape(1..=20),
+            growth_count: draw_shape(1..=200),
+            rewrite_count: draw_shape(10..=2_000),
+            spin_count: self.draw_number(100..=10_000),
+            seed: self.0.random(),
+            read_only_hops: (1..=stop_count).filter(|_| self.0.random_bool(0.15)).collect(),
+            padding: Alphanumeric.sample_string(&mut self.0, padding_length),
+        }
+    }
+
+    fn draw_faults(&mut self, mode: Mode, node_count: u32, jobs: &[JobPlan], heal_time: Duration) -> Vec<Fault> {
+        let launch_times: Vec<_> = jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time).collect();
+        let mut kinds: Vec<_> = FaultKind::ALL.into_iter().filter(|_| self.0.random_bool(0.4)).collect();
+        kinds.push(if mode == Mode::BeyondPromise { FaultKind::WipeDisk } else { FaultKind::Crash });
+        let mut faults: Vec<Fault> = Vec::new();
+        for _ in 0..self.draw_number(3..=60) {
+            let kind = kinds[self.0.random_range(0..kinds.len())];
+            let skipped_count = self.draw_number(1..=50) - 1;
+            let target = match self.0.random_range(0..16) {
+                0 if !kind.loses_synced_data() => Target::AllNodes,
+                0..=7 => Target::Node(NodeId(self.0.random_range(1..=node_count))),
+                8..=11 => Target::TransferSender { skipped_count },
+                _ => Target::TransferRecipient { skipped_count },
+            };
+            // A fault soon after another meets a recovery in progress, and one soon after a launch meets programs.
+            let time = match faults.last() {
+                Some(previous) if self.0.random_bool(0.4) => previous.time + self.draw_duration(100..=2_000_000),
+                _ if self.0.random_bool(0.6) => {
+                    launch_times[self.0.random_range(0..launch_times.len())] + self.draw_duration(100..=500_000)
+                }
+                _ => self.draw_time(heal_time),
+            };
+            let duration = self.draw_optional(0.3, 1_000..=200_000).unwrap_or(self.draw_number(200_000..=5_000_000));
+            faults.push(Fault { time, target, kind, duration: Duration::from_micros(duration.into()) });
+        }
+        faults
+    }
+}

@@ -1,0 +1,125 @@
+//! Virtual time, the event queue, and the one source of randomness of a run.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use meshvm_core::{LogPosition, RequestId};
+use meshvm_protocol::{NodeId, Response};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::faults::FaultKind;
+
+const TRACE_LINE_CHARACTERS_MAX: usize = 600;
+
+pub(crate) enum Event {
+    /// A peer message in its wire encoding.
+    Message {
+        sender: NodeId,
+        recipient: NodeId,
+        encoded: Vec<u8>,
+    },
+    /// A request in its wire encoding. Duplicates have the same `call_id`.
+    Request {
+        recipient: NodeId,
+        call_id: RequestId,
+        encoded: Vec<u8>,
+    },
+    /// Ends a call of a client with the response, or with `None` for a timeout or the end of a sleep.
+    Completion {
+        call_id: RequestId,
+        response: Option<Box<Response>>,
+    },
+    ConnectionRefused {
+        node: NodeId,
+        peer: NodeId,
+    },
+    /// Ignored if the process of that `boot_id` has ended.
+    Process {
+        node: NodeId,
+        boot_id: u64,
+        event: ProcessEvent,
+    },
+    Start(NodeId),
+    /// The fault at this index of the scenario is due.
+    FaultDue(usize),
+    Inject {
+        node: NodeId,
+        kind: FaultKind,
+        duration: Duration,
+    },
+    Heal,
+}
+
+pub(crate) enum ProcessEvent {
+    Wake,
+    SyncLog(LogPosition),
+    WriteCheckpoint,
+    ReportCheckpoint,
+}
+
+pub(crate) struct Scheduler {
+    pub(crate) now: Duration,
+    pub(crate) random: SmallRng,
+    /// Keyed by due time, then by the order of scheduling.
+    events: BTreeMap<(Duration, u64), Event>,
+    event_count: u64,
+    calls: BTreeMap<RequestId, oneshot::Sender<Option<Response>>>,
+    call_count: u64,
+    is_tracing: bool,
+}
+
+impl Scheduler {
+    pub(crate) fn new(seed: u64, is_tracing: bool) -> Self {
+        Self {
+            now: Duration::ZERO,
+            random: SmallRng::seed_from_u64(!seed),
+            events: BTreeMap::new(),
+            event_count: 0,
+            calls: BTreeMap::new(),
+            call_count: 0,
+            is_tracing,
+        }
+    }
+
+    pub(crate) fn schedule_event(&mut self, delay: Duration, event: Event) {
+        self.event_count += 1;
+        self.events.insert((self.now + delay, self.event_count), event);
+    }
+
+    /// Advances to the next event, unless it is due after `deadline`.
+    pub(crate) fn pop_event(&mut self, deadline: Duration) -> Option<Event> {
+        let entry = self.events.first_entry().filter(|entry| entry.key().0 <= deadline);
+        self.now = entry.as_ref().map_or(deadline, |entry| entry.key().0);
+        entry.map(|entry| entry.remove())
+    }
+
+    /// Opens a call that the first [`Event::Completion`] with its id ends, after `timeout` at the latest.
+    pub(crate) fn open_call(&mut self, timeout: Duration) -> (RequestId, oneshot::Receiver<Option<Response>>) {
+        self.call_count += 1;
+        let call_id = RequestId(self.call_count);
+        let (sender, receiver) = oneshot::channel();
+        self.calls.insert(call_id, sender);
+        self.schedule_event(timeout, Event::Completion { call_id, response: None });
+        (call_id, receiver)
+    }
+
+    pub(crate) fn complete_call(&mut self, call_id: RequestId, response: Option<Response>) {
+        if let Some(sender) = self.calls.remove(&call_id) {
+            // The receiver is gone if its client has crashed.
+            sender.send(response).ok();
+        }
+    }
+
+    pub(crate) fn draw_duration(&mut self, duration_max: Duration) -> Duration {
+        duration_max.mul_f64(self.random.random())
+    }
+
+    pub(crate) fn trace_event(&self, description: fmt::Arguments<'_>) {
+        if self.is_tracing {
+            println!("{:11.6} {:.TRACE_LINE_CHARACTERS_MAX$}", self.now.as_secs_f64(), description.to_string());
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The event loop, and the phases of a run.
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::pin::pin;
+use std::task::{self, Poll, Waker};
+use std::time::Duration;
+
+use meshvm_core::{Effects, FatalError, Input, Lane, PeerMessage};
+use meshvm_protocol::{ClusterId, ClusterMap, Member, NodeId, NodeStatus, ReplicaRole};
+use rand::Rng;
+use twox_hash::XxHash3_64;
+
+use crate::clients::Context;
+use crate::machine::Machine;
+use crate::network::Partitions;
+use crate::scheduler::{Event, Scheduler};
+use crate::violation::{require, violation};
+use crate::{Fault, Scenario, Violation, checks};
+
+/// How long after the healing the clients may take to finish.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long after the deletion of all jobs the nodes may take to release what they hold.
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const RESTART_DELAY: Duration = Duration::from_millis(300);
+const LEAK_GAUGES: [&str; 5] = ["ghost_bytes", "inbox_bytes", "outbox_length", "waiting_tokens", "stored_links"];
+
+/// What happened in a run that upheld every promise.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The counters of all node processes, the injected faults, the messages by kind and the results by status.
+    pub counters: BTreeMap<String, u64>,
+    /// A hash of the time and the content of every message and response.
+    pub trace_hash: u64,
+    pub virtual_duration: Duration,
+}
+
+/// Runs `scenario`. With `is_tracing`, prints every fault, message, request and response.
+pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Violation> {
+    let members = (1..=scenario.node_count)
+        .map(|index| Member { address: format!("node{index}"), failure_domain: format!("host{index}") });
+    let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count));
+    let scheduler = Scheduler::new(scenario.seed, is_tracing);
+    let context = Context::new(scheduler, scenario.network, map.expect("the scenario has a valid cluster"));
+    let mut simulation = Simulation::new(scenario, &context);
+    let result = simulation.run_phases();
+    for status in simulation.list_statuses() {
+        let NodeStatus { node, replicas, counters, gauges } = &status;
+        let scheduler = context.get_scheduler();
+        replicas.iter().for_each(|replica| scheduler.trace_event(format_args!("node {node}: {replica:?}")));
+        scheduler.trace_event(format_args!("node {node}: {gauges:?} {counters:?}"));
+        simulation.add_counters(status);
+    }
+    result?;
+    let mut counters = simulation.counters;
+    let statuses = checks::count_statuses(&context.history.borrow());
+    counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
+    Ok(Report { counters, trace_hash: simulation.trace_hasher.finish(), virtual_duration: context.get_time() })
+}
+
+pub(crate) struct Simulation<'a> {
+    pub(crate) scenario: &'a Scenario,
+    pub(crate) context: &'a Context,
+    pub(crate) machines: BTreeMap<NodeId, Machine>,
+    pub(crate) partitions: Partitions,
+    /// The faults that wait for a message.
+    pub(crate) armed_faults: Vec<Fault>,
+    pub(crate) has_exceeded_promise: bool,
+    pub(crate) is_healed: bool,
+    counters: BTreeMap<String, u64>,
+    trace_hasher: XxHash3_64,
+}
+
+impl<'a> Simulation<'a> {
+    fn new(scenario: &'a Scenario, context: &'a Context) -> Self {
+        let mut scheduler = context.get_scheduler();
+        for &node in context.map.members.keys() {
+            scheduler.schedule_event(Duration::ZERO, Event::Start(node));
+        }
+        for (index, fault) in scenario.faults.iter().enumerate() {
+            scheduler.schedule_event(fault.time, Event::FaultDue(index));
+        }
+        scheduler.schedule_event(scenario.heal_time, Event::Heal);
+        Self {
+            scenario,
+            context,
+            machines: context.map.members.keys().map(|&node| (node, Machine::new(node))).collect(),
+            partitions: Partitions::default(),
+            armed_faults: Vec::new(),
+            has_exceeded_promise: false,
+            is_healed: false,
+            counters: BTreeMap::new(),
+            trace_hasher: XxHash3_64::new(),
+        }
+    }
+
+    fn run_phases(&mut self) -> Result<(), Violation> {
+        let (scenario, context) = (self.scenario, self.context);
+        let workload = self.run_clients(context.run_workload(scenario), scenario.heal_time + COMPLETION_TIMEOUT)?;
+        checks::check_no_duplicates(scenario, &context.history.borrow())?;
+        if self.has_exceeded_promise && workload.is_none() {
+            self.count_event("beyond promise, stalled");
+            self.run_clients(context.export_records(), context.get_time() + COLLECTION_TIMEOUT)?.transpose()?;
+            return checks::check_no_duplicates(scenario, &context.history.borrow());
+        }
+        workload.unwrap_or_else(|| Err(self.describe_stall()))?;
+        self.wait_for_collection()?;
+        let export = self.run_clients(context.export_records(), context.get_time() + COMPLETION_TIMEOUT)?;
+        export.unwrap_or_else(|| Err(self.describe_stall()))?;
+        checks::check_history(scenario, &context.history.borrow())
+    }
+
+    /// Runs events until `clients` finishes, or returns `None` at `deadline`.
+    fn run_clients<T>(&mut self, clients: impl Future<Output = T>, deadline: Duration) -> Result<Option<T>, Violation> {
+        let mut clients = pin!(clients);
+        loop {
+            if let Poll::Ready(output) = clients.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
+                return Ok(Some(output));
+            }
+            loop {
+                let Some(event) = self.context.get_scheduler().pop_event(deadline) else { return Ok(None) };
+                let is_completion = matches!(event, Event::Completion { .. });
+                self.handle_event(event)?;
+                if is_completion {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn describe_stall(&self) -> Violation {
+        let lost = checks::check_no_program_is_lost(self.scenario, &self.context.history.borrow());
+        let errors = self.context.last_errors.borrow();
+        let stall =
+            violation!(NoProgramIsLost, "the clients did not finish after the healing; last errors: {errors:?}");
+        lost.err().unwrap_or(stall)
+    }
+
+    fn wait_for_collection(&mut self) -> Result<(), Violation> {
+        let deadline = self.context.get_time() + COLLECTION_TIMEOUT;
+        loop {
+            self.run_clients(std::future::pending::<()>(), self.context.get_time() + COLLECTION_POLL_INTERVAL)?;
+            match self.check_no_leak() {
+                Err(_) if self.context.get_time() < deadline => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn check_no_leak(&self) -> Result<(), Violation> {
+        for (node, machine) in &self.machines {
+            let status = machine.get_status().ok_or(violation!(NodesStayHealthy, "node {node} is down"))?;
+            for name in LEAK_GAUGES {
+                let value = status.gauges.get(name);
+                require!(value == Some(&0), NothingLeaks, "node {node} has {name} = {value:?}");
+            }
+            let request_count = machine.count_open_requests();
+            require!(request_count == 0, NothingLeaks, "node {node} has not answered {request_count} requests");
+            let replica = status.replicas.iter().find(|replica| replica.role == ReplicaRole::Recovering);
+            require!(replica.is_none(), NodesStayHealthy, "node {node} has not recovered {replica:?}");
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
+        let (scenario, context) = (self.scenario, self.context);
+        match event {
+            Event::Message { sender, recipient, encoded } => self.deliver_message(sender, recipient, &encoded),
+            Event::Request { recipient, call_id, encoded } => {
+                let request = postcard::from_bytes(&encoded).expect("a request survives its encoding");
+                let scheduler = &mut *context.get_scheduler();
+                scheduler.trace_event(format_args!("call {} -> {recipient}: {request:?}", call_id.0));
+                self.get_machine(recipient).enqueue_request(scheduler, call_id, request);
+            }
+            Event::Completion { call_id, response } => {
+                context.get_scheduler().complete_call(call_id, response.map(|response| *response));
+            }
+            Event::ConnectionRefused { node, peer } => {
+                self.get_machine(node).enqueue_input(&mut context.get_scheduler(), Input::PeerUnreachable(peer));
+            }
+            Event::Process { node, boot_id, event } => {
+                let mut effects = Effects::default();
+                let machine = self.get_machine(node);
+                let result = machine.handle_event(&mut context.get_scheduler(), scenario, boot_id, event, &mut effects);
+                if self.check_node(node, result)? {
+                    self.perform_effects(node, effects)?;
+                }
+            }
+            Event::Start(node) if self.machines[&node].is_running() => {}
+            Event::Start(node) => {
+                context.get_scheduler().trace_event(format_args!("START node {node}"));
+                let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario, &context.map);
+                self.check_node(node, result)?;
+            }
+            Event::FaultDue(index) => self.begin_fault(scenario.faults[index]),
+            Event::Inject { node, kind, duration } => self.inject_fault(node, kind, duration),
+            Event::Heal => self.heal_faults(),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the node goes on. It may stop only because of an injected disk error, and then restarts.
+    fn check_node(&mut self, node: NodeId, result: Result<(), FatalError>) -> Result<bool, Violation> {
+        let disk = self.machines[&node].disk.0.borrow();
+        require!(disk.misuse.is_none(), NodesStayHealthy, "node {node} misused its disk: {:?}", disk.misuse);
+        let Err(error) = result else { return Ok(true) };
+        let is_expected = disk.has_injected_error && matches!(error, FatalError::Io(_));
+        require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");
+        drop(disk);
+        self.context.get_scheduler().trace_event(format_args!("STOP node {node}: {error:?}"));
+        self.count_event("stops after a disk error");
+        self.crash_node(node, RESTART_DELAY);
+        Ok(false)
+    }
+
+    fn deliver_message(&mut self, sender: NodeId, recipient: NodeId, encoded: &[u8]) {
+        let scheduler = &mut *self.context.get_scheduler();
+        if self.partitions.is_cut(sender, recipient, scheduler.now) {
+            return;
+        }
+        if self.machines[&recipient].is_running() {
+            let message: PeerMessage = postcard::from_bytes(encoded).expect("a message survives its encoding");
+            scheduler.trace_event(format_args!("{sender} -> {recipient}: {message:?}"));
+            self.get_machine(recipient).enqueue_input(scheduler, Input::Message { sender, message });
+        } else if scheduler.random.random_bool(0.2) {
+            let delay = scheduler.draw_duration(self.scenario.network.latency_max);
+            scheduler.schedule_event(delay, Event::ConnectionRefused { node: sender, peer: recipient });
+        }
+    }
+
+    fn perform_effects(&mut self, sender: NodeId, effects: Effects) -> Result<(), Violation> {
+        let network = self.context.network.get();
+        for (recipient, message) in effects.messages {
+            let is_peer = recipient != sender && self.machines.contains_key(&recipient);
+            require!(is_peer, NodesStayHealthy, "node {sender} sent {message:?} to node {recipient}");
+            if matches!(message.lane(), Lane::Transfer) {
+                self.trigger_faults(sender, recipient);
+            }
+            let encoded = self.encode_and_hash(&message);
+            let scheduler = &mut *self.context.get_scheduler();
+            for delay in network.draw_delays(scheduler) {
+                scheduler.schedule_event(delay, Event::Message { sender, recipient, encoded: encoded.clone() });
+            }
+            self.count_event(message.kind());
+        }
+        for (id, response) in effects.responses {
+            let call_id = self.get_machine(sender).close_request(id);
+            let call_id =
+                call_id.ok_or_else(|| violation!(ResponsesAreValid, "node {sender} answered {id:?} twice"))?;
+            self.encode_and_hash(&response);
+            let scheduler = &mut *self.context.get_scheduler();
+            scheduler.trace_event(format_args!("call {} <- {sender}: {response:?}", call_id.0));
+            if let Some(delay) = network.draw_delays(scheduler).next() {
+                scheduler.schedule_event(delay, Event::Completion { call_id, response: Some(Box::new(response)) });
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_and_hash(&mut self, message: &impl serde::Serialize) -> Vec<u8> {
+        let encoded = postcard::to_stdvec(message).expect("a message is serializable");
+        self.trace_hasher.write_u128(self.context.get_time().as_nanos());
+        self.trace_hasher.write(&encoded);
+        encoded
+    }
+
+    pub(crate) fn crash_node(&mut self, node: NodeId, downtime: Duration) {
+        let scheduler = &mut *self.context.get_scheduler();
+        scheduler.schedule_event(downtime, Event::Start(node));
+        if let Some(status) = self.get_machine(node).lose_power(scheduler) {
+            self.add_counters(status);
+        }
+    }
+
+    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.scenario.node_count).map(NodeId)
+    }
+
+    pub(crate) fn count_event(&mut self, name: &str) {
+        match self.counters.get_mut(name) {
+            Some(count) => *count += 1,
+            None => drop(self.counters.insert(name.to_owned(), 1)),
+        }
+    }
+
+    fn add_counters(&mut self, status: NodeStatus) {
+        for (name, count) in status.counters {
+            *self.counters.entry(name).or_default() += count;
+        }
+    }
+
+    fn list_statuses(&self) -> Vec<NodeStatus> {
+        self.machines.values().filter_map(Machine::get_status).collect()
+    }
+
+    fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.get_mut(&node).expect("the node exists")
+    }
+}

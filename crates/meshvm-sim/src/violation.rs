@@ -1,0 +1,46 @@
+//! How a run fails.
+
+/// What a run must uphold: the five promises to users, and three requirements on the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// An acknowledged launch gets a result once the faults are healed.
+    NoProgramIsLost,
+    WritesApplyOnce,
+    /// Each program has one result, and it is that of an uninterrupted run.
+    OneCorrectResult,
+    /// Stops and reads see every write that was known to be committed when they began.
+    ReadsAreFresh,
+    BudgetsHold,
+    /// Nothing remains of a deleted job.
+    NothingLeaks,
+    /// Each response is one that the protocol allows for its request.
+    ResponsesAreValid,
+    /// A node does not panic, misuse its disk or stop without an injected error.
+    NodesStayHealthy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise:?}: {description}")]
+pub struct Violation {
+    pub promise: Promise,
+    pub description: String,
+}
+
+/// Builds the [`Violation`] of a [`Promise`] from a format string.
+macro_rules! violation {
+    ($promise:ident, $($format:tt)+) => {
+        $crate::Violation { promise: $crate::Promise::$promise, description: format!($($format)+) }
+    };
+}
+
+/// Returns a [`Violation`] unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($violation:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err($crate::violation::violation!($($violation)+));
+        }
+    };
+}
+
+pub(crate) use {require, violation};

@@ -1,0 +1,90 @@
+//! The jobs of a scenario, and the records on which they run.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{Budget, JobDefinition, Record};
+use serde::Serialize;
+
+pub(crate) const TICKET_KEY: &str = "ticket";
+pub(crate) const TRAIL_PREFIX: &str = "trail/";
+pub(crate) const FIRST_TICKET: i64 = 1_000_000;
+
+/// Imports change this record while programs run. Its size is constant, and no result depends on its value.
+pub(crate) const VERSION_KEY: &str = "version";
+pub(crate) const FIRST_VERSION: u64 = 1_000_000;
+
+pub(crate) static MODULE: LazyLock<Bytes> =
+    LazyLock::new(|| meshvm_compiler::compile(include_str!("../programs/walk.py")).expect("walk.py compiles").into());
+
+#[derive(Clone, Debug)]
+pub struct JobPlan {
+    pub name: String,
+    pub budget: Budget,
+    /// The programs of each batch, and the time at which the client launches it.
+    pub batches: Vec<(Duration, Vec<ProgramInput>)>,
+    /// The times at which the client crashes and runs the job again, ascending.
+    pub client_crash_times: Vec<Duration>,
+    /// What a second client does to the job, and when.
+    pub ending: Option<(Duration, JobEnding)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobEnding {
+    Cancel,
+    Delete,
+}
+
+/// The request of `programs/walk.py`. Hops are numbered from 1, so 0 selects none.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ProgramInput {
+    /// Unique among all jobs.
+    pub id: String,
+    pub seed: u32,
+    pub stop_count: u32,
+    pub partition_count: u32,
+    pub read_only_hops: Vec<u32>,
+    /// The stop that loops `spin_count` times between two writes.
+    pub long_hop: u32,
+    pub spin_count: u32,
+    /// The stop that raises an exception after its writes.
+    pub failing_hop: u32,
+    /// Each stop adds about 6 times this many bytes to the state.
+    pub growth_count: u32,
+    /// Each stop rewrites about 6 times this many bytes of the state.
+    pub rewrite_count: u32,
+    pub padding: String,
+}
+
+impl JobPlan {
+    pub(crate) fn build_definition(&self) -> JobDefinition {
+        JobDefinition { module: MODULE.clone(), budget: self.budget }
+    }
+
+    pub(crate) fn list_programs(&self) -> impl Iterator<Item = &ProgramInput> {
+        self.batches.iter().flat_map(|(_, programs)| programs)
+    }
+}
+
+pub(crate) fn encode_document(value: &impl Serialize) -> Bytes {
+    let mut document = Vec::new();
+    let json = serde_json::to_vec(value).expect("the value is serializable");
+    meshvm_document::encode_json(&json, &mut document).expect("the value is a document");
+    document.into()
+}
+
+pub(crate) fn list_partitions(partition_count: u32) -> impl Iterator<Item = String> {
+    (0..partition_count).map(|index| format!("p{index}"))
+}
+
+pub(crate) fn list_initial_records(partition: &str) -> Vec<Record> {
+    let values = [
+        ("constant", encode_document(&partition.bytes().map(u32::from).sum::<u32>())),
+        ("parcel/0", encode_document(&serde_json::json!({ "weight": 7 }))),
+        ("parcel/3", encode_document(&serde_json::json!({ "weight": 11 }))),
+        (TICKET_KEY, encode_document(&FIRST_TICKET)),
+        (VERSION_KEY, encode_document(&FIRST_VERSION)),
+    ];
+    values.map(|(key, value)| Record { partition: partition.to_owned(), key: key.to_owned(), value }).into()
+}

@@ -1,0 +1,213 @@
+//! Failures that users have reported of similar systems. Every run passes through all checkers; the assertions here
+//! add that the run reached the situation in question.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_core::Config;
+use meshvm_protocol::{Budget, NodeId};
+use meshvm_sim::{
+    Fault, FaultKind, JobEnding, JobPlan, Mode, NetworkConditions, ProgramInput, Scenario, Target, run_scenario,
+};
+
+/// The cluster has formed and imported its records by then.
+const LAUNCH_TIME: Duration = Duration::from_secs(2);
+
+fn get_time(milliseconds_after_launch: u32) -> Duration {
+    LAUNCH_TIME + Duration::from_millis(milliseconds_after_launch.into())
+}
+
+fn build_fault(time_ms: u32, target: Target, kind: FaultKind, duration_ms: u64) -> Fault {
+    Fault { time: get_time(time_ms), target, kind, duration: Duration::from_millis(duration_ms) }
+}
+
+fn build_programs(count: u32, template: ProgramInput) -> Vec<ProgramInput> {
+    let build_program =
+        |index| ProgramInput { id: format!("i{index}"), seed: index, partition_count: 4, ..template.clone() };
+    (0..count).map(build_program).collect()
+}
+
+/// Four nodes with default settings and a reliable network, and one job of `program_count` programs of 8 stops.
+fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let faults: Vec<_> = faults.into_iter().collect();
+    let batches =
+        vec![(LAUNCH_TIME, build_programs(program_count, ProgramInput { stop_count: 8, ..Default::default() }))];
+    Scenario {
+        seed: 1,
+        mode: Mode::WithinPromise,
+        node_count: 4,
+        data_shard_count: 4,
+        partition_count: 4,
+        config: Config::default(),
+        network: NetworkConditions::RELIABLE,
+        step_duration_max: Duration::from_micros(100),
+        sync_duration_max: Duration::from_millis(2),
+        checkpoint_duration_max: Duration::from_millis(5),
+        has_lying_disks: false,
+        jobs: vec![JobPlan {
+            name: "job".into(),
+            budget: Budget::default(),
+            batches,
+            client_crash_times: Vec::new(),
+            ending: None,
+        }],
+        heal_time: faults.iter().map(|fault| fault.time + fault.duration).fold(get_time(1000), Duration::max),
+        faults,
+    }
+}
+
+/// Runs the scenarios, and requires that each counter of `expected_counters` is positive in at least one.
+fn check_scenarios(scenarios: impl IntoIterator<Item = Scenario>, expected_counters: &[&str]) -> BTreeMap<String, u64> {
+    let mut totals = BTreeMap::new();
+    for (index, scenario) in scenarios.into_iter().enumerate() {
+        let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("scenario {index}: {violation}"));
+        report.counters.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+    }
+    for &name in expected_counters {
+        assert!(totals.get(name).is_some_and(|&count| count > 0), "{name} did not occur: {totals:?}");
+    }
+    totals
+}
+
+fn shrink_checkpoints(scenario: Scenario) -> Scenario {
+    let config = Config { checkpoint_log_bytes: 2000, retained_log_bytes: 1, ..Config::default() };
+    Scenario { config, ..scenario }
+}
+
+/// hazelcast/hazelcast#12952
+#[test]
+fn increments_apply_once_through_a_rolling_restart() {
+    let faults =
+        (0..4).map(|index| build_fault(20 + 700 * index, Target::Node(NodeId(index + 1)), FaultKind::Crash, 300));
+    let mut scenario = build_scenario(0, faults);
+    scenario.jobs[0].batches[0].1 = build_programs(10, ProgramInput { stop_count: 150, ..Default::default() });
+    assert_eq!(check_scenarios([scenario], &["transfers_revived"])["result Completed"], 10);
+}
+
+/// dbos-inc/dbos-transact-ts#1206 and dbos-inc/dbos-transact-py#742
+#[test]
+fn zombie_custodian_commits_nothing() {
+    let kinds = [FaultKind::Pause, FaultKind::CutInbound, FaultKind::CutOutbound];
+    let faults = (0..8).flat_map(|index| {
+        kinds.map(|kind| build_fault(0, Target::TransferRecipient { skipped_count: 5 * index }, kind, 2000))
+    });
+    check_scenarios(faults.map(|fault| build_scenario(12, [fault])), &["fenced_stops", "transfers_revived"]);
+}
+
+/// dbos-inc/dbos-transact-java#491
+#[test]
+fn launch_during_recovery_runs_once_whatever_the_clock_says() {
+    let scenarios = (0..10).map(|index| {
+        let restart = Fault {
+            time: LAUNCH_TIME - Duration::from_millis(10 * index),
+            ..build_fault(0, Target::AllNodes, FaultKind::Crash, 5)
+        };
+        build_scenario(8, [restart, build_fault(30, Target::Node(NodeId(2)), FaultKind::JumpClock, 5000)])
+    });
+    assert_eq!(check_scenarios(scenarios, &["fault JumpClock"])["result Completed"], 80);
+}
+
+/// dbos-inc/dbos-transact-py#716
+#[test]
+fn second_crash_at_each_step_of_a_recovery_loses_nothing() {
+    let scenarios = (0..25).map(|skipped_count| {
+        let second_crash = build_fault(16, Target::TransferSender { skipped_count }, FaultKind::Crash, 100);
+        build_scenario(12, [build_fault(15, Target::AllNodes, FaultKind::Crash, 10), second_crash])
+    });
+    check_scenarios(scenarios, &["states_rebuilt"]);
+}
+
+/// etcd-io/etcd#15247
+#[test]
+fn leader_with_a_stalled_disk_or_process_is_replaced() {
+    let scenarios = [200, 2000, 10_000].into_iter().flat_map(|duration_ms| {
+        let target = Target::TransferRecipient { skipped_count: 10 };
+        [FaultKind::StallDisk, FaultKind::Pause]
+            .map(|kind| build_scenario(12, [build_fault(0, target, kind, duration_ms)]))
+    });
+    check_scenarios(scenarios, &["elections_started", "fault StallDisk"]);
+}
+
+/// The data inconsistency of etcd 3.5
+#[test]
+fn power_loss_at_each_step_of_a_checkpoint_skips_no_write() {
+    let faults = (0..30).map(|index| build_fault(3 * index, Target::AllNodes, FaultKind::Crash, 10));
+    check_scenarios(faults.map(|fault| shrink_checkpoints(build_scenario(8, [fault]))), &["checkpoints_written"]);
+}
+
+/// restatedev/restate#4311 and #2758
+#[test]
+fn full_shards_that_send_to_each_other_do_not_deadlock() {
+    let mut scenario = build_scenario(0, [build_fault(100, Target::Node(NodeId(2)), FaultKind::Crash, 1000)]);
+    scenario.config.memory_budget_bytes = 100_000;
+    scenario.jobs[0].batches[0].1 =
+        build_programs(100, ProgramInput { stop_count: 8, rewrite_count: 1000, ..Default::default() });
+    assert_eq!(check_scenarios([scenario], &["states_deferred"])["result Completed"], 100);
+}
+
+/// valkey-io/valkey#1783 and apache/ignite#1242
+#[test]
+fn endless_loop_after_writes_ends_by_cancellation_or_exhaustion() {
+    let mut scenario = build_scenario(0, []);
+    scenario.config.slice_gas = 500;
+    let endless = ProgramInput { stop_count: 4, long_hop: 4, spin_count: u32::MAX, ..Default::default() };
+    scenario.jobs[0].batches[0].1 = build_programs(6, endless);
+    scenario.jobs[0].budget.gas = 5_000_000;
+    assert_eq!(check_scenarios([scenario.clone()], &[])["result GasExhausted"], 6);
+    scenario.jobs[0].ending = Some((get_time(100), JobEnding::Cancel));
+    assert_eq!(check_scenarios([scenario], &[])["result Cancelled"], 6);
+}
+
+/// restatedev/restate#3656 and #1324
+#[test]
+fn cancellation_and_deletion_work_in_every_state() {
+    let endings =
+        (0..15).flat_map(|index| [JobEnding::Cancel, JobEnding::Delete].map(|ending| (get_time(8 * index), ending)));
+    let scenarios = endings.map(|ending| {
+        let mut scenario = build_scenario(6, [build_fault(30, Target::Node(NodeId(3)), FaultKind::Pause, 40)]);
+        scenario.network.duplicate_probability = 0.5;
+        scenario.network.long_delay_max = Duration::from_secs(5);
+        scenario.jobs[0].ending = Some(ending);
+        scenario
+    });
+    check_scenarios(scenarios, &["result Cancelled", "result Completed"]);
+}
+
+/// golemcloud/golem#1798
+#[test]
+fn revival_restores_no_hops() {
+    let faults =
+        (0..8).map(|index| build_fault(600 * index, Target::TransferSender { skipped_count: 3 }, FaultKind::Crash, 50));
+    let mut scenario = build_scenario(0, faults);
+    scenario.jobs[0].batches[0].1 = build_programs(10, ProgramInput { stop_count: 150, ..Default::default() });
+    scenario.jobs[0].budget.hops = 100;
+    assert_eq!(check_scenarios([scenario], &["transfers_revived"])["result HopsExhausted"], 10);
+}
+
+/// etcd-io/etcd#10254
+#[test]
+fn node_with_an_empty_or_old_disk_rejoins() {
+    let scenarios = (1..=4).flat_map(|node| {
+        [FaultKind::WipeDisk, FaultKind::RollBackDisk, FaultKind::CorruptLog].map(|kind| {
+            let target = Target::Node(NodeId(node));
+            let take_backup = build_fault(5, target, FaultKind::Pause, 1);
+            shrink_checkpoints(build_scenario(20, [take_backup, build_fault(60, target, kind, 50)]))
+        })
+    });
+    check_scenarios(scenarios, &["snapshots_installed", "fault WipeDisk", "fault RollBackDisk", "fault CorruptLog"]);
+}
+
+/// A shard that started again, empty, would accept the client's retry as new launches.
+#[test]
+fn shard_that_lost_all_three_disks_stalls() {
+    let scenarios = (0..5).map(|first_node| {
+        let nodes = (first_node..first_node + 3).map(|index| NodeId(index % 5 + 1));
+        let faults = nodes.map(|node| build_fault(500, Target::Node(node), FaultKind::WipeDisk, 10));
+        let mut scenario =
+            Scenario { mode: Mode::Unrestricted, node_count: 5, data_shard_count: 5, ..build_scenario(40, faults) };
+        scenario.jobs[0].client_crash_times.push(get_time(600));
+        scenario
+    });
+    let totals = check_scenarios(scenarios, &[]);
+    assert_eq!((totals["beyond promise, stalled"], totals["programs_launched"]), (5, 5 * 40));
+}

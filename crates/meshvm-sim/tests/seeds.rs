@@ -1,0 +1,56 @@
+//! Random scenarios.
+
+use std::collections::BTreeSet;
+
+use meshvm_sim::{FaultKind, Mode, Promise, Report, Scenario, run_scenario};
+
+fn run_seed(seed: u64, mode: Mode) -> Report {
+    run_scenario(&Scenario::from_seed(seed, mode), false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+}
+
+#[test]
+fn seeds_uphold_every_promise_and_reach_every_mechanism() {
+    let counters = (0..100).flat_map(|seed| run_seed(seed, Mode::WithinPromise).counters);
+    let reached: BTreeSet<_> = counters.filter(|&(_, count)| count > 0).map(|(name, _)| name).collect();
+    let mechanisms = [
+        "checkpoints_written",
+        "duplicate_offers",
+        "fenced_entries",
+        "fenced_offers",
+        "fenced_stops",
+        "ghosts_evicted",
+        "links_collected",
+        "snapshots_installed",
+        "states_deferred",
+        "states_rebuilt",
+        "stops after a disk error",
+        "transfers_revived",
+    ];
+    let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled"];
+    let expected = (mechanisms.map(str::to_owned).into_iter())
+        .chain(statuses.map(|status| format!("result {status}")))
+        .chain(FaultKind::ALL.map(|kind| format!("fault {kind:?}")));
+    assert_eq!(expected.filter(|name| !reached.contains(name)).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn nothing_runs_twice_beyond_the_promise() {
+    let reports: Vec<_> = (0..20).map(|seed| run_seed(seed, Mode::BeyondPromise)).collect();
+    assert!(reports.iter().any(|report| report.counters.keys().any(|name| name.starts_with("beyond promise"))));
+}
+
+#[test]
+fn seed_determines_every_message() {
+    for seed in 0..5 {
+        assert_eq!(run_seed(seed, Mode::WithinPromise), run_seed(seed, Mode::WithinPromise));
+    }
+    assert_ne!(run_seed(0, Mode::WithinPromise).trace_hash, run_seed(1, Mode::WithinPromise).trace_hash);
+}
+
+#[test]
+fn acknowledgement_before_fsync_is_caught() {
+    let scenarios =
+        (0..200).map(|seed| Scenario { has_lying_disks: true, ..Scenario::from_seed(seed, Mode::WithinPromise) });
+    let mut promises = scenarios.filter_map(|scenario| Some(run_scenario(&scenario, false).err()?.promise));
+    assert!(promises.any(|promise| matches!(promise, Promise::NoProgramIsLost | Promise::WritesApplyOnce)));
+}
