@@ -29,23 +29,38 @@ fn get_test_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(relative_path)
 }
 
-fn check_cases(mut cases: Vec<Case>) {
+fn check_cases(cases: Vec<Case>) {
+    check_cases_with_refusals(cases, 0);
+}
+
+/// Up to `refused_percent_max` of the cases may end in a clear refusal: an unsupported feature, or an int beyond 64 bits.
+fn check_cases_with_refusals(mut cases: Vec<Case>, refused_percent_max: usize) {
     assert!(!cases.is_empty(), "no cases found");
     if let Ok(filter) = std::env::var("CASE") {
         cases.retain(|case| case.name.contains(&filter));
     }
-    let mut mismatches = Vec::new();
+    let (mut mismatches, mut refusals) = (Vec::new(), Vec::new());
     for (case, expected) in cases.iter().zip(reference::run_cases(&cases)) {
         let difference = match std::panic::catch_unwind(|| runner::run_case(case)) {
+            Ok(Ok(actual)) if actual.is_refusal() => {
+                refusals.extend(
+                    expected.describe_difference(&actual).map(|difference| format!("{}\n{difference}", case.name)),
+                );
+                None
+            }
             Ok(Ok(actual)) => expected.describe_difference(&actual),
             Ok(Err(message)) => Some(message),
             Err(_) => Some("panicked".to_owned()),
         };
         mismatches.extend(difference.map(|difference| format!("{}\n{difference}", case.name)));
     }
+    let refused_count = refusals.len();
+    if refused_count * 100 > refused_percent_max * cases.len() {
+        mismatches.append(&mut refusals);
+    }
     let report = mismatches[..mismatches.len().min(REPORTED_COUNT_MAX)].join("\n\n");
     assert!(mismatches.is_empty(), "{report}\n\n{} of {} cases differ", mismatches.len(), cases.len());
-    println!("{} cases agree", cases.len());
+    println!("{} cases agree, {refused_count} are refused", cases.len() - refused_count);
 }
 
 #[test]
@@ -76,4 +91,9 @@ fn random_programs_match_cpython() {
 #[test]
 fn random_operations_match_cpython() {
     check_cases(reference::generate_cases("generate_operations.py"));
+}
+
+#[test]
+fn random_library_calls_match_cpython() {
+    check_cases_with_refusals(reference::generate_cases("generate_library_calls.py"), 4);
 }

@@ -34,6 +34,11 @@ fn normalize_json(json: &str) -> String {
 }
 
 impl Observation {
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.error_type.as_deref() == Some("UnsupportedError")
+            || self.error_message.as_deref() == Some("integer result does not fit in 64 bits")
+    }
+
     fn list_facts(&self) -> BTreeMap<String, String> {
         let result = match (&self.value, &self.error_type) {
             (_, Some(error_type)) if std::env::var_os("COMPARE_MESSAGES").is_some() => {

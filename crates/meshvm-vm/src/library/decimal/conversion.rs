@@ -118,9 +118,16 @@ pub(crate) fn apply_specification(heap: &Heap, value: Value, text: &str) -> Resu
     let specification = Specification::parse(text, "decimal.Decimal")
         .ok()
         .filter(|parsed| !parsed.is_alternate && parsed.grouping != Some('_'))
-        .filter(|parsed| !parsed.is_zero_padded || parsed.alignment.is_none() && parsed.width > 0)
+        
         .filter(|parsed| parsed.presentation.is_none_or(|code| "eEfFgGn%".contains(code)))
         .ok_or_else(|| exception!(ValueError, "invalid format string"))?;
+// CPython's parser for Decimal differs from that for float when a zero precedes the width.
+let options = &text[specification.fill.map_or(0, char::len_utf8)..];
+let width_text = options.trim_start_matches(['<', '>', '^', '=', '+', '-', ' ', 'z']);
+let has_zero_flag = width_text.starts_with('0') && specification.width > 0;
+if has_zero_flag && specification.alignment.is_some() || width_text.starts_with("00") {
+    return Err(exception!(ValueError, "invalid format string"));
+}
     let byte_count =
         specification.estimate_number_bytes().saturating_add(2 * number.exponent().unsigned_abs() as usize);
     heap.check_size(byte_count)?;

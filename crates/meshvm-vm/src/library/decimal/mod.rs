@@ -97,7 +97,9 @@ pub(super) fn apply_binary(
         BinaryOperator::Divide => (Context::div, 2 * OPERATION_GAS),
         BinaryOperator::FloorDivide => (Context::div_integer, OPERATION_GAS),
         BinaryOperator::Modulo => (Context::rem, OPERATION_GAS),
-        BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (Context::pow, 40 * OPERATION_GAS),
+        // decNumber returns an infinity here.
+BinaryOperator::Power if left.is_infinite() && left.is_negative() && !right.is_nan() && (right.is_infinite() || conversion::rescale(right, 0, Rounding::Down) != right) => return Err(new_invalid_operation("InvalidOperation")),
+BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (Context::pow, 40 * OPERATION_GAS),
         BinaryOperator::Power => (Context::pow, SERIES_GAS),
         _ => return Ok(None),
     };

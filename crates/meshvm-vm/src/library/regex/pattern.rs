@@ -37,7 +37,7 @@ pub(super) const NATIVES: &[Native] = &[
 ];
 
 pub(super) struct CompiledPattern {
-    key: Key<Box<[u8]>>,
+    key: Key,
     compilation_gas: usize,
     flags: u32,
     pub(super) automaton: Automaton,
@@ -55,14 +55,14 @@ impl CompiledPattern {
 }
 
 /// The source, the flags, and whether the subject is ASCII.
-type Key<Source> = (Source, u32, bool);
+type Key<Source = Box<[u8]>> = (Source, u32, bool);
 
 /// A program pays for compiling a pattern once per stop. That does not depend on what the machine ran before, so gas
 /// is deterministic although automata are reused across stops and programs.
 #[derive(Default)]
 pub(crate) struct PatternCache {
     paid: RefCell<Vec<Arc<CompiledPattern>>>,
-    compiled: RefCell<FxHashMap<Key<Box<[u8]>>, Arc<CompiledPattern>>>,
+    compiled: RefCell<FxHashMap<Key, Arc<CompiledPattern>>>,
 }
 
 impl std::fmt::Debug for PatternCache {
@@ -107,7 +107,7 @@ pub(super) fn compile_cached(
     Ok(pattern)
 }
 
-fn compile(key: Key<Box<[u8]>>) -> Result<CompiledPattern> {
+fn compile(key: Key) -> Result<CompiledPattern> {
     let source = String::from_utf8_lossy(&key.0);
     let refuse = |construct| unsupported!("{construct} is not supported in a regular expression: {source:.100}");
     let parsed = parse_pattern(&source, key.1, key.2).map_err(|error| match error {
