@@ -224,6 +224,7 @@ impl Node {
             }
             Body::SnapshotRequest { shard, index, start_after } => {
                 if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.has_peer(sender)) {
+                    replica.snapshots.drop_uploads_before(replica.group.entries().compacted());
                     replica.snapshots.serve_request(sender, index, start_after, &replica.shard, context)?;
                 }
             }

@@ -79,6 +79,11 @@ impl Snapshots {
         self.uploads.values().filter_map(|upload| upload.snapshot.table.first_log_position()).min()
     }
 
+    /// Drops the snapshots from which the log cannot continue, because this replica has since installed one itself.
+    pub(crate) fn drop_uploads_before(&mut self, compacted: EntryId) {
+        self.uploads.retain(|_, upload| upload.snapshot.applied.index >= compacted.index);
+    }
+
     pub(crate) fn serve_request(
         &mut self,
         receiver: NodeId,
