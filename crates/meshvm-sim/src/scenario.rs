@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use meshvm_core::Config;
-use meshvm_protocol::{Budget, NodeId};
+use meshvm_protocol::{Budget, NodeId, Placement};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -139,7 +139,8 @@ impl Generator {
         let mut client_crash_times: Vec<_> = (0..crash_count).map(|_| self.draw_time(heal_time)).collect();
         client_crash_times.sort();
         let ending = ending.map(|&ending| (ending_time, ending));
-        JobPlan { name: format!("j{job_index}"), budget, batches, client_crash_times, ending }
+        let placement = [Placement::Auto, Placement::Move, Placement::Fetch][self.0.random_range(0..3)];
+        JobPlan { name: format!("j{job_index}"), budget, placement, batches, client_crash_times, ending }
     }
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Budget, JobDefinition, Record};
+use meshvm_protocol::{Budget, JobDefinition, Placement, Record};
 use serde::Serialize;
 
 pub(crate) const TICKET_KEY: &str = "ticket";
@@ -22,6 +22,7 @@ pub(crate) static MODULE: LazyLock<Bytes> =
 pub struct JobPlan {
     pub name: String,
     pub budget: Budget,
+    pub placement: Placement,
     /// The programs of each batch, and the time at which the client launches it.
     pub batches: Vec<(Duration, Vec<ProgramInput>)>,
     /// The times at which the client crashes and runs the job again, ascending.
@@ -59,7 +60,7 @@ pub struct ProgramInput {
 
 impl JobPlan {
     pub(crate) fn build_definition(&self) -> JobDefinition {
-        JobDefinition { module: MODULE.clone(), budget: self.budget }
+        JobDefinition { module: MODULE.clone(), budget: self.budget, placement: self.placement }
     }
 
     pub(crate) fn list_programs(&self) -> impl Iterator<Item = &ProgramInput> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::Config;
-use meshvm_protocol::{Budget, NodeId};
+use meshvm_protocol::{Budget, NodeId, Placement};
 use meshvm_sim::{
     Fault, FaultKind, JobEnding, JobPlan, Mode, NetworkConditions, ProgramInput, Scenario, Target, run_scenario,
 };
@@ -47,6 +47,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         jobs: vec![JobPlan {
             name: "job".into(),
             budget: Budget::default(),
+            placement: Placement::Auto,
             batches,
             client_crash_times: Vec::new(),
             ending: None,
