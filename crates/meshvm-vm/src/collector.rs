@@ -77,7 +77,6 @@ impl Collector {
     pub(crate) fn commit(&self, heap: &mut Heap) {
         heap.words.truncate(self.start);
         heap.words.extend_from_slice(&self.survivors);
-        heap.append_room = 0..0;
     }
 
     fn scan_pending_blocks(&mut self, heap: &Heap) -> Result<()> {
@@ -139,11 +138,13 @@ impl Collector {
         if is_shared && let Some(copy) = self.span_copies.get(&value) {
             return Ok(*copy);
         }
-        let (bytes, word_count) = (heap.get_bytes(value)?, span.length.div_ceil(WORD_BYTES));
-        let copy = value.with_span_offset(self.reserve(word_count)? * WORD_BYTES);
-        let index = self.survivors.len();
+        let buffer = heap.get_append_buffer(value);
+        let bytes = heap.try_read_span(buffer.unwrap_or(span)).ok_or_else(new_corruption_error)?;
+        let (index, word_count) = (self.survivors.len(), bytes.len().div_ceil(WORD_BYTES));
+        let copy =
+            value.with_span_offset(self.reserve(word_count)? * WORD_BYTES).with_appendable_flag(buffer.is_some());
         self.survivors.resize(index + word_count, Value::ZERO);
-        bytemuck::cast_slice_mut(&mut self.survivors[index..])[..span.length].copy_from_slice(bytes);
+        bytemuck::cast_slice_mut(&mut self.survivors[index..])[..bytes.len()].copy_from_slice(bytes);
         if is_shared {
             self.span_copies.insert(value, copy);
         }

@@ -5,7 +5,6 @@
 //! is collected only between instructions, so a value stays valid throughout a native function.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,8 +35,6 @@ pub(crate) struct Heap {
     pub input: Bytes,
     pub gas_remaining: Cell<u64>,
     pub symbols: Arc<Symbols>,
-    /// The unused bytes after the last long concatenation, into which the next one can grow.
-    pub append_room: Range<usize>,
     pub patterns: crate::library::PatternCache,
 }
 
@@ -78,7 +75,7 @@ impl Heap {
     /// Pays for `word_count` more words, and returns the offset that they will have.
     #[inline]
     pub(crate) fn reserve(&mut self, word_count: usize) -> Result<usize> {
-        if word_count > MEMORY_BYTES_MAX / WORD_BYTES || self.words.len() + word_count > HEAP_WORDS_MAX {
+        if word_count >= MEMORY_BYTES_MAX / WORD_BYTES || self.words.len() + word_count > HEAP_WORDS_MAX {
             return Err(new_memory_error());
         }
         self.charge(1 + word_count / 2)?;

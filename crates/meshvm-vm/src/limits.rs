@@ -5,7 +5,7 @@ pub const STATE_BYTES_MAX: usize = 8 << 20;
 /// The maximum size of the reachable objects during a stop, and so of any one object.
 pub const MEMORY_BYTES_MAX: usize = 64 << 20;
 /// The maximum length of a launch input.
-pub const INPUT_BYTES_MAX: usize = 64 << 20;
+pub const INPUT_BYTES_MAX: usize = 32 << 20;
 /// The maximum number of frames on the call stack.
 pub const CALL_DEPTH_MAX: usize = 1000;
 /// The maximum sum of the lengths of the keys and values that one stop writes.

@@ -2,7 +2,7 @@
 
 use crate::builtins::{combine_sets, extend_list, update_dict};
 use crate::bytecode::{BinaryOperator, UnaryOperator};
-use crate::fault::{Result, exception, new_overflow_error};
+use crate::fault::{Result, exception, new_overflow_error, unsupported};
 use crate::heap::Heap;
 use crate::library;
 use crate::objects::{Number, is_set_like};
@@ -91,6 +91,9 @@ pub(crate) fn apply_binary(
         (Or, Kind::Dict, Kind::Dict) => {
             let union = heap.copy_table(Kind::Dict, left)?;
             update_dict(heap, union, right).map(|()| union)
+        }
+        (Or, _, _) if heap.get_name_of_type(left).or(heap.get_name_of_type(right)).is_some() => {
+            Err(unsupported!("a union of types is not a value; use a tuple of types"))
         }
         _ if (operator.is_bitwise() || operator == Subtract) && is_set(left) && is_set(right) => {
             combine_sets(heap, operator, in_place && left.has_tag(Kind::Set), left, &[right])

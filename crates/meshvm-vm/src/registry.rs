@@ -29,10 +29,18 @@ pub(crate) struct Builtin {
     pub name: &'static str,
     pub value: Value,
     pub signature: Signature,
+    pub plain_argument_counts: std::ops::Range<usize>,
     /// The type of `self`, if there is such a parameter.
     pub receiver_type: Option<Value>,
     pub implementation: Implementation,
     is_type: bool,
+}
+
+impl Builtin {
+    /// Whether programs can name it. Types such as `NoneType` and `function` are only results of `type()`.
+    fn is_exported(&self) -> bool {
+        !matches!(self.implementation, Implementation::Abstract) || self.name.contains('.')
+    }
 }
 
 /// The builtins that are attributes with one name, each with the type that it belongs to.
@@ -97,7 +105,9 @@ impl Registry {
         let has_receiver = signature.parameters.first().is_some_and(|(parameter, _)| parameter == "self");
         let owner = name.rsplit_once('.').map(|(owner, _)| owner).filter(|_| has_receiver);
         let (value, receiver_type) = (get_builtin_value(name), owner.map(get_builtin_value));
-        let builtin = Builtin { name, value, signature, receiver_type, implementation, is_type: false };
+        let plain_argument_counts = signature.get_plain_argument_counts();
+        let builtin =
+            Builtin { name, value, signature, plain_argument_counts, receiver_type, implementation, is_type: false };
         let previous = self.builtins.insert(value, builtin).map(|builtin| builtin.name);
         assert_eq!(previous, None, "another builtin has the name or the hash of {name}");
         owner
@@ -139,7 +149,8 @@ pub(crate) fn get_attributes(name: &str) -> &'static Attributes {
 
 /// The builtin function, type or exception class `name`.
 pub(crate) fn find_builtin(name: &str) -> Option<Value> {
-    let function = REGISTRY.get_builtin(get_builtin_value(name)).filter(|builtin| builtin.name == name);
+    let function =
+        REGISTRY.get_builtin(get_builtin_value(name)).filter(|builtin| builtin.name == name && builtin.is_exported());
     ExceptionClass::from_name(name).map(ExceptionClass::to_value).or(function.map(|builtin| builtin.value))
 }
 
@@ -157,7 +168,7 @@ pub fn is_attribute(name: &str) -> bool {
 pub fn builtin_names() -> impl Iterator<Item = &'static str> {
     let is_attribute =
         |name: &str| name.rsplit_once('.').and_then(|(owner, _)| get_type_value_name(get_builtin_value(owner)));
-    let names = REGISTRY.builtins.values().map(|builtin| builtin.name);
+    let names = REGISTRY.builtins.values().filter(|builtin| builtin.is_exported()).map(|builtin| builtin.name);
     names.filter(move |name| is_attribute(name).is_none()).chain(ExceptionClass::iterate_names())
 }
 

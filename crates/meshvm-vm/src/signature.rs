@@ -2,7 +2,7 @@
 
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
-use crate::value::{Kind, Value};
+use crate::value::{Kind, Value, copy_values};
 
 /// The names and the values of keyword arguments.
 pub(crate) type Keywords = [(Value, Value)];
@@ -44,6 +44,13 @@ impl Signature {
         self.parameters.len() + usize::from(self.has_variadic_positional) + usize::from(self.has_variadic_keyword)
     }
 
+    /// The numbers of positional arguments with which [`Self::bind`] only copies them.
+    pub(crate) fn get_plain_argument_counts(&self) -> std::ops::Range<usize> {
+        let required_count =
+            self.parameters.iter().rposition(|(_, is_required)| *is_required).map_or(0, |index| index + 1);
+        if self.get_slot_count() > self.parameters.len() { 0..0 } else { required_count..self.positional_count + 1 }
+    }
+
     /// Assigns the arguments to `slots`, which are unbound. Omitted optional parameters stay unbound.
     pub(crate) fn bind(
         &self,
@@ -53,7 +60,7 @@ impl Signature {
         slots: &mut [Value],
     ) -> Result<()> {
         let (named, extra) = positional.split_at(positional.len().min(self.positional_count));
-        slots[..named.len()].copy_from_slice(named);
+        copy_values(slots, named);
         if self.has_variadic_positional {
             slots[self.parameters.len()] = heap.new_tuple(extra)?;
         }

@@ -152,8 +152,9 @@ pub(crate) struct Span {
     pub is_known_ascii: bool,
 }
 
-/// The exclusive upper bound of the offset and of the length of a span.
+/// The exclusive upper bound of the offset of a span, and twice that of its length.
 pub(crate) const SPAN_LIMIT: usize = 1 << 27;
+const APPENDABLE_FLAG: u64 = 1 << 63;
 const FLOAT_EXPONENT_BIAS: u64 = 1 << 60;
 
 impl Value {
@@ -233,6 +234,15 @@ impl Value {
         Self(self.0 & !((1 << 37) - (1 << 9)) | (offset as u64) << 10)
     }
 
+    /// Whether the byte after this span belongs to the same buffer; see `objects::concatenation`.
+    pub(crate) fn is_appendable(self) -> bool {
+        self.0 & APPENDABLE_FLAG != 0
+    }
+
+    pub(crate) fn with_appendable_flag(self, is_appendable: bool) -> Self {
+        Self(self.0 & !APPENDABLE_FLAG | if is_appendable { APPENDABLE_FLAG } else { 0 })
+    }
+
     /// Whether this is an omitted argument or `None`.
     pub(crate) fn is_missing_or_none(self) -> bool {
         self == Self::UNBOUND || self == Self::NONE
@@ -294,9 +304,21 @@ impl Value {
     pub(crate) fn to_span(self) -> Span {
         Span {
             offset: (self.0 >> 10) as usize & (SPAN_LIMIT - 1),
-            length: (self.0 >> 37) as usize,
+            length: (self.0 >> 37) as usize & (SPAN_LIMIT / 2 - 1),
             is_in_input: self.0 & 1 << 9 != 0,
             is_known_ascii: self.0 & 1 << 8 != 0,
         }
+    }
+}
+
+/// Copies `source` to the start of `destination`. For a few values, a call of `memcpy` would cost more than the copy.
+#[inline(always)]
+pub(crate) fn copy_values(destination: &mut [Value], source: &[Value]) {
+    match *source {
+        [] => {}
+        [first] => destination[0] = first,
+        [first, second] => destination[..2].copy_from_slice(&[first, second]),
+        [first, second, third] => destination[..3].copy_from_slice(&[first, second, third]),
+        _ => destination[..source.len()].copy_from_slice(source),
     }
 }

@@ -27,7 +27,9 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("dict.keys", "self, /", |_, &[dict, ..]| Ok(dict.with_kind(Kind::DictKeys))),
     Native::new("dict.values", "self, /", |_, &[dict, ..]| Ok(dict.with_kind(Kind::DictValues))),
     Native::new("dict.pop", "self, key, default=, /", |heap, &[dict, key, default, ..]| {
-        let value = heap.remove_dict_item(dict, key)?.or(default.to_option());
+        // An empty dict does not hash the key.
+        let value = if heap.get_dict_length(dict)? == 0 { None } else { heap.remove_dict_item(dict, key)? };
+        let value = value.or(default.to_option());
         value.ok_or_else(|| heap.raise(ExceptionClass::KeyError, &[key]))
     }),
     Native::new("dict.popitem", "self, /", |heap, &[dict, ..]| {

@@ -18,9 +18,14 @@ pub(super) const NATIVES: &[Native] = &[
         Ok(Value::from_usize(heap.contains(range, item)?.into()))
     }),
     Native::new("range.index", "self, value, /", |heap, &[range, item, ..]| {
-        let item = heap.get_int(item)?;
-        let index =
-            heap.get_range(range)?.find_item(item).ok_or_else(|| exception!(ValueError, "{item} is not in range"))?;
+        if !heap.contains(range, item)? {
+            return Err(match item.kind() {
+                Kind::Int => exception!(ValueError, "{} is not in range", heap.get_int(item)?),
+                _ => exception!(ValueError, "sequence.index(x): x not in sequence"),
+            });
+        }
+        let item = if item.kind() == Kind::Float { heap.get_float(item)? as i64 } else { heap.get_int(item)? };
+        let index = heap.get_range(range)?.find_item(item).unwrap_or_default();
         heap.new_int(index.try_into().map_err(|_| new_overflow_error())?)
     }),
     Native::new("iter", "iterable, /", |heap, &[iterable, ..]| heap.get_iterator(iterable)),

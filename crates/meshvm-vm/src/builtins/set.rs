@@ -149,8 +149,9 @@ pub(crate) fn combine_sets(
 }
 
 fn intersect(heap: &mut Heap, kind: Kind, left: Value, right: Value) -> Result<Value> {
+    // Of two equal items, such as 1 and True, CPython keeps that of the operand over which it iterates.
+    let is_left_smaller = is_set(right) && heap.get_dict_length(left)? < heap.get_dict_length(right)?;
     let right = convert_to_set(heap, right)?;
-    let is_left_smaller = heap.get_dict_length(left)? < heap.get_dict_length(right)?;
     let (smaller, larger) = if is_left_smaller { (left, right) } else { (right, left) };
     let intersection = heap.new_table(kind, 0)?;
     for (item, _) in heap.collect_entries(smaller)? {

@@ -81,6 +81,15 @@ fn sort_pairs(heap: &mut Heap, pairs: &mut [Pair]) -> Result<()> {
 }
 
 fn is_less(heap: &mut Heap, left: Pair, right: Pair) -> Result<bool> {
+    heap.charge(2)?;
+    if left.0.has_tag(Kind::Tuple) && right.0.has_tag(Kind::Tuple) {
+        // Most comparisons of tuples end at their first items.
+        let (left, right) = (heap.read(left.0.to_block())?, heap.read(right.0.to_block())?);
+        let ints = left.iter().zip(right).take(4).find(|(left, right)| left != right);
+        if let Some((left, right)) = ints.and_then(|(left, right)| left.to_doubled_ints(*right)) {
+            return Ok(left < right);
+        }
+    }
     heap.compare(CompareOperator::Less, left.0, right.0)
 }
 

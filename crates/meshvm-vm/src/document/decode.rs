@@ -1,9 +1,10 @@
 //! Lazy decoding. A list or dict starts as a reference to its encoding, and is decoded one level at a time when it is
 //! used. Scalar fields of a small dict are read from the encoding, and strs are spans of it.
 
-use super::token::{Token, read_token, skip_value};
+use super::token::{FIXED_LENGTHS, Token, read_token, skip_value};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
+use crate::objects::are_bytes_equal;
 use crate::value::{Block, Kind, Span, Value};
 
 /// The length of the largest encoded dict that is searched instead of decoded.
@@ -112,11 +113,21 @@ impl Heap {
 fn find_field(bytes: &[u8], key: &[u8]) -> Option<Option<(Token, usize)>> {
     let (Token::Map { length }, mut offset) = read_token(bytes, 0)? else { return None };
     for _ in 0..length {
-        let (Token::Str { length }, end) = read_token(bytes, offset)? else { return None };
-        if length == key.len() && bytes.get(end - length..end) == Some(key) {
-            return read_token(bytes, end).map(Some);
+        // Keys are usually shorter than 32 bytes, and most values have a length that their first byte determines.
+        let (key_length, key_end) = match *bytes.get(offset)? {
+            marker @ 0xa0..=0xbf => (usize::from(marker - 0xa0), offset + usize::from(marker - 0x9f)),
+            _ => match read_token(bytes, offset)? {
+                (Token::Str { length }, end) => (length, end),
+                _ => return None,
+            },
+        };
+        if key_length == key.len() && are_bytes_equal(bytes.get(key_end - key_length..key_end)?, key) {
+            return read_token(bytes, key_end).map(Some);
         }
-        offset = skip_value(bytes, end)?.end;
+        offset = match FIXED_LENGTHS[usize::from(*bytes.get(key_end)?)] {
+            0 => skip_value(bytes, key_end)?.end,
+            length => key_end + usize::from(length),
+        };
     }
     Some(None)
 }

@@ -18,6 +18,24 @@ pub(super) enum Token {
     },
 }
 
+/// The length of a value by its first byte, or zero if that does not determine it.
+pub(super) static FIXED_LENGTHS: [u8; 256] = {
+    let (mut lengths, mut marker) = ([0; 256], 0);
+    while marker < 256 {
+        lengths[marker] = match marker as u8 {
+            0x00..=0x7f | 0xe0..=0xff | 0xc0 | 0xc2 | 0xc3 => 1,
+            marker @ 0xa0..=0xbf => marker - 0x9f,
+            0xcc | 0xd0 => 2,
+            0xcd | 0xd1 => 3,
+            0xca | 0xce | 0xd2 => 5,
+            0xcb | 0xcf | 0xd3 => 9,
+            _ => 0,
+        };
+        marker += 1;
+    }
+    lengths
+};
+
 #[inline(always)]
 fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> Option<[u8; N]> {
     bytes.get(offset..offset + N)?.try_into().ok()
@@ -70,7 +88,6 @@ pub(super) struct Extent {
 }
 
 /// Skips the value at `offset`, including the items of a container.
-#[inline]
 pub(super) fn skip_value(bytes: &[u8], offset: usize) -> Option<Extent> {
     let mut extent = Extent { end: offset, token_count: 0, container_count: 0 };
     let mut expected_token_count = 1;

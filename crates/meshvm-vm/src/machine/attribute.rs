@@ -8,6 +8,21 @@ use crate::native::NATIVE_PARAMETER_COUNT_MAX;
 use crate::registry::{Builtin, Implementation};
 use crate::value::{Kind, Value};
 
+/// The method `name` of `receiver`, if that is an instance and the method takes `self`.
+#[inline]
+pub(super) fn find_instance_method(
+    heap: &Heap,
+    module: &Module,
+    receiver: Value,
+    name: ConstantIndex,
+) -> Option<&'static Builtin> {
+    let owner = Some(module.registry.get_attribute_owner(heap, receiver));
+    module.attributes[usize::from(name)]
+        .iter()
+        .map(|(_, builtin)| *builtin)
+        .find(|builtin| builtin.receiver_type == owner)
+}
+
 /// The callee of `object.name(..)`, and the receiver to pass before the arguments.
 #[inline]
 pub(super) fn find_method(

@@ -2,9 +2,12 @@
 
 use smallvec::SmallVec;
 
+use super::attribute::find_method;
+use super::instruction::{expect_kind, read_operand};
+use super::native_call::bind_native_arguments;
 use super::{FRAME_HEADER_LENGTH, Flow, Frame, Interpreter, WINDOW_LENGTH};
 use crate::Host;
-use crate::bytecode::{ConstantIndex, ParameterDefault, Register, Window};
+use crate::bytecode::{Instruction, ParameterDefault, Register};
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
@@ -13,32 +16,49 @@ use crate::registry::{Builtin, Implementation};
 use crate::signature::Keywords;
 use crate::value::{Block, Kind, Value};
 
-const NATIVE_CALL_GAS: usize = 6;
+/// The cost of leaving the inner loop.
+const CONTROL_GAS: usize = 4;
 
 type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
 
 impl Interpreter {
-    /// Executes `Call` or `CallMethod`.
-    #[expect(clippy::too_many_arguments, reason = "they are the operands of the instruction")]
-    #[inline]
-    pub(super) fn call_with_window(
-        &mut self,
-        module: &Module,
-        host: &mut dyn Host,
-        destination: Register,
-        callee: Value,
-        receiver: Option<Value>,
-        window: Window,
-        keyword_names: Option<ConstantIndex>,
-    ) -> Result<Flow> {
-        self.get_frame_mut().result_register = destination.into();
+    /// Executes an instruction that changes the call stack or needs the host.
+    pub(super) fn execute_control_instruction(&mut self, module: &Module, host: &mut dyn Host) -> Result<Flow> {
+        self.heap.charge(CONTROL_GAS)?;
+        let frame = self.get_frame();
+        let (heap, registers) = (&mut self.heap, &self.stack[frame.base..]);
+        let read = |operand| read_operand(module, registers, operand);
         let mut arguments = ArgumentList::new();
-        if let Some(receiver) = receiver {
-            arguments.push(receiver);
-        }
-        for argument in &self.stack[self.get_frame().base..][window.to_range()] {
+        let (destination, callee, window, keyword_names) = match module.functions[frame.function].code.instructions
+            [frame.address]
+        {
+            Instruction::Call { destination, callee, arguments, keywords } => {
+                (destination, read(callee), arguments, keywords)
+            }
+            Instruction::CallMethod { destination, receiver, name, arguments: window, keywords } => {
+                let (callee, receiver) = find_method(heap, module, read(receiver), name)?;
+                arguments.extend(receiver);
+                (destination, callee, window, keywords)
+            }
+            Instruction::CallStarred { destination, callee, positional, keywords } => {
+                let (callee, read_register) = (read(callee), |register: Register| registers[usize::from(register)]);
+                let positional = heap.collect_items(expect_kind(read_register(positional), Kind::List)?)?;
+                let keywords = keywords.map(|dict| heap.collect_entries(expect_kind(read_register(dict), Kind::Dict)?));
+                let keywords = keywords.transpose()?.unwrap_or_default();
+                self.get_frame_mut().result_register = destination.into();
+                return self.call_value(module, host, callee, &positional, &keywords);
+            }
+            Instruction::ForNext { iterator, .. } => {
+                return self.resume_generator(module, registers[usize::from(iterator)]).map(|()| Flow::Continue);
+            }
+            Instruction::Yield { source } => return self.yield_item(module, read(source)).map(|()| Flow::Continue),
+            Instruction::Return { source } => return self.return_from_function(module, read(source)),
+            instruction => unreachable!("{instruction:?} is executed within its frame"),
+        };
+        for argument in &registers[window.to_range()] {
             arguments.push(*argument);
         }
+        self.get_frame_mut().result_register = destination.into();
         let Some(names) = keyword_names else { return self.call_value(module, host, callee, &arguments, &[]) };
         let names = self.heap.read(module.constants[usize::from(names)].to_block())?;
         let (positional, values) = arguments.split_at(arguments.len() - names.len());
@@ -47,7 +67,7 @@ impl Interpreter {
     }
 
     /// Calls `callee` for the current instruction, whose `result_register` is set.
-    pub(super) fn call_value(
+    fn call_value(
         &mut self,
         module: &Module,
         host: &mut dyn Host,
@@ -93,20 +113,7 @@ impl Interpreter {
         keywords: &Keywords,
     ) -> Result<Flow> {
         let heap = &mut self.heap;
-        heap.charge(NATIVE_CALL_GAS)?;
-        let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
-        builtin.signature.bind(heap, positional, keywords, &mut arguments)?;
-        if builtin
-            .receiver_type
-            .is_some_and(|expected| expected != module.registry.get_attribute_owner(heap, arguments[0]))
-        {
-            let ((owner, name), actual) =
-                (builtin.name.rsplit_once('.').unwrap_or_default(), heap.get_type_name(arguments[0]));
-            return Err(exception!(
-                TypeError,
-                "descriptor '{name}' for '{owner}' objects doesn't apply to a '{actual}' object"
-            ));
-        }
+        let arguments = bind_native_arguments(heap, module, builtin, positional, keywords)?;
         let result = match builtin.implementation {
             Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
             Implementation::StopFunction(function) => function(heap, &mut self.stop, host, &arguments),
@@ -186,7 +193,7 @@ impl Interpreter {
         Flow::Continue
     }
 
-    pub(super) fn return_from_function(&mut self, module: &Module, result: Value) -> Result<Flow> {
+    fn return_from_function(&mut self, module: &Module, result: Value) -> Result<Flow> {
         if self.frames.len() == 1 {
             return Ok(Flow::Finish { result });
         }

@@ -1,20 +1,25 @@
 //! The inner loop of the interpreter, which executes [`Operation`](crate::module::specialize::Operation)s.
 
+use super::instruction::execute_instruction;
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
 use crate::module::specialize::{IF_EQUAL, IF_GREATER, IF_LESS, Opcode};
+use crate::objects::are_bytes_equal;
 use crate::subscript::resolve_index;
-use crate::value::{Kind, Value};
+use crate::value::{Kind, Value, copy_values};
 
 /// The longest strs that are compared for the cost of one instruction.
 const FREE_COMPARISON_BYTES_MAX: usize = 64;
 
+/// The number of slots that a call clears without a loop.
+const SMALL_FRAME_LENGTH: usize = 16;
+
 pub(super) enum Exit {
-    /// The current instruction is paid for, and has no fast path for its operands.
-    Generic,
+    /// The current instruction is paid for, and changes the call stack or needs the host.
+    Control,
     HeapFull,
     SliceEnd,
 }
@@ -69,7 +74,7 @@ fn test_equality(heap: &Heap, left: Value, right: Value) -> Option<bool> {
         return Some(false);
     }
     (left.length <= FREE_COMPARISON_BYTES_MAX).then_some(())?;
-    Some(heap.try_read_span(left)? == heap.try_read_span(right)?)
+    Some(are_bytes_equal(heap.try_read_span(left)?, heap.try_read_span(right)?))
 }
 
 #[inline(always)]
@@ -90,9 +95,19 @@ fn locate_item(heap: &Heap, sequence: Value, index: Value) -> Option<usize> {
     Some(items.offset + resolve_index(index.to_small_int()?, items.length)?)
 }
 
+/// The function index and the closure values of a bytecode function.
+#[inline(always)]
+fn get_callee(heap: &Heap, callee: Value) -> Option<(usize, &[Value])> {
+    if callee.has_tag(Kind::Function) {
+        return Some((callee.to_payload() as usize, &[]));
+    }
+    let fields = heap.words.get(callee.to_block().to_range()).filter(|_| callee.has_tag(Kind::Closure))?;
+    fields.split_first().map(|(index, values)| (index.to_usize(), values))
+}
+
 impl Interpreter {
-    /// Executes operations until the remaining gas is down to `slice_end` or an instruction needs the generic path.
-    #[inline]
+    /// Executes operations until the remaining gas is down to `slice_end` or another [`Exit`] occurs.
+    #[inline(never)]
     pub(super) fn run_fast_paths(&mut self, module: &Module, slice_end: u64) -> Result<Exit> {
         let Self { heap, stack, frames, collection_threshold, .. } = self;
         let mut slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
@@ -103,7 +118,26 @@ impl Interpreter {
             let operations = function.operations.as_slice();
             let (globals, window) = stack.split_at_mut(frame.base);
             let registers: &mut [Value; WINDOW_LENGTH] = window.first_chunk_mut().ok_or_else(new_corruption_error)?;
-            loop {
+            /// Calls a heap method that charges gas, and may fail or allocate. `check_heap!` has to follow.
+            macro_rules! call_heap {
+                ($call:expr) => {{
+                    heap.gas_remaining.set(slice_end.wrapping_add_signed(slice_gas));
+                    let result = $call;
+                    slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
+                    match result {
+                        Ok(value) => value,
+                        Err(fault) => break 'frames Err(fault),
+                    }
+                }};
+            }
+            macro_rules! check_heap {
+                () => {
+                    if heap.words.len() > *collection_threshold {
+                        break 'frames Ok(Exit::HeapFull);
+                    }
+                };
+            }
+            'operations: loop {
                 if slice_gas <= 0 {
                     break 'frames Ok(Exit::SliceEnd);
                 }
@@ -128,7 +162,7 @@ impl Interpreter {
                     ($option:expr) => {
                         match $option {
                             Some(value) => value,
-                            None => break 'frames Ok(Exit::Generic),
+                            None => break 'operations,
                         }
                     };
                 }
@@ -143,27 +177,8 @@ impl Interpreter {
                         address = usize::from(if $condition { operation.target } else { operation.next })
                     };
                 }
-                /// Calls a heap method that charges gas, and may fail or allocate. `check_heap!` has to follow.
-                macro_rules! call_heap {
-                    ($call:expr) => {{
-                        heap.gas_remaining.set(slice_end.wrapping_add_signed(slice_gas));
-                        let result = $call;
-                        slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
-                        match result {
-                            Ok(value) => value,
-                            Err(fault) => break 'frames Err(fault),
-                        }
-                    }};
-                }
-                macro_rules! check_heap {
-                    () => {
-                        if heap.words.len() > *collection_threshold {
-                            break 'frames Ok(Exit::HeapFull);
-                        }
-                    };
-                }
                 match operation.opcode {
-                    Opcode::Generic => break 'frames Ok(Exit::Generic),
+                    Opcode::Generic => break 'operations,
                     Opcode::Move => assign!(Some(right!())),
                     Opcode::LoadGlobal => assign!(globals[GLOBALS_START + usize::from(operation.target)].to_option()),
                     Opcode::StoreGlobal => {
@@ -248,13 +263,18 @@ impl Interpreter {
                     Opcode::GetItem => {
                         assign!(locate_item(heap, left!(), right!()).and_then(|offset| heap.words.get(offset)).copied())
                     }
-                    Opcode::SetItem => {
-                        let (object, value) = (left!(), registers[usize::from(operation.destination)]);
+                    Opcode::SetItem | Opcode::SetItemToConstant => {
+                        let (object, register) = (left!(), registers[usize::from(operation.destination)]);
+                        let (key, value) = if operation.opcode == Opcode::SetItem {
+                            (right!(), register)
+                        } else {
+                            (register, operation.constant)
+                        };
                         if object.has_tag(Kind::Dict) {
-                            call_heap!(heap.set_dict_item(object, right!(), value));
+                            call_heap!(heap.set_dict_item(object, key, value));
                         } else {
                             let offset =
-                                require!(locate_item(heap, object, right!()).filter(|_| object.has_tag(Kind::List)));
+                                require!(locate_item(heap, object, key).filter(|_| object.has_tag(Kind::List)));
                             require!(heap.store(offset, value).ok());
                         }
                         address += 1;
@@ -283,28 +303,29 @@ impl Interpreter {
                         assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length)))
                     }
                     Opcode::Call => {
-                        let callee_index =
-                            require!(right!().has_tag(Kind::Function).then_some(right!().to_payload() as usize));
+                        let (callee_index, captures) = require!(get_callee(heap, right!()));
                         let (callee, argument_count) =
                             (require!(module.functions.get(callee_index)), usize::from(operation.target));
                         let is_plain =
-                            callee.plain_argument_count == argument_count && callee.register_count <= WINDOW_LENGTH;
+                            callee.plain_argument_count == argument_count && callee.closure_length == captures.len();
                         require!((is_plain && frames.len() < CALL_DEPTH_MAX).then_some(()));
                         let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
                         if stack.len() < base + WINDOW_LENGTH {
                             stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
                         }
-                        let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
-                        for chunk in slots.as_chunks_mut::<4>().0.iter_mut().take(callee.register_count.div_ceil(4) + 1)
-                        {
-                            *chunk = [Value::UNBOUND; 4];
+                        let (caller_slots, slots) = stack[frame.base..].split_at_mut(function.register_count);
+                        if callee.register_count <= SMALL_FRAME_LENGTH - FRAME_HEADER_LENGTH {
+                            slots[..SMALL_FRAME_LENGTH].fill(Value::UNBOUND);
+                        } else {
+                            slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
                         }
-                        slots[WINDOW_LENGTH..WINDOW_LENGTH + FRAME_HEADER_LENGTH].fill(Value::UNBOUND);
-                        let arguments = &caller_slots[frame.base + usize::from(operation.left)..];
-                        for index in 0..argument_count {
-                            slots[FRAME_HEADER_LENGTH + index] = arguments[index];
-                        }
-                        let caller = require!(frames.last_mut());
+                        copy_values(
+                            &mut slots[FRAME_HEADER_LENGTH..],
+                            &caller_slots[operation.left.into()..][..argument_count],
+                        );
+                        copy_values(&mut slots[FRAME_HEADER_LENGTH + argument_count..], captures);
+                        let depth = frames.len();
+                        let caller = &mut frames[depth - 1];
                         (caller.address, caller.result_register) = (address, operation.destination.into());
                         (frame, address) = (Frame { function: callee_index, address: 0, base, result_register: 0 }, 0);
                         frames.push(frame);
@@ -320,6 +341,11 @@ impl Interpreter {
                     }
                 }
             }
+            match call_heap!(execute_instruction(heap, module, function, globals, window, address)) {
+                Some(next_address) => address = next_address,
+                None => break Ok(Exit::Control),
+            }
+            check_heap!();
         };
         heap.gas_remaining.set(slice_end.wrapping_add_signed(slice_gas));
         self.get_frame_mut().address = address;

@@ -2,193 +2,186 @@
 
 use smallvec::SmallVec;
 
-use super::{Flow, GLOBALS_START, Interpreter};
+use super::GLOBALS_START;
+use super::attribute::{find_instance_method, find_method, get_attribute};
+use super::native_call::try_call_native;
 use crate::builtins::{combine_sets, extend_list};
 use crate::bytecode::{BinaryOperator, Collection, ConstantIndex, Instruction, Operand, Register, Window};
 use crate::fault::{Fault, Result, exception, new_corruption_error};
 use crate::heap::Heap;
-use crate::module::Module;
+use crate::module::{Function, Module};
 use crate::operators::{apply_binary, apply_unary};
 use crate::value::{Kind, Value};
-use crate::{Host, library, subscript};
+use crate::{library, subscript};
 
 /// The cost of leaving the inner loop, besides the unit that it has charged.
-const GENERIC_GAS: usize = 3;
+const GENERIC_GAS: usize = 2;
 
-impl Interpreter {
-    #[inline]
-    pub(super) fn execute_instruction(&mut self, module: &Module, host: &mut dyn Host) -> Result<Flow> {
-        self.heap.charge(GENERIC_GAS)?;
-        let frame = self.get_frame();
-        let function = &module.functions[frame.function];
-        let (heap, (globals, registers)) = (&mut self.heap, self.stack.split_at_mut(frame.base));
-        let read_register = |register: Register| registers[usize::from(register)];
-        let read = |operand| read_operand(module, registers, operand);
-        let read_window = |window: Window| &registers[window.to_range()];
-        let get_name = |name: ConstantIndex| module.constants[usize::from(name)];
-        let mut next_address = frame.address + 1;
-        let assignment: Option<(Register, Value)> = match function.code.instructions[frame.address] {
-            Instruction::Move { destination, source } => Some((destination, read(source))),
-            Instruction::Clear { register } => Some((register, Value::UNBOUND)),
-            Instruction::CheckBound { register, name } => {
-                read_register(register).to_option().ok_or_else(|| new_unbound_error(heap, get_name(name), false))?;
-                None
-            }
-            Instruction::LoadGlobal { destination, global } => {
-                let (value, name) =
-                    (globals[GLOBALS_START + usize::from(global)], &module.global_names[usize::from(global)]);
-                Some((
-                    destination,
-                    value.to_option().ok_or_else(|| exception!(NameError, "name '{name}' is not defined"))?,
-                ))
-            }
-            Instruction::StoreGlobal { global, source } => {
-                globals[GLOBALS_START + usize::from(global)] = read(source);
-                None
-            }
-            Instruction::MakeCell { register } => {
-                Some((register, heap.new_object(Kind::Cell, &[read_register(register)])?))
-            }
-            Instruction::LoadCell { destination, cell, name } => {
-                let [value] = heap.read_fields(expect_kind(read_register(cell), Kind::Cell)?)?;
-                let capture_index = usize::from(cell).wrapping_sub(function.signature.get_slot_count());
-                let is_captured = capture_index < function.code.capture_count.into();
-                Some((
-                    destination,
-                    value.to_option().ok_or_else(|| new_unbound_error(heap, get_name(name), is_captured))?,
-                ))
-            }
-            Instruction::StoreCell { cell, source } => {
-                heap.store_field(expect_kind(read_register(cell), Kind::Cell)?, 0, read(source)).map(|()| None)?
-            }
-            Instruction::MakeFunction { destination, function, values } => {
-                let mut fields = SmallVec::<[Value; 8]>::from_slice(&[Value::from_usize(function.into())]);
-                fields.extend_from_slice(read_window(values));
-                Some((destination, heap.new_object(Kind::Closure, &fields)?))
-            }
-            Instruction::Unary { operator, destination, source } => {
-                Some((destination, apply_unary(heap, operator, read(source))?))
-            }
-            Instruction::Binary { operator, in_place, destination, left, right } => {
-                Some((destination, apply_binary(heap, operator, in_place, read(left), read(right))?))
-            }
-            Instruction::Compare { operator, destination, left, right } => {
-                Some((destination, Value::from_bool(heap.compare(operator, read(left), read(right))?)))
-            }
-            Instruction::Build { collection, destination, items } => {
-                Some((destination, build_collection(heap, collection, read_window(items))?))
-            }
-            Instruction::Append { collection, item } => {
-                match read_register(collection) {
-                    set if set.has_tag(Kind::Set) => heap.add_set_item(set, read(item))?,
-                    list => heap.append_item(expect_kind(list, Kind::List)?, read(item))?,
-                }
-                None
-            }
-            Instruction::Extend { collection, source, reject_duplicates } => {
-                extend_collection(heap, read_register(collection), read(source), reject_duplicates).map(|()| None)?
-            }
-            Instruction::Unpack { targets, source, starred } => {
-                let source = read(source);
-                subscript::unpack(heap, source, starred.map(usize::from), &mut registers[targets.to_range()])
-                    .map(|()| None)?
-            }
-            Instruction::GetItem { destination, object, key } => {
-                Some((destination, subscript::get_item(heap, read(object), read(key))?))
-            }
-            Instruction::SetItem { object, key, source } => {
-                subscript::set_item(heap, read_register(object), read(key), read(source)).map(|()| None)?
-            }
-            Instruction::DeleteItem { object, key } => {
-                subscript::delete_item(heap, read_register(object), read(key)).map(|()| None)?
-            }
-            Instruction::GetSlice { destination, object, start, stop, step } => {
-                Some((destination, subscript::get_slice(heap, read(object), [read(start), read(stop), read(step)])?))
-            }
-            Instruction::SetSlice { object, start, stop, step, source } => {
-                subscript::set_slice(heap, read_register(object), [start, stop, step].map(read), read(source))
-                    .map(|()| None)?
-            }
-            Instruction::DeleteSlice { object, start, stop, step } => {
-                subscript::delete_slice(heap, read_register(object), [start, stop, step].map(read)).map(|()| None)?
-            }
-            Instruction::GetAttribute { destination, object, name } => {
-                Some((destination, super::attribute::get_attribute(heap, module, read(object), name)?))
-            }
-            Instruction::CheckAttribute { object, name } => {
-                super::attribute::find_method(heap, module, read(object), name).map(|_| None)?
-            }
-            Instruction::Format { destination, source, conversion, specification } => {
-                let specification = expect_kind(read(specification), Kind::Str)?;
-                Some((destination, library::format_field(heap, read(source), conversion, specification)?))
-            }
-            Instruction::Concatenate { destination, parts } => {
-                heap.charge(2 * usize::from(parts.count))?;
-                read_window(parts).iter().try_for_each(|part| expect_kind(*part, Kind::Str).map(drop))?;
-                Some((destination, heap.concatenate_text(Kind::Str, read_window(parts))?))
-            }
-            Instruction::Jump { target } => {
-                next_address = target as usize;
-                None
-            }
-            Instruction::JumpIf { condition, expected, target } => {
-                if heap.is_truthy(read(condition))? == expected {
-                    next_address = target as usize;
-                }
-                None
-            }
-            Instruction::GetIterator { destination, source } => Some((destination, heap.get_iterator(read(source))?)),
-            Instruction::ForNext { destination, iterator, exit } => {
-                let iterator = read_register(iterator);
-                if heap.is_pending_generator(iterator)? {
-                    return self.resume_generator(module, iterator).map(|()| Flow::Continue);
-                }
-                let item = heap.advance_iterator(iterator)?;
-                if item.is_none() {
-                    next_address = exit as usize;
-                }
-                item.map(|item| (destination, item))
-            }
-            Instruction::Call { destination, callee, arguments, keywords } => {
-                let callee = read(callee);
-                return self.call_with_window(module, host, destination, callee, None, arguments, keywords);
-            }
-            Instruction::CallMethod { destination, receiver, name, arguments, keywords } => {
-                let (callee, receiver) = super::attribute::find_method(heap, module, read(receiver), name)?;
-                return self.call_with_window(module, host, destination, callee, receiver, arguments, keywords);
-            }
-            Instruction::CallStarred { destination, callee, positional, keywords } => {
-                let callee = read(callee);
-                let positional = heap.collect_items(expect_kind(read_register(positional), Kind::List)?)?;
-                let keywords = keywords.map(|dict| heap.collect_entries(expect_kind(read_register(dict), Kind::Dict)?));
-                let keywords = keywords.transpose()?.unwrap_or_default();
-                self.get_frame_mut().result_register = destination.into();
-                return self.call_value(module, host, callee, &positional, &keywords);
-            }
-            Instruction::Return { source } => {
-                let result = read(source);
-                return self.return_from_function(module, result);
-            }
-            Instruction::Yield { source } => {
-                let item = read(source);
-                return self.yield_item(module, item).map(|()| Flow::Continue);
-            }
-            Instruction::Raise { source: exception } => {
-                return Err(Fault::Raised(instantiate_exception(heap, read(exception))?).into());
-            }
-            Instruction::Reraise { exception } => {
-                return Err(Fault::Raised(expect_kind(read_register(exception), Kind::Exception)?).into());
-            }
-            Instruction::MatchException { destination, exception, classes } => {
-                Some((destination, Value::from_bool(matches_exception(heap, read_register(exception), read(classes))?)))
-            }
-        };
-        if let Some((destination, value)) = assignment {
-            registers[usize::from(destination)] = value;
+/// Executes the instruction at `address`, and returns the next address. Returns `None`, without an effect, if the
+/// instruction needs more than its own frame: see `Interpreter::execute_control_instruction`.
+#[inline(never)]
+pub(super) fn execute_instruction(
+    heap: &mut Heap,
+    module: &Module,
+    function: &Function,
+    globals: &mut [Value],
+    registers: &mut [Value],
+    address: usize,
+) -> Result<Option<usize>> {
+    heap.charge(GENERIC_GAS)?;
+    let read_register = |register: Register| registers[usize::from(register)];
+    let read = |operand| read_operand(module, registers, operand);
+    let read_window = |window: Window| &registers[window.to_range()];
+    let get_name = |name: ConstantIndex| module.constants[usize::from(name)];
+    let mut next_address = address + 1;
+    let assignment: Option<(Register, Value)> = match function.code.instructions[address] {
+        Instruction::Move { destination, source } => Some((destination, read(source))),
+        Instruction::Clear { register } => Some((register, Value::UNBOUND)),
+        Instruction::CheckBound { register, name } => {
+            read_register(register).to_option().ok_or_else(|| new_unbound_error(heap, get_name(name), false))?;
+            None
         }
-        self.get_frame_mut().address = next_address;
-        Ok(Flow::Continue)
+        Instruction::LoadGlobal { destination, global } => {
+            let (value, name) =
+                (globals[GLOBALS_START + usize::from(global)], &module.global_names[usize::from(global)]);
+            Some((destination, value.to_option().ok_or_else(|| exception!(NameError, "name '{name}' is not defined"))?))
+        }
+        Instruction::StoreGlobal { global, source } => {
+            globals[GLOBALS_START + usize::from(global)] = read(source);
+            None
+        }
+        Instruction::MakeCell { register } => {
+            Some((register, heap.new_object(Kind::Cell, &[read_register(register)])?))
+        }
+        Instruction::LoadCell { destination, cell, name } => {
+            let [value] = heap.read_fields(expect_kind(read_register(cell), Kind::Cell)?)?;
+            let capture_index = usize::from(cell).wrapping_sub(function.signature.get_slot_count());
+            let is_captured = capture_index < function.code.capture_count.into();
+            Some((destination, value.to_option().ok_or_else(|| new_unbound_error(heap, get_name(name), is_captured))?))
+        }
+        Instruction::StoreCell { cell, source } => {
+            heap.store_field(expect_kind(read_register(cell), Kind::Cell)?, 0, read(source)).map(|()| None)?
+        }
+        Instruction::MakeFunction { destination, function, values } => {
+            let mut fields = SmallVec::<[Value; 8]>::from_slice(&[Value::from_usize(function.into())]);
+            fields.extend_from_slice(read_window(values));
+            Some((destination, heap.new_object(Kind::Closure, &fields)?))
+        }
+        Instruction::Unary { operator, destination, source } => {
+            Some((destination, apply_unary(heap, operator, read(source))?))
+        }
+        Instruction::Binary { operator, in_place, destination, left, right } => {
+            Some((destination, apply_binary(heap, operator, in_place, read(left), read(right))?))
+        }
+        Instruction::Compare { operator, destination, left, right } => {
+            Some((destination, Value::from_bool(heap.compare(operator, read(left), read(right))?)))
+        }
+        Instruction::Build { collection, destination, items } => {
+            Some((destination, build_collection(heap, collection, read_window(items))?))
+        }
+        Instruction::Append { collection, item } => {
+            match read_register(collection) {
+                set if set.has_tag(Kind::Set) => heap.add_set_item(set, read(item))?,
+                list => heap.append_item(expect_kind(list, Kind::List)?, read(item))?,
+            }
+            None
+        }
+        Instruction::Extend { collection, source, reject_duplicates } => {
+            extend_collection(heap, read_register(collection), read(source), reject_duplicates).map(|()| None)?
+        }
+        Instruction::Unpack { targets, source, starred } => {
+            let source = read(source);
+            subscript::unpack(heap, source, starred.map(usize::from), &mut registers[targets.to_range()])
+                .map(|()| None)?
+        }
+        Instruction::GetItem { destination, object, key } => {
+            Some((destination, subscript::get_item(heap, read(object), read(key))?))
+        }
+        Instruction::SetItem { object, key, source } => {
+            subscript::set_item(heap, read_register(object), read(key), read(source)).map(|()| None)?
+        }
+        Instruction::DeleteItem { object, key } => {
+            subscript::delete_item(heap, read_register(object), read(key)).map(|()| None)?
+        }
+        Instruction::GetSlice { destination, object, start, stop, step } => {
+            Some((destination, subscript::get_slice(heap, read(object), [read(start), read(stop), read(step)])?))
+        }
+        Instruction::SetSlice { object, start, stop, step, source } => {
+            subscript::set_slice(heap, read_register(object), [start, stop, step].map(read), read(source))
+                .map(|()| None)?
+        }
+        Instruction::DeleteSlice { object, start, stop, step } => {
+            subscript::delete_slice(heap, read_register(object), [start, stop, step].map(read)).map(|()| None)?
+        }
+        Instruction::GetAttribute { destination, object, name } => {
+            Some((destination, get_attribute(heap, module, read(object), name)?))
+        }
+        Instruction::CheckAttribute { object, name } => find_method(heap, module, read(object), name).map(|_| None)?,
+        Instruction::Format { destination, source, conversion, specification } => {
+            let specification = expect_kind(read(specification), Kind::Str)?;
+            Some((destination, library::format_field(heap, read(source), conversion, specification)?))
+        }
+        Instruction::Concatenate { destination, parts } => {
+            heap.charge(2 * usize::from(parts.count))?;
+            read_window(parts).iter().try_for_each(|part| expect_kind(*part, Kind::Str).map(drop))?;
+            Some((destination, heap.concatenate_text(Kind::Str, read_window(parts))?))
+        }
+        Instruction::Jump { target } => {
+            next_address = target as usize;
+            None
+        }
+        Instruction::JumpIf { condition, expected, target } => {
+            if heap.is_truthy(read(condition))? == expected {
+                next_address = target as usize;
+            }
+            None
+        }
+        Instruction::GetIterator { destination, source } => Some((destination, heap.get_iterator(read(source))?)),
+        Instruction::ForNext { destination, iterator, exit } => {
+            let iterator = read_register(iterator);
+            if heap.is_pending_generator(iterator)? {
+                return Ok(None);
+            }
+            let item = heap.advance_iterator(iterator)?;
+            if item.is_none() {
+                next_address = exit as usize;
+            }
+            item.map(|item| (destination, item))
+        }
+        Instruction::Call { destination, callee, arguments, keywords: None } if read(callee).has_tag(Kind::Builtin) => {
+            let builtin = module.registry.get_builtin(read(callee)).ok_or_else(new_corruption_error)?;
+            let Some(result) = try_call_native(heap, module, builtin, None, read_window(arguments))? else {
+                return Ok(None);
+            };
+            Some((destination, result))
+        }
+        Instruction::CallMethod { destination, receiver, name, arguments, keywords: None } => {
+            let receiver = read(receiver);
+            let Some(method) = find_instance_method(heap, module, receiver, name) else { return Ok(None) };
+            let Some(result) = try_call_native(heap, module, method, Some(receiver), read_window(arguments))? else {
+                return Ok(None);
+            };
+            Some((destination, result))
+        }
+        Instruction::Call { .. }
+        | Instruction::CallMethod { .. }
+        | Instruction::CallStarred { .. }
+        | Instruction::Return { .. }
+        | Instruction::Yield { .. } => return Ok(None),
+        Instruction::Raise { source: exception } => {
+            return Err(Fault::Raised(instantiate_exception(heap, read(exception))?).into());
+        }
+        Instruction::Reraise { exception } => {
+            return Err(Fault::Raised(expect_kind(read_register(exception), Kind::Exception)?).into());
+        }
+        Instruction::MatchException { destination, exception, classes } => {
+            Some((destination, Value::from_bool(matches_exception(heap, read_register(exception), read(classes))?)))
+        }
+    };
+    if let Some((destination, value)) = assignment {
+        registers[usize::from(destination)] = value;
     }
+    Ok(Some(next_address))
 }
 
 #[inline]
@@ -200,7 +193,7 @@ pub(super) fn read_operand(module: &Module, registers: &[Value], operand: Operan
 }
 
 /// Checks an operand whose kind the compiler guarantees.
-fn expect_kind(value: Value, kind: Kind) -> Result<Value> {
+pub(super) fn expect_kind(value: Value, kind: Kind) -> Result<Value> {
     if value.has_tag(kind) { Ok(value) } else { Err(new_corruption_error()) }
 }
 

@@ -6,6 +6,7 @@ mod fast_path;
 mod generator;
 mod image;
 mod instruction;
+mod native_call;
 mod suspend;
 mod unwind;
 
@@ -168,7 +169,7 @@ impl Interpreter {
     /// Makes all objects of the heap old.
     fn begin_stop(&mut self, input: Bytes, gas_remaining: u64) {
         let heap = &mut self.heap;
-        (heap.input, heap.nursery_start, heap.append_room) = (input, heap.words.len(), 0..0);
+        (heap.input, heap.nursery_start) = (input, heap.words.len());
         heap.gas_remaining.set(gas_remaining);
         heap.patterns.begin_stop();
         heap.remembered.clear();
@@ -200,7 +201,7 @@ impl Interpreter {
                 self.collect_garbage(module)?;
             }
             match self.run_fast_paths(module, slice_end)? {
-                fast_path::Exit::Generic => match self.execute_instruction(module, host)? {
+                fast_path::Exit::Control => match self.execute_control_instruction(module, host)? {
                     Flow::Continue => {}
                     flow => return Ok(flow),
                 },

@@ -62,7 +62,7 @@ pub(crate) struct Function {
     /// The fast path of each instruction.
     pub operations: Vec<Operation>,
     pub register_count: usize,
-    /// The number of arguments with which a call only has to copy them; `usize::MAX` if there is none.
+    /// The number of arguments with which a call only has to copy them and the captures; `usize::MAX` if there is none.
     pub plain_argument_count: usize,
     /// The number of values of `MakeFunction`.
     pub closure_length: usize,
@@ -103,7 +103,10 @@ impl Module {
             let liveness = Liveness::compute(&code, &mut work_budget);
             let liveness = liveness.ok_or_else(|| LoadError::TooComplex { function: code.name.clone() })?;
             let signature = build_signature(&code);
-            let is_plain = signature.positional_count == signature.get_slot_count() && !code.is_generator;
+            let is_plain = signature.positional_count == signature.get_slot_count()
+                && get_closure_length(&code) == usize::from(code.capture_count)
+                && code.register_count <= u8::MAX.into()
+                && !code.is_generator;
             functions.push(Function {
                 operations: specialize::specialize(&code, &liveness, &program.constants, &pool.values),
                 register_count: code.register_count.into(),

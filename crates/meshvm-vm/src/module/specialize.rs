@@ -65,6 +65,8 @@ pub(crate) enum Opcode {
     GetItem,
     /// `left[right] = destination`.
     SetItem,
+    /// `left[destination] = right`.
+    SetItemToConstant,
     /// `destination = left.get(right, default)`, where `target` is the number of arguments.
     GetOrDefault,
     Append,
@@ -196,6 +198,9 @@ impl Specializer<'_> {
             Instruction::GetItem { destination, object, key } => self.build(Opcode::GetItem, destination, object, key),
             Instruction::SetItem { object, key, source: Register(source) } => {
                 self.build(Opcode::SetItem, source, Register(object), key)
+            }
+            Instruction::SetItem { object, key: Register(key), source } => {
+                self.build(Opcode::SetItemToConstant, key, Register(object), source)
             }
             Instruction::Append { collection, item } => self.build(Opcode::Append, 0, Register(collection), item),
             Instruction::Call { destination, callee: Operand::Constant(callee), arguments, keywords: None } => {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use twox_hash::XxHash3_64;
 
-use super::{Number, is_set_like};
+use super::{Number, are_bytes_equal, is_set_like};
 use crate::bytecode::CompareOperator;
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
@@ -69,7 +69,7 @@ impl Heap {
     }
 
     /// `left is right or left == right`, which is how containers compare their items.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_same_item(&mut self, left: Value, right: Value, depth: usize) -> Result<bool> {
         if left == right {
             Ok(true)
@@ -82,13 +82,13 @@ impl Heap {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_text_equal(&self, left: Value, right: Value) -> Result<bool> {
         if left.to_span().length != right.to_span().length {
             return Ok(false);
         }
         self.charge_bytes(left.to_span().length)?;
-        Ok(self.get_bytes(left)? == self.get_bytes(right)?)
+        Ok(are_bytes_equal(self.get_bytes(left)?, self.get_bytes(right)?))
     }
 
     fn is_equal(&mut self, left: Value, right: Value, depth: usize) -> Result<bool> {

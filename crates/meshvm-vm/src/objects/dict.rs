@@ -48,7 +48,7 @@ impl Heap {
         Ok(dict)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_table(&mut self, dict: Value) -> Result<Table> {
         if self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Document) {
             self.decode_dict(dict)?;
@@ -133,7 +133,7 @@ impl Heap {
     }
 
     /// The heap offset of the entry of `key`. `depth` is the nesting of the comparison that this search is part of.
-    #[inline]
+    #[inline(always)]
     fn find_entry(&mut self, table: Table, key: Value, depth: usize) -> Result<Option<usize>> {
         if table.index == Value::ZERO {
             if key.is_block() {
@@ -176,6 +176,7 @@ impl Heap {
         }
     }
 
+    #[inline]
     pub(super) fn get_nested_dict_item(&mut self, dict: Value, key: Value, depth: usize) -> Result<Option<Value>> {
         let table = self.get_table(dict)?;
         self.find_entry(table, key, depth)?.map(|offset| self.load(offset + 1)).transpose()

@@ -48,6 +48,17 @@ define_exception_classes! {
     InvalidOperation as "decimal.InvalidOperation": DecimalException,
     Overflow as "decimal.Overflow": DecimalException,
     DivisionByZero as "decimal.DivisionByZero": ZeroDivisionError,
+    ConnectionError: OSError,
+    FileNotFoundError: OSError,
+    FileExistsError: OSError,
+    EOFError: Exception,
+    ImportError: Exception,
+    SystemError: Exception,
+    SyntaxError: Exception,
+    SystemExit: BaseException,
+    KeyboardInterrupt: BaseException,
+    Warning: Exception,
+    UserWarning: Warning,
 }
 
 /// The payload of the first class that a module defines.
@@ -56,6 +67,7 @@ const TRACEBACK_FIELD: usize = 2;
 
 impl ExceptionClass {
     pub(crate) fn from_name(name: &str) -> Option<Self> {
+        let name = if name == "IOError" { "OSError" } else { name };
         CLASSES.iter().find(|class| class.1 == name).map(|class| class.0)
     }
 

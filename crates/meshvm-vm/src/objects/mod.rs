@@ -1,6 +1,7 @@
 //! The layouts and the basic operations of the built-in types, as methods of [`Heap`](crate::heap::Heap).
 
 mod comparison;
+mod concatenation;
 mod dict;
 mod exception;
 mod iterator;
@@ -14,4 +15,5 @@ pub(crate) use exception::ExceptionClass;
 pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};
 pub(crate) use number::Number;
 pub(crate) use range::IntRange;
+pub(crate) use text::are_bytes_equal;
 pub(crate) use types::{get_kind_name, is_set_like};

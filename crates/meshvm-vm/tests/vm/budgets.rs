@@ -1,7 +1,7 @@
 use meshvm_vm::{Budget, Status, Step};
 
-use crate::support::{format_result, parse_json};
 use crate::new_runner;
+use crate::support::{format_result, parse_json};
 
 #[test]
 fn gas_exhaustion_is_not_caught_and_runs_no_finally() {

@@ -33,7 +33,8 @@ def main(request):
 ";
 
 pub(crate) fn new_mixed_request(count: usize, garbage: usize) -> String {
-    let nested = r#"[{"a": [1, {"b": null}], "c": -1.5}, [300, 70000, "a string that is longer than thirty-two bytes"]]"#;
+    let nested =
+        r#"[{"a": [1, {"b": null}], "c": -1.5}, [300, 70000, "a string that is longer than thirty-two bytes"]]"#;
     format!(r#"{{"count": {count}, "garbage": {garbage}, "words": ["one", "twö", "three"], "nested": {nested}}}"#)
 }
 
@@ -94,6 +95,20 @@ fn old_objects_keep_their_offsets() {
 }
 
 #[test]
+fn appending_to_a_str_changes_few_bytes() {
+    let mut runner = new_runner(
+        "
+        text = 'a' * 50_000
+        for index in range(100):
+            text += f'{index},'
+            hop('a')
+    ",
+    );
+    runner.run("null");
+    assert!(runner.states[1..].windows(2).all(|pair| count_changed_bytes(&pair[0], &pair[1]) < 40));
+}
+
+#[test]
 fn dead_registers_and_garbage_do_not_travel() {
     let mut runner = new_runner(
         "
@@ -135,7 +150,10 @@ fn mismatched_state_is_refused() {
     let other_module = new_runner("hop('b'); return request").module;
     assert_eq!(resume(&other_module, budget, state), StateError::ModuleMismatch);
     let module = &runner.module;
-    assert!(matches!(resume(module, Budget { gas: 1, ..budget }, state), StateError::BudgetExceeded { gas_budget: 1, .. }));
+    assert!(matches!(
+        resume(module, Budget { gas: 1, ..budget }, state),
+        StateError::BudgetExceeded { gas_budget: 1, .. }
+    ));
     let without_input = State { input: Default::default(), ..state.clone() };
     assert!(matches!(resume(module, budget, &without_input), StateError::InputMismatch { actual_length: 0, .. }));
     for length in 0..state.image.len() {

@@ -14,11 +14,31 @@ fn sizes_are_accepted_up_to_their_limits() {
     let cases = [
         ("hop('p' * request)", 512, 1, "ValueError: partition has 513 bytes, and the limit is 512"),
         ("hop('a'); put('k' * request, 1)", 1024, 1, "ValueError: key has 1025 bytes, and the limit is 1024"),
-        ("hop('a'); put('k', 'v' * request)", (4 << 20) - 5, 1, "ValueError: the encoded value exceeds the limit of 4194304"),
-        ("return 'v' * request", (8 << 20) - 5, 1, "ValueError: invalid return value of main: the encoded value exceeds"),
-        ("text = 'v' * request; hop('a'); text[0]", (8 << 20) - 400, 400, "MemoryError: the state of the program at this hop"),
+        (
+            "hop('a'); put('k', 'v' * request)",
+            (4 << 20) - 5,
+            1,
+            "ValueError: the encoded value exceeds the limit of 4194304",
+        ),
+        (
+            "return 'v' * request",
+            (8 << 20) - 5,
+            1,
+            "ValueError: invalid return value of main: the encoded value exceeds",
+        ),
+        (
+            "text = 'v' * request; hop('a'); text[0]",
+            (8 << 20) - 400,
+            400,
+            "MemoryError: the state of the program at this hop",
+        ),
         ("text = 'v' * request; text[0]", MEMORY_BYTES_MAX - 1000, 1000, "MemoryError: the program needs more than"),
-        ("hop('a'); [put(f'{index}', 'v' * 3_000_000) for index in range(request)]", 5, 1, "ValueError: the writes of one stop"),
+        (
+            "hop('a'); [put(f'{index}', 'v' * 3_000_000) for index in range(request)]",
+            5,
+            1,
+            "ValueError: the writes of one stop",
+        ),
         ("descend = lambda depth: depth and descend(depth - 1); descend(request)", 997, 1, "RecursionError"),
     ];
     for (body, accepted_size, excess, expected_error) in cases {
@@ -78,7 +98,9 @@ fn write_that_raises_does_not_happen() {
 
 #[test]
 fn memory_error_is_not_caught_and_keeps_the_output() {
-    for statement in ["items.append('v' * 100_000)", "items.append([0] * 10_000)", "items += [0] * 10**12", "list(range(10**12))"] {
+    for statement in
+        ["items.append('v' * 100_000)", "items.append([0] * 10_000)", "items += [0] * 10**12", "list(range(10**12))"]
+    {
         let outcome = new_runner(&format!(
             "
             print('before')
@@ -151,8 +173,7 @@ fn deep_and_cyclic_data_do_not_overflow_the_native_stack() {
         hop('a')
         STATEMENT
     ";
-    let statements =
-        ["left == right", "left < right", "{left}", "repr(left)", "next(iterator)"];
+    let statements = ["left == right", "left < right", "{left}", "repr(left)", "next(iterator)"];
     for statement in statements {
         assert_starts_with(&evaluate(&setup.replace("STATEMENT", statement)), "RecursionError");
     }

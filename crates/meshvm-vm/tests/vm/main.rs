@@ -12,7 +12,8 @@ use support::{Runner, format_result};
 /// The source of a program whose `main(request)` has the statements of `body`, which is indented like Rust code.
 fn wrap_in_main(body: &str) -> String {
     let indentation = body.lines().rfind(|line| line.trim().is_empty()).map_or(0, str::len);
-    let statements: Vec<&str> = body.lines().filter(|line| !line.trim().is_empty()).map(|line| &line[indentation..]).collect();
+    let statements: Vec<&str> =
+        body.lines().filter(|line| !line.trim().is_empty()).map(|line| &line[indentation..]).collect();
     let header = "from meshvm import add, delete, get, get_many, hop, put, put_many, scan\ndef main(request):";
     format!("{header}\n{}{}\n", if indentation == 0 { "    " } else { "" }, statements.join("\n"))
 }

@@ -19,7 +19,8 @@ fn check_mutations(mut try_mutation: impl FnMut(&mut StdRng) -> bool) {
     let mut accepted_count = 0;
     for seed in 0..seed_count {
         let attempt = std::panic::AssertUnwindSafe(|| try_mutation(&mut StdRng::seed_from_u64(seed)));
-        accepted_count += u64::from(std::panic::catch_unwind(attempt).unwrap_or_else(|_| panic!("seed {seed} panicked")));
+        accepted_count +=
+            u64::from(std::panic::catch_unwind(attempt).unwrap_or_else(|_| panic!("seed {seed} panicked")));
     }
     assert!(accepted_count > seed_count / 20, "only {accepted_count} of {seed_count} mutations ran");
 }

@@ -1,4 +1,6 @@
-use meshvm_vm::bytecode::{Constant, Function, Handler, Instruction, Operand, Parameter, ParameterDefault, Program, Window};
+use meshvm_vm::bytecode::{
+    Constant, Function, Handler, Instruction, Operand, Parameter, ParameterDefault, Program, Window,
+};
 use meshvm_vm::{LoadError, Module};
 
 const RETURN: Instruction = Instruction::Return { source: Operand::Register(0) };
@@ -48,8 +50,14 @@ fn invalid_structure_is_refused() {
         (|program| program.functions.clear(), "function 0 is not a plain function"),
         (|program| program.functions[0].register_count = 0, "fewer registers than parameters"),
         (|program| program.functions[0].lines.clear(), "one line per instruction"),
-        (|program| program.functions[0].instructions[1] = Instruction::Clear { register: 0 }, "past its last instruction"),
-        (|program| program.functions[0].handlers.push(Handler { start: 0, end: 1, target: 2, exception: 0 }), "handler"),
+        (
+            |program| program.functions[0].instructions[1] = Instruction::Clear { register: 0 },
+            "past its last instruction",
+        ),
+        (
+            |program| program.functions[0].handlers.push(Handler { start: 0, end: 1, target: 2, exception: 0 }),
+            "handler",
+        ),
         (|program| program.constants.push(Constant::Tuple(vec![1])), "constant 1 is invalid"),
         (|program| program.constants.push(Constant::Builtin("open".to_owned())), "unknown builtin \"open\""),
         (|program| program.constants.push(Constant::Function(1)), "not a function without captures"),

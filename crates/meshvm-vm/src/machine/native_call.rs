@@ -1,0 +1,64 @@
+//! The arguments of native functions, and the calls that need no frame or host.
+
+use crate::fault::{Fault, Result, exception};
+use crate::heap::Heap;
+use crate::module::Module;
+use crate::native::{Arguments, NATIVE_PARAMETER_COUNT_MAX};
+use crate::registry::{Builtin, Implementation};
+use crate::signature::Keywords;
+use crate::value::{Value, copy_values};
+
+const NATIVE_CALL_GAS: usize = 4;
+
+pub(super) fn bind_native_arguments(
+    heap: &mut Heap,
+    module: &Module,
+    builtin: &Builtin,
+    positional: &[Value],
+    keywords: &Keywords,
+) -> Result<Arguments> {
+    heap.charge(NATIVE_CALL_GAS)?;
+    let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
+    builtin.signature.bind(heap, positional, keywords, &mut arguments)?;
+    if builtin.receiver_type.is_some_and(|expected| expected != module.registry.get_attribute_owner(heap, arguments[0]))
+    {
+        let ((owner, name), actual) =
+            (builtin.name.rsplit_once('.').unwrap_or_default(), heap.get_type_name(arguments[0]));
+        return Err(exception!(
+            TypeError,
+            "descriptor '{name}' for '{owner}' objects doesn't apply to a '{actual}' object"
+        ));
+    }
+    Ok(arguments)
+}
+
+/// Calls `builtin` with `receiver`, which has the right type, and `positional`. Returns `None`, without an effect, if
+/// the call needs the host or bytecode.
+#[inline(always)]
+pub(super) fn try_call_native(
+    heap: &mut Heap,
+    module: &Module,
+    builtin: &Builtin,
+    receiver: Option<Value>,
+    positional: &[Value],
+) -> Result<Option<Value>> {
+    let Implementation::Function(function) = builtin.implementation else { return Ok(None) };
+    let receiver_count = usize::from(receiver.is_some());
+    let argument_count = receiver_count + positional.len();
+    if argument_count > NATIVE_PARAMETER_COUNT_MAX {
+        return Ok(None);
+    }
+    let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
+    arguments[0] = receiver.unwrap_or(Value::UNBOUND);
+    copy_values(&mut arguments[receiver_count..], positional);
+    if builtin.plain_argument_counts.contains(&argument_count) && builtin.receiver_type.is_some() == receiver.is_some()
+    {
+        heap.charge(NATIVE_CALL_GAS)?;
+    } else {
+        arguments = bind_native_arguments(heap, module, builtin, &arguments[..argument_count], &[])?;
+    }
+    match function(heap, &arguments) {
+        Err(fault) if matches!(*fault, Fault::PendingGenerator(_) | Fault::NeedsFallback) => Ok(None),
+        result => result.map(Some),
+    }
+}
