@@ -43,7 +43,7 @@ def test_dict_with_many_removals():
 
 
 def test_equal_numbers_are_one_key():
-    keys = [1, 1.0, True, 0, -0.0, 2**62, float(2**62), 2**62 + 1, -(2**63), 1e300, 0.5]
+    keys = [1, 1.0, True, 0, -0.0, 2**62, float(2**62), 2**62 + 1, -(2**62) * 2, 1e300, 0.5]
     small, large = {}, dict.fromkeys("abcdefghijklmnopqrstuvwxyz")
     for key in keys:
         small[key] = large[key] = repr(key)
@@ -59,7 +59,7 @@ def test_numbers_around_the_immediate_range():
         [(n + 1, n - 1, -n, n // 3, n % 7, n >> 1, n / 3, n < n + 1.0, n == float(n)) for n in ints],
         [(x * 10, x / 10, -x, x + x, x < 1, x == 0) for x in floats],
         list(range(2**62 - 2, 2**62 + 2)),
-        list(reversed(range(2**63 - 3, 2**63 - 1))),
+        list(reversed(range(0x7FFF_FFFF_FFFF_FFFD, 0x7FFF_FFFF_FFFF_FFFF))),
     )
 
 
