@@ -94,7 +94,8 @@ fn gas_does_not_depend_on_cached_patterns() {
     let expression = "[re.match(f'a{index % 70}', 'é') for index in range(200)]";
     let [first, second] = [(); 2].map(|()| evaluate_on(&mut machine, expression, u64::MAX).usage);
     assert_eq!(first, second);
-    let [one_use, many_uses] = [1, 100].map(|count| measure_gas(&format!("[re.match(r'\\w', 'é') for _ in range({count})]")));
+    let [one_use, many_uses] =
+        [1, 100].map(|count| measure_gas(&format!("[re.match(r'\\w', 'é') for _ in range({count})]")));
     assert!(many_uses < 2 * one_use, "{one_use}, {many_uses}");
 }
 

@@ -156,7 +156,9 @@ pub(crate) fn find_builtin(name: &str) -> Option<Value> {
 
 /// Whether [`Constant::Builtin`](crate::bytecode::Constant::Builtin) accepts `name`.
 pub fn is_builtin(name: &str) -> bool {
-    find_builtin(name).is_some() || library::get_constant(name).is_some()
+    find_builtin(name).is_some()
+        || library::get_constant(name).is_some()
+        || library::find_object_constant(name).is_some()
 }
 
 /// Whether any type has a method or attribute `name`.

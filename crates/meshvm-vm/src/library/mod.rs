@@ -22,6 +22,7 @@ use crate::bytecode::Constant;
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::native::Native;
+use crate::value::Value;
 
 pub(crate) const NATIVES: &[&[Native]] = &[
     datetime::CONSTRUCTOR_NATIVES,
@@ -55,6 +56,11 @@ pub(crate) fn get_constant(name: &str) -> Option<Constant> {
         ("datetime", "MAXYEAR") => Some(Constant::Int(9999)),
         _ => None,
     }
+}
+
+/// The constructor of a builtin that is an object of a library type.
+pub(crate) fn find_object_constant(name: &str) -> Option<fn(&mut Heap) -> Result<Value>> {
+    (name == "datetime.UTC").then_some(datetime::new_utc)
 }
 
 impl Heap {

@@ -31,6 +31,9 @@ pub(super) fn build_constants(constants: &[Constant]) -> Result<ConstantPool, Lo
             Constant::Bytes(content) => heap.new_bytes(content),
             Constant::Tuple(items) => heap.new_tuple(&items.iter().map(get_earlier).collect::<Result<Vec<_>, _>>()?),
             Constant::Function(index) => Ok(Value::from_payload(Kind::Function, (*index).into())),
+            Constant::Builtin(name) if let Some(construct) = library::find_object_constant(name) => {
+                construct(&mut heap)
+            }
             Constant::Builtin(name) => {
                 Ok(registry::find_builtin(name).ok_or_else(|| LoadError::UnknownBuiltin { name: name.clone() })?)
             }

@@ -230,7 +230,10 @@ fn convert_timestamp(heap: &Heap, timestamp: Value, offset_seconds: Option<i32>)
         // A Gregorian cycle has 400 years and 146,097 days.
         let (cycle_count, day) = num_integer::Integer::div_mod_floor(&(instant.div_euclid(DAY) - 1), &146_097);
         let year = 400 * cycle_count + i128::from(get_date_fields(convert_ordinal(day + 1)?)[0]);
-        return Err(match i32::try_from(year) { Ok(_) => exception!(ValueError, "year {year} is out of range"), Err(_) => exception!(OSError, "[Errno 75] Value too large for defined data type"), });
+        return Err(match i32::try_from(year) {
+            Ok(_) => exception!(ValueError, "year {year} is out of range"),
+            Err(_) => exception!(OSError, "[Errno 75] Value too large for defined data type"),
+        });
     }
     Temporal::create_datetime(instant + i128::from(offset_seconds.unwrap_or(0)) * SECOND, offset_seconds)
 }

@@ -77,6 +77,10 @@ fn new_temporal(heap: &mut Heap, temporal: Temporal) -> Result<Value> {
     heap.new_object(Kind::Extension, &[class, days, rest, offset])
 }
 
+pub(super) fn new_utc(heap: &mut Heap) -> Result<Value> {
+    new_temporal(heap, Temporal::Zone(0))
+}
+
 pub(super) fn is_utc(heap: &Heap, value: Value) -> Result<bool> {
     Ok(read_temporal(heap, value)? == Some(Temporal::Zone(0)))
 }

@@ -7,11 +7,12 @@ use crate::library::format::float::{estimate_gas, write_positional};
 use crate::library::format::specification::Specification;
 use crate::library::number::parse::convert_to_ascii;
 use crate::library::text::unicode;
-use crate::native::Arguments;
+
 use crate::objects::Number;
 use crate::value::{Kind, Value};
 
-pub(super) fn construct(heap: &mut Heap, &[source, ..]: &Arguments) -> Result<Value> {
+/// `Decimal(source)`.
+pub(crate) fn convert_to_decimal(heap: &mut Heap, source: Value) -> Result<Value> {
     let number = match (source.kind(), heap.get_number(source)) {
         _ if is_decimal(heap, source) => return Ok(source),
         (Kind::Unbound, _) => Decimal::zero(),
@@ -118,16 +119,15 @@ pub(crate) fn apply_specification(heap: &Heap, value: Value, text: &str) -> Resu
     let specification = Specification::parse(text, "decimal.Decimal")
         .ok()
         .filter(|parsed| !parsed.is_alternate && parsed.grouping != Some('_'))
-        
         .filter(|parsed| parsed.presentation.is_none_or(|code| "eEfFgGn%".contains(code)))
         .ok_or_else(|| exception!(ValueError, "invalid format string"))?;
-// CPython's parser for Decimal differs from that for float when a zero precedes the width.
-let options = &text[specification.fill.map_or(0, char::len_utf8)..];
-let width_text = options.trim_start_matches(['<', '>', '^', '=', '+', '-', ' ', 'z']);
-let has_zero_flag = width_text.starts_with('0') && specification.width > 0;
-if has_zero_flag && specification.alignment.is_some() || width_text.starts_with("00") {
-    return Err(exception!(ValueError, "invalid format string"));
-}
+    // CPython's parser for Decimal differs from that for float when a zero precedes the width.
+    let options = &text[specification.fill.map_or(0, char::len_utf8)..];
+    let width_text = options.trim_start_matches(['<', '>', '^', '=', '+', '-', ' ', 'z']);
+
+    if width_text.starts_with('0') && specification.alignment.is_some() || width_text.starts_with("00") {
+        return Err(exception!(ValueError, "invalid format string"));
+    }
     let byte_count =
         specification.estimate_number_bytes().saturating_add(2 * number.exponent().unsigned_abs() as usize);
     heap.check_size(byte_count)?;

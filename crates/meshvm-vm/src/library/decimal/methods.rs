@@ -1,6 +1,6 @@
 //! The methods of `Decimal`.
 
-use super::conversion::{construct, rescale};
+use super::conversion::{convert_to_decimal, rescale};
 use super::{Context, Decimal, Rounding, SERIES_GAS, compute, new_decimal, read_decimal, read_operand};
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
@@ -10,7 +10,7 @@ use crate::value::Value;
 macro_rules! define_methods {
     ($($name:literal($parameters:literal) => $function:expr,)*) => {
         &[
-            Native::new("decimal.Decimal", "value=", construct),
+            Native::new("decimal.Decimal", "value=", |heap, &[source, ..]| convert_to_decimal(heap, source)),
             $(Native::new(concat!("decimal.Decimal.", $name), $parameters, $function),)*
         ]
     };

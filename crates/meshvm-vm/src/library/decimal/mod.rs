@@ -8,7 +8,9 @@ mod methods;
 
 use std::cmp::Ordering;
 
-pub(super) use conversion::{apply_specification, convert_to_float, get_hash_key, round_to_digits, round_to_int};
+pub(super) use conversion::{
+    apply_specification, convert_to_decimal, convert_to_float, get_hash_key, round_to_digits, round_to_int,
+};
 pub(super) use dec::Rounding;
 pub(super) use methods::{NATIVES, get_rounding_name};
 
@@ -20,7 +22,7 @@ use crate::native::get_builtin_value;
 use crate::objects::Number;
 use crate::value::{Kind, Value};
 
-const DECIMAL_TYPE: Value = get_builtin_value("decimal.Decimal");
+pub(super) const DECIMAL_TYPE: Value = get_builtin_value("decimal.Decimal");
 /// A unit holds 3 digits. A constructor keeps every digit, so a value can be longer than the precision.
 const UNIT_COUNT: usize = 64;
 /// Holds the exact value of any float.
@@ -98,8 +100,15 @@ pub(super) fn apply_binary(
         BinaryOperator::FloorDivide => (Context::div_integer, OPERATION_GAS),
         BinaryOperator::Modulo => (Context::rem, OPERATION_GAS),
         // decNumber returns an infinity here.
-BinaryOperator::Power if left.is_infinite() && left.is_negative() && !right.is_nan() && (right.is_infinite() || conversion::rescale(right, 0, Rounding::Down) != right) => return Err(new_invalid_operation("InvalidOperation")),
-BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (Context::pow, 40 * OPERATION_GAS),
+        BinaryOperator::Power
+            if left.is_infinite()
+                && left.is_negative()
+                && !right.is_nan()
+                && (right.is_infinite() || conversion::rescale(right, 0, Rounding::Down) != right) =>
+        {
+            return Err(new_invalid_operation("InvalidOperation"));
+        }
+        BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (Context::pow, 40 * OPERATION_GAS),
         BinaryOperator::Power => (Context::pow, SERIES_GAS),
         _ => return Ok(None),
     };

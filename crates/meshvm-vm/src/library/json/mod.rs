@@ -2,17 +2,19 @@
 
 mod diagnosis;
 mod encoder;
+mod exact;
 
 use meshvm_document::DocumentError;
 
+use super::decimal;
 use super::text::count_characters;
 use crate::fault::{Fault, Result, exception, new_overflow_error, unsupported};
 use crate::heap::Heap;
-use crate::native::{Arguments, Native};
+use crate::native::{Arguments, Native, get_builtin_value};
 use crate::value::{Kind, Value};
 
 pub(super) const NATIVES: &[Native] = &[
-    Native::new("json.loads", "s, **options", parse),
+    Native::new("json.loads", "s, *, parse_float=, **options", parse),
     Native::new(
         "json.dumps",
         "obj, *, skipkeys=, ensure_ascii=, allow_nan=, indent=, separators=, default=, sort_keys=, **options",
@@ -30,7 +32,7 @@ fn refuse_options(heap: &mut Heap, function_name: &str, options: Value) -> Resul
     }
 }
 
-fn parse(heap: &mut Heap, &[source, options, ..]: &Arguments) -> Result<Value> {
+fn parse(heap: &mut Heap, &[source, parse_float, options, ..]: &Arguments) -> Result<Value> {
     refuse_options(heap, "json.loads", options)?;
     let json = match source.kind() {
         Kind::Str => heap.get_bytes(source)?,
@@ -53,8 +55,17 @@ fn parse(heap: &mut Heap, &[source, options, ..]: &Arguments) -> Result<Value> {
     heap.charge(60 + 3 * json.len())?;
     let mut document = Vec::with_capacity(json.len());
     meshvm_document::encode_json(json, &mut document).map_err(|error| convert_error(json, &error))?;
-    let span = heap.new_span(&document)?;
-    heap.decode_document(span)
+    let parse_float: exact::FloatParser = match parse_float {
+        _ if parse_float.is_missing_or_none() || parse_float == get_builtin_value("float") => {
+            let span = heap.new_span(&document)?;
+            return heap.decode_document(span);
+        }
+        decimal::DECIMAL_TYPE => decimal::convert_to_decimal,
+        _ if parse_float == get_builtin_value("str") => |_, literal| Ok(literal),
+        _ => return Err(unsupported!("the parse_float of json.loads must be Decimal, str or float")),
+    };
+    let json = json.to_vec();
+    exact::parse_validated(heap, &json, parse_float)
 }
 
 #[cold]
