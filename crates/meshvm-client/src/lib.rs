@@ -40,7 +40,7 @@ pub use inputs::Inputs;
 pub use job_control::JobStatus;
 pub use job_results::JobResults;
 pub use meshvm_transport::Credentials;
-pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_status};
+pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use routing::{Client, ClientOptions, query_node_status};
 pub use run::{JobRun, RunOptions, RunProgress, RunSummary};
 pub use task_stream::TaskStream;

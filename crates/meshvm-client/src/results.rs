@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshvm_protocol::{JobNumber, Outcome, ProgramResult, Response, ShardId, ShardRequest, Status};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::{Client, ClientError, Result};
 
@@ -88,9 +89,9 @@ impl ResultBatch {
     }
 }
 
-/// Parses the `status` of a result, such as `gas_exhausted`.
-pub fn parse_status(name: &str) -> Result<Status> {
-    serde_json::from_value(name.into()).map_err(|error| ClientError::InvalidArgument(format!("status: {error}")))
+/// Parses the JSON name of a `Status` or a `Placement`, such as `gas_exhausted`.
+pub fn parse_variant<T: DeserializeOwned>(name: &str) -> Result<T> {
+    serde_json::from_value(name.into()).map_err(|error| ClientError::InvalidArgument(error.to_string()))
 }
 
 /// Appends the JSON text `prefix`, then `value` as JSON.

@@ -143,6 +143,7 @@ fn compute_fingerprint(definition: &JobDefinition, inputs: &Inputs) -> u128 {
     hasher.write(&inputs.hash().to_le_bytes());
     hasher.write(&definition.budget.gas.to_le_bytes());
     hasher.write(&definition.budget.hops.to_le_bytes());
+    hasher.write(&[definition.placement as u8]);
     hasher.write(&definition.module);
     hasher.finish_128()
 }

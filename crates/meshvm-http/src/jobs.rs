@@ -8,8 +8,8 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use meshvm_client::{Inputs, JobStatus, RunOptions, parse_status};
-use meshvm_protocol::{Budget, JobDefinition};
+use meshvm_client::{Inputs, JobStatus, RunOptions, parse_variant};
+use meshvm_protocol::{Budget, JobDefinition, Placement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -34,6 +34,8 @@ struct LaunchRequest<'a> {
     job_id: Option<String>,
     gas: Option<u64>,
     max_hops: Option<u32>,
+    #[serde(default)]
+    placement: Placement,
     rate: Option<NonZeroU32>,
 }
 
@@ -80,11 +82,11 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
 }
 
 fn prepare_run(body: &[u8]) -> Result<(JobDefinition, Inputs, RunOptions), ApiError> {
-    let LaunchRequest { source, inputs, job_id, gas, max_hops, rate } =
+    let LaunchRequest { source, inputs, job_id, gas, max_hops, placement, rate } =
         serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let defaults = Budget::default();
     let budget = Budget { gas: gas.unwrap_or(defaults.gas), hops: max_hops.unwrap_or(defaults.hops) };
-    let definition = JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement: Default::default() };
+    let definition = JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement };
     let inputs = Inputs::from_json(inputs.into_iter().map(|row| (row.id, row.input.get())))?;
     Ok((definition, inputs, RunOptions { job_id, is_detached: true, rate }))
 }
@@ -112,7 +114,7 @@ pub(crate) async fn read_results(
     id: JobId,
     query: Result<Query<ResultsQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let statuses = query?.status.split_terminator(',').map(parse_status).collect::<Result<Vec<_>, _>>()?;
+    let statuses = query?.status.split_terminator(',').map(parse_variant).collect::<Result<Vec<_>, _>>()?;
     let results = api.get_client().await?.open_results(&id?).await?;
     let headers = [
         ("meshvm-program-count", results.program_count.to_string()),

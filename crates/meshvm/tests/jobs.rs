@@ -127,12 +127,13 @@ fn conflicting_relaunch_is_refused_and_keeps_the_output_file() {
     run_job(&cluster, "--job-id a --output results.jsonl").assert_success();
     let read_output = || std::fs::read_to_string(cluster.sandbox.get_path("results.jsonl")).unwrap();
     let output = read_output();
-    run_job(&cluster, "--job-id a --gas 1000").assert_error("another program or budget");
+    run_job(&cluster, "--job-id a --gas 1000").assert_error("already exists with another");
+    run_job(&cluster, "--job-id a --placement move").assert_error("already exists with another");
     write_inputs(&cluster, &[3]);
     run_job(&cluster, "--job-id a --output results.jsonl").assert_error("with another input");
     run_job(&cluster, "--output inputs.jsonl").assert_error("would overwrite");
     cluster.sandbox.write_file("counter.py", "def main(request):\n    return 0\n");
-    run_job(&cluster, "--job-id a").assert_error("another program or budget");
+    run_job(&cluster, "--job-id a").assert_error("already exists with another");
     assert_eq!((count_stops(&cluster), output.lines().count(), read_output()), (2, 1, output));
 }
 

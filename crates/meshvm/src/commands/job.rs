@@ -44,7 +44,7 @@ enum Command {
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
         /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled
-        #[arg(long, value_delimiter = ',', value_parser = meshvm_client::parse_status)]
+        #[arg(long, value_delimiter = ',', value_parser = meshvm_client::parse_variant::<Status>)]
         status: Vec<Status>,
     },
     /// Ends each unfinished program of a job at its next stop; writes already made stay

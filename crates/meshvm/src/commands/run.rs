@@ -7,8 +7,8 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use meshvm_client::{Client, ClientError, CsvOptions, Inputs, JobRun, RunOptions, RunSummary, Source};
-use meshvm_protocol::{Budget, JobDefinition, RequestError, Status};
+use meshvm_client::{Client, ClientError, CsvOptions, Inputs, JobRun, RunOptions, RunSummary, Source, parse_variant};
+use meshvm_protocol::{Budget, JobDefinition, Placement, RequestError, Status};
 
 use super::block_on;
 use super::check::compile_file;
@@ -56,6 +56,9 @@ pub(crate) struct Arguments {
     /// The hop budget of each program
     #[arg(long, value_name = "N", default_value_t = Budget::default().hops)]
     max_hops: u32,
+    /// Where stops run: move the state to the data, fetch the data to the state, or auto; results are the same
+    #[arg(long, default_value = "auto", value_name = "auto|move|fetch", value_parser = parse_variant::<Placement>)]
+    placement: Placement,
     /// Launch at most this many programs per second
     #[arg(long, value_name = "N")]
     rate: Option<NonZeroU32>,
@@ -71,7 +74,11 @@ pub(crate) struct Arguments {
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     let module = compile_file(&arguments.program)?.into();
-    let definition = JobDefinition { module, budget: Budget { gas: arguments.gas, hops: arguments.max_hops }, placement: Default::default() };
+    let definition = JobDefinition {
+        module,
+        budget: Budget { gas: arguments.gas, hops: arguments.max_hops },
+        placement: arguments.placement,
+    };
     let run_options = RunOptions { job_id: arguments.job_id, is_detached: arguments.detach, rate: arguments.rate };
     let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };
     let file_options = arguments.file_arguments.into_options(columns);
