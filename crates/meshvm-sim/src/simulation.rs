@@ -18,8 +18,12 @@ use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
 use crate::{Fault, Scenario, Violation, checks};
 
-/// How long after the healing the clients may take to finish.
-const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
+/// After the healing, a cluster that commits no launch, stop or result for this long has stalled. There is no tighter
+/// bound on the total, because a scenario may pair a memory budget of kilobytes with a slow disk.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const PROGRESS_COUNTERS: [&str; 3] = ["programs_launched", "stops_committed", "results_committed"];
+/// Ends a run in which a defect keeps programs running for ever.
+const RUN_DURATION_MAX: Duration = Duration::from_secs(3600);
 /// How long after the deletion of all jobs the nodes may take to release what they hold.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -97,7 +101,7 @@ impl<'a> Simulation<'a> {
 
     fn run_phases(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
-        let workload = self.run_clients(context.run_workload(scenario), scenario.heal_time + COMPLETION_TIMEOUT)?;
+        let workload = self.run_workload()?;
         checks::check_no_duplicates(scenario, &context.history.borrow())?;
         if self.has_exceeded_promise && workload.is_none() {
             self.count_event("beyond promise, stalled");
@@ -106,9 +110,26 @@ impl<'a> Simulation<'a> {
         }
         workload.unwrap_or_else(|| Err(self.describe_stall()))?;
         self.wait_for_collection()?;
-        let export = self.run_clients(context.export_records(), context.get_time() + COMPLETION_TIMEOUT)?;
+        let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;
         checks::check_history(scenario, &context.history.borrow())
+    }
+
+    /// Returns `None` if the cluster stalls.
+    fn run_workload(&mut self) -> Result<Option<Result<(), Violation>>, Violation> {
+        let (scenario, context) = (self.scenario, self.context);
+        let mut workload = pin!(context.run_workload(scenario));
+        let (mut deadline, mut last_progress) = (scenario.heal_time, None);
+        loop {
+            let result = self.run_clients(workload.as_mut(), deadline)?;
+            let statuses = self.list_statuses();
+            let progress: u64 =
+                statuses.iter().flat_map(|status| PROGRESS_COUNTERS.map(|name| status.counters[name])).sum();
+            if result.is_some() || last_progress.replace(progress) == Some(progress) || deadline > RUN_DURATION_MAX {
+                return Ok(result);
+            }
+            deadline += STALL_TIMEOUT;
+        }
     }
 
     /// Runs events until `clients` finishes, or returns `None` at `deadline`.

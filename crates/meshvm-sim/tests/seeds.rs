@@ -18,6 +18,8 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "fenced_entries",
         "fenced_offers",
         "fenced_stops",
+        "fetched_stops_committed",
+        "fetches_abandoned",
         "ghosts_evicted",
         "links_collected",
         "snapshots_installed",
