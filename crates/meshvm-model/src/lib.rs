@@ -5,6 +5,7 @@
 //! one uncommitted stop, and after an election the former leader keeps its stop as a zombie and tries to commit it.
 //! The network loses, duplicates and reorders messages any number of times, and holds a bounded number at once.
 
+mod fetch;
 mod properties;
 mod reachability;
 mod state;
@@ -24,6 +25,8 @@ pub struct CustodyModel {
     pub fault_count_max: u8,
     /// The number of messages in flight at once.
     pub network_capacity: usize,
+    /// Whether the node that runs a stop keeps the state as a delegate, instead of offering it.
+    pub is_fetching: bool,
     pub defect: Option<Defect>,
 }
 
@@ -40,4 +43,6 @@ pub enum Defect {
     EarlyLinkCollection,
     /// A new leader does not probe the transfers of earlier epochs.
     NoRevival,
+    /// A shard commits a fetched stop although the data has changed since the copy.
+    NoVersionCheck,
 }

@@ -46,6 +46,16 @@ pub(crate) fn list_properties() -> Vec<Property<CustodyModel>> {
                 _ => false,
             })
         }),
+        Property::sometimes("a delegate continues after a fetched stop", |model: &CustodyModel, cluster: &Cluster| {
+            !model.is_fetching
+                || cluster.shards.iter().any(|shard| {
+                    shard
+                        .leader
+                        .uncommitted
+                        .as_ref()
+                        .is_some_and(|record| record.is_fetched && !record.inbound.state_hash.is_empty())
+                })
+        }),
         Property::sometimes("collection overtakes a rebuild", |_, cluster: &Cluster| {
             let mut rebuilds = cluster.shards.iter().filter_map(|shard| shard.leader.rebuild.as_ref());
             rebuilds.any(|(transfer, _)| !has_complete_chain(cluster, transfer))

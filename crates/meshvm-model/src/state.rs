@@ -49,6 +49,32 @@ pub enum Message {
     },
     StateRequest(TransferId),
     CustodyAck(TransferId),
+    /// A stop that the delegate ran on the copy `version`.
+    FetchedStop {
+        transfer: Transfer,
+        source_epoch: u8,
+        version: CopyVersion,
+    },
+    /// Tells the delegate that its stop is committed.
+    NextToken {
+        transfer: Transfer,
+        source_epoch: u8,
+    },
+}
+
+/// The counter only grows, so it serves as the version of the data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CopyVersion {
+    pub(crate) epoch: u8,
+    pub(crate) counter: u8,
+}
+
+/// A node that has the state of a transfer, and no authority.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Delegate {
+    pub(crate) transfer: Transfer,
+    pub(crate) source_epoch: u8,
+    pub(crate) proposed: Option<Delta>,
 }
 
 /// An executed stop, or the storing of a result, that awaits its commit.
@@ -58,6 +84,7 @@ pub(crate) struct StopRecord {
     pub(crate) inbound: Transfer,
     /// `None` if `inbound` is a result or the job is cancelled.
     pub(crate) delta: Option<Delta>,
+    pub(crate) is_fetched: bool,
 }
 
 /// What survives an election.
@@ -97,6 +124,7 @@ pub(crate) struct Shard {
 pub struct Cluster {
     pub(crate) shards: [Shard; SHARD_COUNT as usize],
     pub(crate) network: BTreeSet<Message>,
+    pub(crate) delegate: Option<Delegate>,
     /// The results that the home shard has committed.
     pub(crate) results: Vec<Transfer>,
     pub(crate) fault_count: u8,
@@ -129,6 +157,9 @@ pub enum Action {
     /// Fetches one link for the shard's rebuild.
     FetchLink(ShardId),
     CollectLinks(ShardId),
+    /// The delegate acts. Completion must not depend on it, because it may have crashed.
+    FetchPartition,
+    MoveState,
     /// Delivers the message and leaves it in the network.
     Duplicate(Message),
     Lose(Message),

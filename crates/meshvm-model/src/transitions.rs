@@ -3,7 +3,7 @@
 use stateright::{Model, Property};
 
 use crate::state::{
-    Action, Cluster, Delta, ExecutionState, HOME_SHARD, LeaderState, Message, Payload, SHARD_COUNT, ShardId,
+    Action, Cluster, Delegate, Delta, ExecutionState, HOME_SHARD, LeaderState, Message, Payload, SHARD_COUNT, ShardId,
     StopRecord, Transfer, TransferId,
 };
 use crate::{CustodyModel, Defect, properties};
@@ -23,6 +23,10 @@ impl Model for CustodyModel {
     fn actions(&self, cluster: &Cluster, actions: &mut Vec<Action>) {
         for message in &cluster.network {
             actions.extend([Action::Deliver, Action::Duplicate, Action::Lose].map(|action| action(message.clone())));
+        }
+        if let Some(delegate) = &cluster.delegate {
+            actions.push(Action::MoveState);
+            actions.extend(delegate.proposed.is_none().then_some(Action::FetchPartition));
         }
         let can_fail = cluster.fault_count < self.fault_count_max;
         for (id, shard) in (0..).zip(&cluster.shards) {
@@ -70,6 +74,8 @@ impl Model for CustodyModel {
                 let record = cluster.get_shard(shard).zombie.take()?;
                 self.apply_record(cluster, record);
             }
+            Action::FetchPartition => self.fetch_partition(cluster),
+            Action::MoveState => self.move_state(cluster),
             Action::Probe(transfer) => self.send_offer(cluster, transfer, false),
             Action::FetchLink(shard) => self.fetch_link(cluster, shard),
             Action::CollectLinks(shard) => cluster.get_shard(shard).replicated.links.clear(),
@@ -96,7 +102,7 @@ impl Model for CustodyModel {
 
 impl CustodyModel {
     /// A full network loses the message.
-    fn send_message(&self, cluster: &mut Cluster, message: Message) {
+    pub(crate) fn send_message(&self, cluster: &mut Cluster, message: Message) {
         if cluster.network.len() < self.network_capacity {
             cluster.network.insert(message);
         }
@@ -108,7 +114,7 @@ impl CustodyModel {
         self.send_message(cluster, Message::Offer { transfer, source_epoch, has_state });
     }
 
-    fn is_consumed(&self, cluster: &mut Cluster, id: TransferId) -> bool {
+    pub(crate) fn is_consumed(&self, cluster: &mut Cluster, id: TransferId) -> bool {
         self.defect != Some(Defect::NoDeduplication)
             && cluster.get_shard(id.destination).replicated.consumed.contains(&id)
     }
@@ -116,8 +122,16 @@ impl CustodyModel {
     fn receive_message(&self, cluster: &mut Cluster, message: Message) {
         match message {
             Message::Offer { transfer, source_epoch, has_state } => {
-                self.receive_offer(cluster, transfer, source_epoch, has_state);
+                if check_epoch(cluster, transfer.id, source_epoch) {
+                    self.receive_offer(cluster, transfer, has_state);
+                }
             }
+            Message::FetchedStop { transfer, source_epoch, version } => {
+                if check_epoch(cluster, transfer.id, source_epoch) {
+                    self.receive_fetched_stop(cluster, transfer, version);
+                }
+            }
+            Message::NextToken { transfer, source_epoch } => self.receive_next_token(cluster, transfer, source_epoch),
             Message::StateRequest(id) => {
                 let shard = cluster.get_shard(id.source);
                 let Some(transfer) = shard.replicated.outbox.iter().find(|entry| entry.id == id).cloned() else {
@@ -138,15 +152,10 @@ impl CustodyModel {
         }
     }
 
-    fn receive_offer(&self, cluster: &mut Cluster, inbound: Transfer, source_epoch: u8, has_state: bool) {
+    fn receive_offer(&self, cluster: &mut Cluster, inbound: Transfer, has_state: bool) {
         let id = inbound.id;
         let is_consumed = self.is_consumed(cluster, id);
         let shard = cluster.get_shard(id.destination);
-        let highest_epoch = &mut shard.leader.highest_source_epochs[usize::from(id.source)];
-        if source_epoch < *highest_epoch {
-            return;
-        }
-        *highest_epoch = source_epoch;
         if is_consumed {
             self.send_message(cluster, Message::CustodyAck(id));
         } else if !has_state {
@@ -154,7 +163,7 @@ impl CustodyModel {
         } else if shard.leader.uncommitted.is_none() {
             let delta = (inbound.payload == Payload::Hop && !shard.replicated.is_cancelled)
                 .then_some(Delta { shard: id.destination, counter_read: shard.replicated.counter });
-            let record = StopRecord { epoch: shard.replicated.epoch, inbound, delta };
+            let record = StopRecord { epoch: shard.replicated.epoch, inbound, delta, is_fetched: false };
             shard.leader.uncommitted = Some(record.clone());
             if self.defect == Some(Defect::OfferBeforeCommit)
                 && let Some(outbound) = self.build_outbound(cluster, &record)
@@ -194,21 +203,35 @@ impl CustodyModel {
             replicated.links.insert((record.inbound.state_hash.len(), delta));
         }
         match outbound {
+            Some(transfer) if record.is_fetched => {
+                self.send_message(
+                    cluster,
+                    Message::NextToken { transfer: transfer.clone(), source_epoch: record.epoch },
+                );
+                self.take_custody(cluster, transfer, false);
+            }
             Some(outbound) => self.take_custody(cluster, outbound, is_current_epoch),
             None => cluster.results.push(record.inbound),
         }
         self.send_message(cluster, Message::CustodyAck(id));
     }
 
-    /// With `has_state`, the current leader executed the stop, so it keeps a ghost and offers the state.
+    /// With `has_state`, the current leader executed the stop, so it delegates the state, or offers it and keeps a ghost.
     fn take_custody(&self, cluster: &mut Cluster, transfer: Transfer, has_state: bool) {
         let shard = cluster.get_shard(transfer.id.source);
         shard.replicated.next_sequences[usize::from(transfer.id.destination)] += 1;
         shard.replicated.outbox.insert(transfer.clone());
-        if has_state && transfer.payload == Payload::Hop {
+        if !has_state {
+            return;
+        }
+        if transfer.payload == Payload::Hop {
+            if self.is_fetching {
+                cluster.delegate = Some(Delegate { transfer, source_epoch: shard.replicated.epoch, proposed: None });
+                return;
+            }
             shard.leader.ghosts.insert(transfer.state_hash.clone());
         }
-        self.send_offer(cluster, transfer, has_state);
+        self.send_offer(cluster, transfer, true);
     }
 
     /// A missing link abandons the rebuild, and the next probe decides whether the state is still needed.
@@ -227,4 +250,11 @@ impl CustodyModel {
             self.send_offer(cluster, transfer, true);
         }
     }
+}
+
+/// The receiver's fence: returns whether `source_epoch` is the highest that it knows of the source.
+fn check_epoch(cluster: &mut Cluster, id: TransferId, source_epoch: u8) -> bool {
+    let highest_epoch = &mut cluster.get_shard(id.destination).leader.highest_source_epochs[usize::from(id.source)];
+    *highest_epoch = source_epoch.max(*highest_epoch);
+    *highest_epoch == source_epoch
 }

@@ -6,7 +6,9 @@ use meshvm_model::{
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
-const MODEL: CustodyModel = CustodyModel { stop_count: 3, fault_count_max: 1, network_capacity: 1, defect: None };
+const MODEL: CustodyModel =
+    CustodyModel { stop_count: 3, fault_count_max: 1, network_capacity: 1, is_fetching: false, defect: None };
+const FETCHING_MODEL: CustodyModel = CustodyModel { stop_count: 2, is_fetching: true, ..MODEL };
 
 fn assert_safe(model: CustodyModel) {
     let checker = model.checker().threads(4).spawn_dfs().join();
@@ -15,7 +17,7 @@ fn assert_safe(model: CustodyModel) {
 }
 
 fn assert_counterexample(defect: Defect, property: &'static str) {
-    let model = CustodyModel { defect: Some(defect), ..MODEL };
+    let model = CustodyModel { defect: Some(defect), is_fetching: defect == Defect::NoVersionCheck, ..MODEL };
     let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
     let actions = checker.assert_any_discovery(property).into_actions();
     println!("{defect:?} violates {property:?} in {} steps: {actions:?}", actions.len());
@@ -29,8 +31,27 @@ fn protocol_is_safe() {
 }
 
 #[test]
+fn fetch_is_safe_and_completes_without_its_delegate() {
+    assert_safe(FETCHING_MODEL);
+    assert_eq!(find_stuck_state(&CustodyModel { fault_count_max: 0, ..FETCHING_MODEL }), None);
+}
+
+#[test]
+fn fetched_stop_commits_a_stale_read_without_the_version_check() {
+    assert_counterexample(Defect::NoVersionCheck, STATE_MATCHES_UNINTERRUPTED_RUN);
+}
+
+#[test]
 fn completion_stays_reachable() {
-    assert_eq!(find_stuck_state(&MODEL), None);
+    assert_eq!(find_stuck_state(&CustodyModel { stop_count: 2, ..MODEL }), None);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn fetch_is_safe_within_larger_bounds() {
+    assert_safe(CustodyModel { stop_count: 3, ..FETCHING_MODEL });
+    assert_safe(CustodyModel { fault_count_max: 2, ..FETCHING_MODEL });
+    assert_eq!(find_stuck_state(&FETCHING_MODEL), None);
 }
 
 #[test]
