@@ -13,7 +13,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Panics unwind, so that each one is reported as the failure of its seed.
-BUILD_ENVIRONMENT = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_PANIC": "unwind", "RUST_BACKTRACE": "0"}
+BUILD_ENVIRONMENT = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_PANIC": "unwind"}
 
 
 @dataclass(frozen=True)
@@ -58,7 +58,9 @@ BUGS = {
                 "leader/stop_record.rs",
                 "context.counters.link_bytes_proposed +=",
                 """let queue = self.ledger.outbox.entry(destination).or_default();
-                self.outbox.offer((destination, queue.next_sequence), outbound, state.clone(), context);
+                if let Successor::Local(state) = &successor {
+                    self.outbox.offer((destination, queue.next_sequence), outbound, state.clone(), context);
+                }
                 queue.next_sequence += 1;
                 context.counters.link_bytes_proposed +=""",
             ),
@@ -77,6 +79,9 @@ BUGS = {
         "context.respond(id, response);",
     ),
     "uncommitted-tail-not-read": plant("leader/stop_record.rs", "batch.overlay.absorb(writes);", ""),
+    "fetched-copy-not-invalidated": plant(
+        "leader/stop_record.rs", "self.fetches.invalidate(arrival.get_queue_key());", ""
+    ),
     "links-collected-early": plant("leader/collector.rs", "finished_serials.contains(&link.serial)", "true"),
     "links-never-collected": plant("leader/collector.rs", "finished_serials.contains(&link.serial)", "false"),
     "checkpoint-before-fsync": plant("checkpoint.rs", "if position <= context.synced_position", ""),
@@ -95,24 +100,24 @@ def apply_edit(source_directory: Path, edit: Edit) -> None:
     path.write_text(source)
 
 
-def find_failure(workspace: Path, bug: Bug, simulator_arguments: list[str]) -> str | None:
-    """Returns the simulator's report of the first failed seed."""
+def build_simulator(workspace: Path, bug: Bug) -> Path:
     source_directory = workspace / "crates/meshvm-core/src"
     # Copying without the modification times makes Cargo rebuild the previous bug's files.
     shutil.copytree(workspace / "original", source_directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
     for edit in bug.edits:
         apply_edit(source_directory, edit)
     environment = {**os.environ, **BUILD_ENVIRONMENT, "CARGO_TARGET_DIR": str(workspace / "target")}
-    build_command = ["cargo", "build", "--release", "--package", "meshvm-sim"]
-    build = subprocess.run(build_command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    command = ["cargo", "build", "--quiet", "--release", "--package", "meshvm-sim"]
+    build = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
     if build.returncode != 0:
         sys.exit(build.stderr)
-    command = [str(workspace / "target/release/meshvm-sim"), *simulator_arguments, *bug.simulator_arguments]
-    run = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-    if run.returncode == 0:
-        return None
-    failures = [line for line in run.stdout.splitlines() if line.startswith("seed ")]
-    return failures[0] if failures else " ".join(run.stderr.split())
+    return workspace / "target/release/meshvm-sim"
+
+
+def find_failure(simulator: Path, arguments: list[str]) -> re.Match[str] | None:
+    """Returns the simulator's line about the first failed seed, with the seed as group 1."""
+    run = subprocess.run([simulator, *arguments], capture_output=True, text=True, check=False)
+    return re.search(r"^seed (\d+): .*", run.stdout, re.MULTILINE)
 
 
 def main() -> int:
@@ -131,10 +136,14 @@ def main() -> int:
         shutil.copytree(workspace / "crates/meshvm-core/src", workspace / "original")
         for manifest in REPOSITORY.glob("Cargo.*"):
             shutil.copy(manifest, workspace)
+        control = Path(shutil.copy(build_simulator(workspace, Bug()), workspace / "control"))
         for name in arguments.names or BUGS:
-            failure = find_failure(workspace, BUGS[name], simulator_arguments)
+            bug = BUGS[name]
+            failure = find_failure(build_simulator(workspace, bug), [*simulator_arguments, *bug.simulator_arguments])
+            if failure and find_failure(control, ["--seed", failure[1], "--count", "1"]):
+                sys.exit(f"seed {failure[1]} fails without a planted bug too")
             missed_count += failure is None
-            print(f"{name}: {'MISSED' if failure is None else 'caught by ' + failure[:200]}", flush=True)
+            print(f"{name}: {'caught by ' + failure[0][:200] if failure else 'MISSED'}", flush=True)
     return int(missed_count > 0)
 
 

@@ -1,7 +1,7 @@
 //! Runs a range of seeds, or replays one with a trace.
 
 use std::collections::BTreeMap;
-use std::panic::{self, AssertUnwindSafe};
+
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use meshvm_sim::{Mode, Report, Scenario, run_scenario};
+use meshvm_sim::{Mode, Promise, Report, Scenario, Violation, run_scenario};
 
 /// Runs the meshvm core under simulated faults and checks its promises. Exits with 1 if a seed fails.
 #[derive(Parser)]
@@ -65,9 +65,13 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Option<Report> {
     }
     // The thread's name identifies the seed of a panic, also in a build that aborts on one.
     thread::scope(|scope| {
-        let run = || panic::catch_unwind(AssertUnwindSafe(|| run_scenario(&scenario, arguments.trace))).ok();
+        let run = || run_scenario(&scenario, arguments.trace);
         let thread = thread::Builder::new().name(format!("seed {seed}")).spawn_scoped(scope, run);
-        let result = thread.expect("a thread can be started").join().ok()??;
+        let result = thread.expect("a thread can be started").join().unwrap_or_else(|payload| {
+            let description =
+                format!("panic: {}", payload.downcast_ref::<String>().map_or("see above", String::as_str));
+            Err(Violation { promise: Promise::NodesStayHealthy, description })
+        });
         result.inspect_err(|violation| println!("seed {seed}: {:.1000}", violation.to_string())).ok()
     })
 }
