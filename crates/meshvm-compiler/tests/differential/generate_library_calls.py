@@ -184,7 +184,9 @@ def generate_pattern(rng: random.Random, depth: int) -> str:
         return rng.choice(PATTERN_ATOMS) + rng.choice(QUANTIFIERS)
 
     branch_count = rng.choice([1, 1, 2, 3])
-    return "|".join("".join(generate_item() for _ in range(rng.choice([0, 1, 1, 2, 2, 3]))) for _ in range(branch_count))
+    return "|".join(
+        "".join(generate_item() for _ in range(rng.choice([0, 1, 1, 2, 2, 3]))) for _ in range(branch_count)
+    )
 
 
 def generate_float(rng: random.Random) -> str:
@@ -206,7 +208,9 @@ GENERATORS: dict[str, Callable[[random.Random], str]] = {
     "bytes": lambda rng: repr(bytes(rng.choices(b"aaabZ1 \t\n\x1c'\xc3\xa9\xe2\x82\xff", k=rng.randint(0, 5)))),
     "pattern": lambda rng: repr(generate_pattern(rng, 2)),
     "decimal": generate_decimal,
-    "date": lambda rng: f"date.fromordinal({rng.choice([1, 3652059, rng.randint(1, 3652059), rng.randint(730000, 740000)])})",
+    "date": lambda rng: (
+        f"date.fromordinal({rng.choice([1, 3652059, rng.randint(1, 3652059), rng.randint(730000, 740000)])})"
+    ),
 }
 
 

@@ -92,12 +92,12 @@ TEMPLATES = {
     "iterable": "<list>[:4] ; <list>[:4] ; range(<int> % 4) ; <generator> ; (<int>, <int>) ; tuple(<list>[:3])",
     "statement": """
         <int=> = <int> % 101 ; <int=> = <int=> = <int> % 101 ; <int=> += <int> % 9 ; <int=> ^= <int> % 64
-        <str=> = <str> ; <list=> = <list> ; <dict=> = <dict> ; <int=>, <int=> = <int=>, <int> % 101
+        i, j = j, i ; <str=> = <str> ; <list=> = <list> ; <dict=> = <dict> ; <int=>, <int=> = <int=>, <int> % 101
         <int=>, *<list=> = <iterable> ; (<int=>, <str=>), <int=> = (<int> % 9, <str>), <int> % 9
         <int=>, <int=> = <list>[:2] ; <int=>, <list=>[<int=> % 2] = <int> % 9, <int> % 9
         <list>[<int> % 2] += <int> % 9
         <dict=>[<str>] = <int> % 101 ; <dict>[<str>] -= <int> % 9 ; <list=>.append(<int> % 101) ; del <list=>[5:]
-        <list=>[<int>:<int>] = <iterable> ; <list=> += <iterable> ; <list=>.extend(<iterable>) ; del <dict=>[<str>]
+        <list=>[<int>:<int>] = [*<iterable>] ; <list=> += <iterable> ; <list=>.extend(<iterable>) ; del <dict=>[<str>]
         <list=>.sort(key=lambda <item>: <int@>) ; <dict=>.update((str(<item>), <int@>) for <item> in <iterable!>)
         mark(<int>) ; mark(<list>) ; mark(<bool>) ; mark(<dict>) ; move(<float>) ; move(<str>) ; print(<int>, <str>)
         put(<str> + 'k', <int> % 101) ; add('total', <str>, <int> % 101) ; assert <bool> or <bool>, <str>
@@ -143,6 +143,9 @@ class Generator:
 
     def expand_template(self, template: str, context: Context) -> str:
         item = self.create_name("x")
+        # Python does not define the effect of a key function that changes the list being sorted.
+        if ".sort(" in template:
+            context = replace(context, functions=())
         # `:=` in a lambda would create a new variable.
         item_context = replace(context, items=(*context.items, item))
         if "lambda" in template:
@@ -171,7 +174,7 @@ class Generator:
         if draw < 0.35 and kind not in ("generator", "iterable"):
             return f"{self.rng.choice(['mark', 'move'])}({self.generate_expression(kind, inner)})"
         if draw < 0.42 and kind == "int" and context.allows_walrus:
-            return self.expand_template("(<int=> := <int> % 101)", inner)
+            return self.expand_template(self.rng.choice(["(<int=> := <int> % 101)", "(j + (j := <int> % 101))"]), inner)
         if draw < 0.47 and kind == "int" and context.functions:
             arguments = self.rng.choice(["<int>, <list>", "u=<list>, i=<int>", "*[<int>, <list>]", "<int>"])
             return self.expand_template(f"{self.rng.choice(context.functions)}({arguments})", inner)
@@ -203,6 +206,7 @@ class Generator:
                 self.write_try(indent, inner)
             else:
                 name = self.write_function(indent, replace(inner, is_nested=True))
+                self.write_line(indent, f"mark({name}(<int>))", context)
                 context, inner = (replace(entry, functions=(*entry.functions, name)) for entry in (context, inner))
 
     def write_exit(self, indent: int, context: Context) -> None:
