@@ -11,6 +11,7 @@ mod options;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -40,6 +41,9 @@ struct CommandLine {
 fn main() -> ExitCode {
     let CommandLine { command, options, logging } = CommandLine::parse();
     logging.install_subscriber();
+    // A command may connect to every node, and the usual soft limit is 1,024 descriptors.
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     command.execute(&options).unwrap_or_else(exit_code::report_error)
 }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::{Client, ClientOptions, Credentials};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
 #[derive(Args, Clone, Debug, Default)]
@@ -46,9 +45,6 @@ impl GlobalOptions {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        // A client may connect to every node, and the usual soft limit is 1,024 descriptors.
-        let limit = getrlimit(Resource::Nofile);
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         Ok(Client::connect(self.require_addresses()?, self.load_client_options()?).await?)
     }
 

@@ -21,9 +21,17 @@ fn run_case(sandbox: &Sandbox, case: &str, program_count: u64, options: &str) ->
 fn single_job_cases_give_right_answers() {
     let sandbox = Sandbox::new();
     let shapes = ["small-objects", "growing-state", "rewritten-state", "read-mostly", "ping-pong", "tiny-state"];
-    for case in ["scan", "hot"].into_iter().chain(shapes) {
+    for case in ["scan", "hot", "large-state"].into_iter().chain(shapes) {
         let report = run_case(&sandbox, case, 30, "--nodes 3");
         assert_eq!(report["verdict"]["stop_count"], report["stop_count"]);
+    }
+}
+
+#[test]
+fn each_placement_gives_right_answers() {
+    for placement in ["move", "fetch"] {
+        let report = run_case(&Sandbox::new(), "main", 100, &format!("--nodes 4 --placement {placement}"));
+        assert_eq!(report["placement"], placement);
     }
 }
 

@@ -24,13 +24,15 @@ pub struct ClusterOptions {
     pub shard_count: Option<u32>,
     /// A credentials directory, to turn TLS on.
     pub credentials: Option<PathBuf>,
+    /// Where the nodes' logs go instead of the cluster's directory.
+    pub log_directory: Option<PathBuf>,
     /// Further arguments of `meshvm node start`, in which `{id}` stands for the node id.
     pub node_arguments: Vec<String>,
 }
 
 impl ClusterOptions {
     pub fn new(node_count: usize) -> Self {
-        Self { node_count, shard_count: None, credentials: None, node_arguments: Vec::new() }
+        Self { node_count, shard_count: None, credentials: None, log_directory: None, node_arguments: Vec::new() }
     }
 }
 
@@ -50,6 +52,7 @@ pub(super) struct ClusterManifest {
 impl ClusterManifest {
     pub(super) fn generate(mut options: ClusterOptions) -> Result<Self> {
         options.credentials = options.credentials.map(fs_err::canonicalize).transpose()?;
+        options.log_directory.iter().try_for_each(fs_err::create_dir_all)?;
         let addresses = find_free_addresses(options.node_count)?;
         let manifest = Self { cluster_name: format!("local-{:016x}", rand::random::<u64>()), addresses, options };
         manifest.build_map()?;

@@ -59,8 +59,10 @@ impl LocalCluster {
     pub fn open(executable: &Path, directory: &Path) -> Result<Self> {
         let manifest = ClusterManifest::load(directory)?;
         let directory = fs_err::canonicalize(directory)?;
+        let log_directory = manifest.options.log_directory.as_ref().unwrap_or(&directory);
         let nodes = (1..).zip(&manifest.addresses);
-        let nodes = nodes.map(|(id, address)| LocalNode::new(&directory, NodeId(id), address.clone())).collect();
+        let nodes =
+            nodes.map(|(id, address)| LocalNode::new(&directory, log_directory, NodeId(id), address.clone())).collect();
         let credentials = manifest.options.credentials.as_deref().map(Credentials::load_for_client).transpose()?;
         let monitor = Monitor::new(manifest.addresses.clone(), credentials)?;
         Ok(Self {
@@ -185,7 +187,7 @@ impl LocalCluster {
             Ok(last_problem.is_none())
         });
         match (result, last_problem) {
-            (Err(error), Some(problem)) => bail!("{error}; the logs are in {}\n{problem}", self.directory.display()),
+            (Err(error), Some(problem)) => bail!("{error}\n{problem}"),
             (result, _) => result,
         }
     }

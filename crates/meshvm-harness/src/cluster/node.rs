@@ -35,9 +35,9 @@ pub struct LocalNode {
 }
 
 impl LocalNode {
-    pub(super) fn new(cluster_directory: &Path, id: NodeId, address: String) -> Self {
+    pub(super) fn new(cluster_directory: &Path, log_directory: &Path, id: NodeId, address: String) -> Self {
         let data_directory = cluster_directory.join(format!("node-{id}"));
-        let (log_path, pid_path) = (data_directory.with_extension("log"), data_directory.with_extension("pid"));
+        let (log_path, pid_path) = (log_directory.join(format!("node-{id}.log")), data_directory.with_extension("pid"));
         Self { id, address, data_directory, log_path, pid_path, child: Mutex::new(None) }
     }
 

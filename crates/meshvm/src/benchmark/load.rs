@@ -71,8 +71,11 @@ impl<'a> Load<'a> {
             parts.push((inputs, Arc::new(Requests::load(&path)?)));
         }
         ensure!(!parts.is_empty(), "{} is empty", inputs_path.display());
-        let definition =
-            JobDefinition { module: compile_file(&session.program_path)?.into(), budget: Budget::default(), placement: Default::default() };
+        let definition = JobDefinition {
+            module: compile_file(&session.program_path)?.into(),
+            budget: Budget::default(),
+            placement: session.settings.placement,
+        };
         Ok(Self { session, runtime, client, definition, parts })
     }
 

@@ -13,6 +13,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
+use meshvm_client::parse_variant;
+use meshvm_protocol::Placement;
 
 pub(crate) use self::cases::Case;
 pub(crate) use self::report::Report;
@@ -38,13 +40,16 @@ pub(crate) struct Settings {
     /// Launch the job at this many programs per second instead of all at once
     #[arg(long, value_name = "N")]
     pub(crate) rate: Option<NonZeroU32>,
+    /// Whether a stop moves the state to the data or fetches the data
+    #[arg(long, default_value = "auto", value_name = "auto|move|fetch", value_parser = parse_variant::<Placement>)]
+    pub(crate) placement: Placement,
     /// Use records.jsonl and inputs.jsonl in DIR, and generate them there if they are missing
     #[arg(long, value_name = "DIR")]
     pub(crate) data_directory: Option<PathBuf>,
     /// Create the temporary cluster in DIR [default: $TMPDIR or /tmp]
     #[arg(long, value_name = "DIR")]
     pub(crate) work_directory: Option<PathBuf>,
-    /// Copy the nodes' logs to DIR at the end, also after an error
+    /// Append the nodes' logs to files in DIR, which are kept
     #[arg(long, value_name = "DIR")]
     pub(crate) log_directory: Option<PathBuf>,
     /// Encrypt all connections

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use meshvm_harness::workload::Verdict;
+use meshvm_protocol::Placement;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -86,6 +87,7 @@ pub(crate) struct Report {
     pub(super) node_count: usize,
     pub(super) shard_count: u32,
     pub(super) tls: bool,
+    pub(super) placement: Placement,
     pub(super) import_seconds: f64,
     pub(super) export_seconds: f64,
     #[serde(flatten)]
@@ -117,10 +119,17 @@ impl fmt::Display for Report {
         let Self { seed, core_count, node_count, shard_count, figures, .. } = self;
         let format_total = |bytes_per_stop: f64| format_bytes((bytes_per_stop * figures.stop_count as f64) as u64);
         let device_bytes = figures.device_written_bytes.map_or("unknown".to_owned(), format_bytes);
+        let placement = format_value("placement", &serde_json::json!(self.placement));
         let tls = if self.tls { "on" } else { "off" };
         let rows = [
             ("cluster", format!("{node_count} nodes, {shard_count} shards, 3 replicas, TLS {tls}, {core_count} cores")),
-            ("work", format!("{} programs, {} stops, seed {seed}", figures.program_count, figures.stop_count)),
+            (
+                "work",
+                format!(
+                    "{} programs, {} stops, placement {placement}, seed {seed}",
+                    figures.program_count, figures.stop_count
+                ),
+            ),
             ("records", format!("import {:.2} s, export {:.2} s", self.import_seconds, self.export_seconds)),
             ("wall time", format!("{:.2} s", figures.wall_seconds)),
             ("throughput", format!("{:.0} stops/s", figures.stops_per_second)),

@@ -48,8 +48,13 @@ impl Session {
         let node_count = settings.node_count.unwrap_or(choose_node_count(&machine));
         let credentials = settings.tls.then(|| scope.directory().join("credentials"));
         credentials.iter().try_for_each(|directory| meshvm_transport::create_credentials(directory, &[]))?;
-        let node_arguments = settings.node_arguments.clone();
-        let options = ClusterOptions { node_count, shard_count: settings.shard_count, credentials, node_arguments };
+        let options = ClusterOptions {
+            node_count,
+            shard_count: settings.shard_count,
+            credentials,
+            log_directory: settings.log_directory.clone(),
+            node_arguments: settings.node_arguments.clone(),
+        };
         eprintln!("starting {node_count} nodes in {}", scope.directory().display());
         let cluster = LocalCluster::start_temporary(&std::env::current_exe()?, &scope, options)?;
         let (settings, import_duration) = (settings.clone(), Duration::ZERO);
@@ -89,6 +94,7 @@ impl Session {
         let mut command = self.cluster.build_client_command();
         command.args(["run", "--json"]).arg(&self.program_path).arg("--inputs").arg(&self.dataset.inputs_path);
         command.arg("--output").arg(self.get_results_path());
+        command.arg("--placement").arg(serde_json::json!(self.settings.placement).as_str().unwrap_or_default());
         command.args(self.settings.rate.map(|rate| format!("--rate={rate}")));
         let ((client, output), nodes) = measure_nodes(&self.cluster, |meter| {
             std::thread::scope(|threads| {
@@ -127,6 +133,7 @@ impl Session {
             node_count: self.cluster.nodes().len(),
             shard_count: self.cluster.map().data_shard_count(),
             tls: self.settings.tls,
+            placement: self.settings.placement,
             import_seconds: self.import_duration.as_secs_f64(),
             export_seconds: export.wall_time.as_secs_f64(),
             figures,
@@ -155,22 +162,6 @@ impl Session {
         let is_balanced =
             || Ok(self.cluster.get_health().shards.iter().all(|shard| shard.leader == Some(shard.replicas[0])));
         if let Err(error) = wait_until("every shard has its preferred leader", BALANCE_TIMEOUT, is_balanced) {
-            eprintln!("warning: {error}");
-        }
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        let Some(log_directory) = &self.settings.log_directory else { return };
-        let copy_logs = || {
-            fs_err::create_dir_all(log_directory)?;
-            self.cluster.nodes().iter().try_for_each(|node| {
-                fs_err::copy(&node.log_path, log_directory.join(node.log_path.file_name().unwrap_or_default()))
-                    .map(drop)
-            })
-        };
-        if let Err(error) = copy_logs() {
             eprintln!("warning: {error}");
         }
     }

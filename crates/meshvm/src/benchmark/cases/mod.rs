@@ -54,6 +54,8 @@ pub(crate) enum Case {
     ReadMostly,
     /// 4 to 64 KB of state go back and forth between two partitions
     PingPong,
+    /// 4,000 reconciliation programs with 512 KB of state, which is far more than a partition
+    LargeState,
     /// The state is two values
     TinyState,
 }
@@ -89,6 +91,7 @@ impl Case {
     fn choose_dataset(self, settings: &Settings) -> DatasetOptions {
         let default_program_count = match self {
             Self::Lone => 200,
+            Self::LargeState => 4_000,
             Self::Scan | Self::ReadMostly | Self::RewrittenState => 10_000,
             _ => 50_000,
         };
@@ -102,6 +105,7 @@ impl Case {
             Self::Scan | Self::ReadMostly => {
                 DatasetOptions { manifest_count: program_count.div_ceil(2), parcels_per_manifest: 256, ..options }
             }
+            Self::LargeState => DatasetOptions { invoice_bytes: 512 << 10..=512 << 10, ..options },
             Self::Hot | Self::Isolation => DatasetOptions { zipf_exponent: 1.2, ..options },
             Self::Lone => {
                 DatasetOptions { stop_counts: lone::HOP_COUNT..=lone::HOP_COUNT, manifest_count: 2000, ..options }

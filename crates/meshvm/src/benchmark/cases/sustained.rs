@@ -1,9 +1,12 @@
 //! A constant number of programs in flight, with and without pauses of random nodes.
 
+use std::cell::Cell;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use meshvm_harness::Machine;
 use meshvm_harness::workload::DatasetOptions;
 use rand::prelude::*;
 use serde::Serialize;
@@ -18,6 +21,8 @@ use crate::benchmark::{Report, Settings};
 
 const WINDOW_COUNT: u32 = 10;
 const WARM_UP_WINDOW_COUNT: usize = 2;
+/// Leaves room for the programs in flight to finish.
+const FREE_DISK_MIN: ByteSize = ByteSize::gib(2);
 const PAUSE_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
@@ -100,8 +105,22 @@ pub(super) fn run_closed_loop<T>(
     let checker = Checker::start(&[&session.dataset.records_path])?;
     eprintln!("keeping {in_flight_count} programs in flight");
     let pacing = Pacing::ClosedLoop { in_flight_count };
-    let (figures, _, output) =
-        load.measure(pacing, &checker, |meter, has_ended| accompany(&session, meter, has_ended))?;
+    let is_disk_full = Cell::new(false);
+    let (figures, _, output) = load.measure(pacing, &checker, |meter, has_ended| {
+        accompany(&session, meter, &|| {
+            if Machine::measure(session.scope.directory())
+                .is_ok_and(|machine| machine.free_disk_bytes < FREE_DISK_MIN.0)
+            {
+                is_disk_full.set(true);
+            }
+            is_disk_full.get() || has_ended()
+        })
+    })?;
+    ensure!(
+        !is_disk_full.get(),
+        "the load was stopped with less than {FREE_DISK_MIN} of free disk; use fewer --nodes, another --work-directory \
+         or `-- --checkpoint-log-size SIZE`"
+    );
     Ok((session.build_report(figures, |export_path| checker.finish(export_path))?, output))
 }
 

@@ -75,6 +75,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         Err(error) if given_map.is_none() => Err(error).context("pass the members and this node's id to rebuild it")?,
         metadata => metadata.ok().flatten().map(|metadata| (metadata.node, metadata.map)),
     };
+    let is_restart = given_map.is_none();
     let map = given_map
         .or_else(|| Some(stored_identity.clone()?.1))
         .with_context(|| format!("{} holds no node, so --peers or --members-file is required", directory.display()))?;
@@ -94,8 +95,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
     node_options.blocked_peers_file = arguments.blocked_peers_file;
-    let settings = Settings { credentials_directory: options.credentials.clone(), ..arguments.settings };
-    let settings = settings.merge_with_stored(directory)?;
+    let credentials_directory = options.credentials.as_ref().map(std::path::absolute).transpose()?;
+    let settings = Settings { credentials_directory, ..arguments.settings };
+    let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };
     settings.apply(&mut node_options)?;
     let own_address = node_options.map.members[&node].address.clone();
     node_options.http_router = Some(meshvm_http::create_router(own_address, node_options.credentials.clone()));

@@ -17,7 +17,7 @@ const SETTINGS_FILE: &str = "settings.json";
 const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
 
 #[derive(Args, Serialize, Deserialize)]
-#[command(next_help_heading = "Settings (kept for restarts)")]
+#[command(next_help_heading = "Settings (reused by a start without --peers or --members-file)")]
 pub(super) struct Settings {
     /// The address to bind, if it differs from this node's address among the members
     #[arg(long, value_name = "HOST:PORT")]
@@ -44,14 +44,13 @@ fn parse_byte_count(text: &str) -> Result<u64, String> {
 
 impl Settings {
     /// Takes each setting that was not given from the previous start in `data_directory`.
-    pub(super) fn merge_with_stored(mut self, data_directory: &Path) -> Result<Self> {
-        self.credentials_directory = self.credentials_directory.map(std::path::absolute).transpose()?;
+    pub(super) fn merge_with_stored(self, data_directory: &Path) -> Result<Self> {
         let path = data_directory.join(SETTINGS_FILE);
         let content = match fs_err::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(self),
             content => content?,
         };
-        let describe = || format!("{} is damaged: remove it and pass the node's settings again", path.display());
+        let describe = || format!("{} is damaged: pass the members and the node's settings again", path.display());
         let mut merged: Map<_, _> = serde_json::from_slice(&content).with_context(describe)?;
         if let Value::Object(given) = serde_json::to_value(&self)? {
             merged.extend(given.into_iter().filter(|(_, value)| !value.is_null()));
@@ -59,13 +58,13 @@ impl Settings {
         serde_json::from_value(merged.into()).with_context(describe)
     }
 
-    /// A node whose settings are all defaults has no file.
+    /// Writes only a change, so that a node can restart on a full disk.
     pub(super) fn store(&self, data_directory: &Path) -> Result<()> {
-        let settings = serde_json::to_value(self)?;
-        if settings.as_object().is_some_and(|settings| settings.values().all(Value::is_null)) {
+        let content = serde_json::to_string_pretty(self)?;
+        if fs_err::read_to_string(data_directory.join(SETTINGS_FILE)).is_ok_and(|stored| stored.trim() == content) {
             return Ok(());
         }
-        meshvm_harness::replace_file(data_directory, SETTINGS_FILE, &format!("{settings:#}"))
+        meshvm_harness::replace_file(data_directory, SETTINGS_FILE, &content)
     }
 
     pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {
