@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use meshvm_protocol::{ClusterId, ClusterMap, Member, REPLICA_COUNT};
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::{Machine, replace_file};
@@ -50,10 +49,10 @@ pub(super) struct ClusterManifest {
 }
 
 impl ClusterManifest {
-    pub(super) fn generate(mut options: ClusterOptions) -> Result<Self> {
+    pub(super) fn generate(mut options: ClusterOptions, host: Ipv4Addr) -> Result<Self> {
         options.credentials = options.credentials.map(fs_err::canonicalize).transpose()?;
         options.log_directory.iter().try_for_each(fs_err::create_dir_all)?;
-        let addresses = find_free_addresses(options.node_count)?;
+        let addresses = find_free_addresses(host, options.node_count)?;
         let manifest = Self { cluster_name: format!("local-{:016x}", rand::random::<u64>()), addresses, options };
         manifest.build_map()?;
         Ok(manifest)
@@ -89,13 +88,20 @@ impl ClusterManifest {
     }
 }
 
-fn find_free_addresses(address_count: usize) -> Result<Vec<String>> {
+/// Returns a random loopback address, so that no other cluster takes the port of a node that is down. Where only
+/// 127.0.0.1 exists, as on macOS, returns that.
+pub(super) fn choose_private_host() -> Ipv4Addr {
+    let host = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), rand::random_range(1..=254));
+    if TcpListener::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST }
+}
+
+/// Takes consecutive ports where possible, which makes an overlap with a stopped cluster least likely.
+fn find_free_addresses(host: Ipv4Addr, address_count: usize) -> Result<Vec<String>> {
     let mut ports: Vec<_> = PORT_RANGE.collect();
     ensure!(address_count <= ports.len(), "{address_count} nodes need more than the ports {PORT_RANGE:?}");
-    ports.shuffle(&mut rand::rng());
-    let free_addresses = ports
-        .into_iter()
-        .filter_map(|port| Some(TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok()?.to_string()));
+    ports.rotate_left(rand::random_range(0..PORT_RANGE.len()));
+    let free_addresses =
+        ports.into_iter().filter_map(|port| Some(TcpListener::bind((host, port)).ok()?.local_addr().ok()?.to_string()));
     let addresses: Vec<_> = free_addresses.take(address_count).collect();
     ensure!(addresses.len() == address_count, "only {} of {address_count} loopback ports are free", addresses.len());
     Ok(addresses)

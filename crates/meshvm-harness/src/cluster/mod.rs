@@ -6,6 +6,7 @@ mod manifest;
 mod node;
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use meshvm_protocol::{ClusterMap, NodeId};
 use meshvm_transport::Credentials;
 use rustix::process::Signal;
 
-use self::manifest::{ClusterManifest, MEMBERS_FILE};
+use self::manifest::{ClusterManifest, MEMBERS_FILE, choose_private_host};
 pub use self::manifest::{ClusterOptions, choose_node_count};
 pub use self::node::LocalNode;
 use crate::{ClusterHealth, Monitor, QUERY_TIMEOUT, TemporaryScope, wait_until};
@@ -39,14 +40,15 @@ impl LocalCluster {
     /// Starts a cluster that ends with `scope` and all its clones, and waits until it is healthy.
     pub fn start_temporary(executable: &Path, scope: &TemporaryScope, options: ClusterOptions) -> Result<Self> {
         let directory = tempfile::Builder::new().prefix("cluster-").tempdir_in(scope.directory())?.keep();
-        let cluster = Self { scope: Some(scope.clone()), ..Self::create(executable, &directory, options)? };
+        ClusterManifest::generate(options, choose_private_host())?.store(&directory)?;
+        let cluster = Self { scope: Some(scope.clone()), ..Self::open(executable, &directory)? };
         cluster.start(STARTUP_TIMEOUT)?;
         Ok(cluster)
     }
 
     /// Assigns ports to a new cluster in `directory`, and starts nothing. Its nodes outlive this process.
     pub fn create(executable: &Path, directory: &Path, options: ClusterOptions) -> Result<Self> {
-        ClusterManifest::generate(options)?.store(directory)?;
+        ClusterManifest::generate(options, Ipv4Addr::LOCALHOST)?.store(directory)?;
         Self::open(executable, directory)
     }
 
