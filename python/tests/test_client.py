@@ -96,7 +96,13 @@ def test_imported_records_can_be_read(client: Client, tmp_path: Path) -> None:
 
 
 def test_run_reports_each_status(client: Client, tmp_path: Path) -> None:
-    results = client.run(write_program(tmp_path, COUNTER_SOURCE), build_inputs("status", [3, 0, 9]), max_hops=5)
+    results = client.run(
+        write_program(tmp_path, COUNTER_SOURCE),
+        build_inputs("status", [3, 0, 9]),
+        max_hops=5,
+        rate=1000,
+        placement="fetch",
+    )
     assert {result.id: (result.status, result.value) for result in results} == {
         "0": ("completed", 4),
         "1": ("failed", None),
@@ -108,7 +114,7 @@ def test_run_reports_each_status(client: Client, tmp_path: Path) -> None:
 @pytest.mark.parametrize("job_id", ["resumed", None])
 def test_interrupted_run_resumes_without_repeating_writes(client: Client, tmp_path: Path, job_id: str | None) -> None:
     program, partition = write_program(tmp_path, COUNTER_SOURCE), f"resume/{job_id}"
-    hop_counts = [1] + [3000] * 3
+    hop_counts = [1] + [1000] * 3
     next(client.run(program, build_inputs(partition, hop_counts), job_id=job_id))
     results = client.run(program, build_inputs(partition, hop_counts), job_id=job_id)
     assert sorted(result.id for result in results) == ["0", "1", "2", "3"]

@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use meshvm_harness::TemporaryScope;
+use meshvm_vm::Budget;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use serde::de::DeserializeOwned;
 
 use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult, Record};
-use crate::workload::{JobKind, PROGRAM_SOURCE, WARM_PARTITION_COUNT, Workload};
+use crate::workload::{Job, JobKind, PROGRAM_SOURCE, WARM_PARTITION_COUNT, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -95,9 +96,10 @@ impl Clients<'_> {
         mut kill_rng: Option<&mut SmallRng>,
     ) -> Result<bool> {
         let job = &self.workload.jobs[job_index];
-        let (id, budget) = (&job.id, job.budget);
-        let launch =
-            format!("run program.py --inputs {id}.jsonl --job-id {id} --gas {} --max-hops {}", budget.gas, budget.hops);
+        let Job { id, budget: Budget { gas, hops }, placement, .. } = job;
+        let launch = format!(
+            "run program.py --inputs {id}.jsonl --job-id {id} --gas {gas} --max-hops {hops} --placement {placement}"
+        );
         let command_line = match operation {
             Operation::Run => launch,
             Operation::Launch => format!("{launch} --detach --json"),

@@ -43,6 +43,8 @@ pub(crate) struct Job {
     pub kind: JobKind,
     pub round_index: usize,
     pub budget: Budget,
+    /// The value of `run --placement`.
+    pub placement: &'static str,
     /// Indices into [`Workload::programs`], which are also the program ids.
     pub programs: Range<usize>,
     /// A detached job is never launched again after its acknowledgement, so no retry can hide a lost program.
@@ -104,8 +106,9 @@ impl Workload {
                     JobKind::Plain | JobKind::Cancelled => Budget::default(),
                 };
                 let is_detached = kind == JobKind::Cancelled || rng.random_ratio(3, 4);
+                let placement = ["auto", "move", "fetch"][rng.random_range(0..3)];
                 let id = format!("{run_id}-{job_index}");
-                workload.jobs.push(Job { id, kind, round_index, budget, programs, is_detached });
+                workload.jobs.push(Job { id, kind, round_index, budget, placement, programs, is_detached });
             }
         }
         Ok(workload)

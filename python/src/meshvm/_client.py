@@ -7,13 +7,14 @@ import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any, TypedDict
+from typing import Any, Literal, TypedDict
 
 from meshvm._command import MeshvmError, format_options, stream_lines
 from meshvm._result import Result
 
 FilePath = str | os.PathLike[str]
 Rows = FilePath | Iterable[Mapping[str, Any]]
+Placement = Literal["auto", "move", "fetch"]
 # Exit code 1 means that some programs did not complete, which their results report.
 RESULT_EXIT_CODES = (0, 1)
 
@@ -85,13 +86,16 @@ class Client:
         job_id: str | None = None,
         gas: int | None = None,
         max_hops: int | None = None,
+        rate: int | None = None,
+        placement: Placement | None = None,
     ) -> Iterator[Result]:
         """Launch one program per `{"id", "input"}` row of `inputs`, and stream the results as they arrive.
 
         Nothing is launched until the iteration starts. After a crash, the same call launches only what is missing
         and yields every result. Without `job_id` it resumes an identical job that was interrupted, if there is one.
+        The keyword arguments are the options of `meshvm run`.
         """
-        options = format_options(job_id=job_id, gas=gas, max_hops=max_hops)
+        options = format_options(job_id=job_id, gas=gas, max_hops=max_hops, rate=rate, placement=placement)
         with _open_as_file(inputs) as path:
             yield from self._stream_results("run", os.path.abspath(program), f"--inputs={path}", *options)
 
@@ -103,13 +107,15 @@ class Client:
         job_id: str | None = None,
         gas: int | None = None,
         max_hops: int | None = None,
+        rate: int | None = None,
+        placement: Placement | None = None,
     ) -> "Job":
         """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
 
         A call with the same `job_id` launches only what is missing. Without `job_id` each call starts a new job.
         """
         job = Job(self, f"job-{uuid.uuid4().hex}" if job_id is None else job_id)
-        options = format_options(job_id=job.id, gas=gas, max_hops=max_hops)
+        options = format_options(job_id=job.id, gas=gas, max_hops=max_hops, rate=rate, placement=placement)
         with _open_as_file(inputs) as path:
             self._execute("run", os.path.abspath(program), f"--inputs={path}", "--detach", *options)
         return job
