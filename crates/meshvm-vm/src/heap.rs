@@ -90,7 +90,7 @@ impl Heap {
         Ok(Block { offset, length })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn new_object(&mut self, kind: Kind, fields: &[Value]) -> Result<Value> {
         let offset = self.reserve(fields.len())?;
         self.words.extend_from_slice(fields);

@@ -146,6 +146,9 @@ fn find_extreme(
     if !key.is_missing_or_none() {
         return Err(Fault::NeedsFallback.into());
     }
+    if let [first, second] = *heap.read(values.to_block())? {
+        return Ok(if heap.compare(operator, second, first)? { second } else { first });
+    }
     let iterator = heap.get_iterator(iterable)?;
     let Some(mut extreme) = heap.advance_iterator(iterator)? else {
         return default.to_option().ok_or_else(|| exception!(ValueError, "{name}() arg is an empty sequence"));

@@ -42,7 +42,7 @@ fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result
         }
         return Ok(false);
     }
-    if heap.get_name_of_type(classes).is_none() {
+    if class != classes && heap.get_name_of_type(classes).is_none() {
         return Err(exception!(TypeError, "isinstance() arg 2 must be a type, a tuple of types, or a union"));
     }
     Ok(class == classes

@@ -15,7 +15,7 @@ const UNCHECKED_STR_BYTES_MAX: usize = 32;
 
 impl Heap {
     /// The value whose encoding is exactly `document`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode_document(&mut self, document: Span) -> Result<Value> {
         let bytes = self.try_read_span(document).ok_or_else(new_corruption_error)?;
         let (token, end) = read_token(bytes, 0).ok_or_else(new_corruption_error)?;

@@ -1,6 +1,7 @@
 //! The inner loop of the interpreter, which executes [`Operation`](crate::module::specialize::Operation)s.
 
 use super::instruction::execute_instruction;
+use super::native_call::try_call_native;
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
@@ -331,6 +332,16 @@ impl Interpreter {
                         frames.push(frame);
                         continue 'frames;
                     }
+                    Opcode::CallNative => {
+                        let builtin = require!(module.builtins[usize::from(operation.next)]);
+                        let arguments = &registers[operation.left.into()..][..operation.target.into()];
+                        let Some(result) = call_heap!(try_call_native(heap, module, builtin, None, arguments)) else {
+                            break 'frames Ok(Exit::Control);
+                        };
+                        assign!(Some(result));
+                        check_heap!();
+                    }
+                    Opcode::Control => break 'frames Ok(Exit::Control),
                     Opcode::Return => {
                         let result = right!();
                         frame = *require!(frames.get(frames.len().wrapping_sub(2)));

@@ -34,7 +34,7 @@ pub(super) fn bind_native_arguments(
 
 /// Calls `builtin` with `receiver`, which has the right type, and `positional`. Returns `None`, without an effect, if
 /// the call needs the host or bytecode.
-#[inline(always)]
+#[inline(never)]
 pub(super) fn try_call_native(
     heap: &mut Heap,
     module: &Module,

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::bytecode::{self, Constant, Handler, Instruction, MAGIC, PROGRAM_BYTES_MAX, ParameterDefault, Program};
 use crate::heap::Symbols;
-use crate::registry::{self, Attributes, REGISTRY, Registry};
+use crate::registry::{self, Attributes, Builtin, REGISTRY, Registry};
 use crate::signature::Signature;
 use crate::value::Value;
 use liveness::Liveness;
@@ -50,6 +50,8 @@ pub struct Module {
     pub(crate) constant_words: Vec<Value>,
     /// For each constant that is a str, the attributes with that name.
     pub(crate) attributes: Vec<&'static Attributes>,
+    /// For each constant, the builtin that it is.
+    pub(crate) builtins: Vec<Option<&'static Builtin>>,
     pub(crate) global_names: Vec<String>,
     /// The index of the function that replaces a builtin.
     pub(crate) fallbacks: FxHashMap<Value, usize>,
@@ -122,6 +124,7 @@ impl Module {
             is_atomic: program.is_atomic,
             functions,
             attributes: program.constants.iter().map(get_attributes).collect(),
+            builtins: pool.values.iter().map(|value| REGISTRY.get_builtin(*value)).collect(),
             constants: pool.values,
             constant_words: pool.words,
             global_names: program.global_names,

@@ -10,7 +10,7 @@ use crate::bytecode::{
 };
 use crate::native::get_builtin_value;
 use crate::objects::get_kind_name;
-use crate::registry::get_attributes;
+use crate::registry::{REGISTRY, get_attributes};
 use crate::value::{Kind, Value};
 
 /// The bits of [`Operation::destination`] that make a comparison jump.
@@ -75,7 +75,11 @@ pub(crate) enum Opcode {
     Length,
     /// Calls `right` with `target` arguments from `left` on.
     Call,
+    /// Like `Call`, for the builtin that is the constant `next`.
+    CallNative,
     Return,
+    /// An instruction that always changes the call stack.
+    Control,
 }
 
 /// Registers are bytes, so that indexing a 256-register window needs no bounds check.
@@ -203,13 +207,15 @@ impl Specializer<'_> {
                 self.build(Opcode::SetItemToConstant, key, Register(object), source)
             }
             Instruction::Append { collection, item } => self.build(Opcode::Append, 0, Register(collection), item),
-            Instruction::Call { destination, callee: Operand::Constant(callee), arguments, keywords: None } => {
-                let is_length = self.values[usize::from(callee)] == get_builtin_value("len") && arguments.count == 1;
-                self.build(Opcode::Length, destination, Register(arguments.first), UNUSED).filter(|_| is_length)
-            }
             Instruction::Call { destination, callee, arguments, keywords: None } if arguments.to_range().end <= 256 => {
-                let first = Register(arguments.to_range().start as u16);
-                with_target(self.build(Opcode::Call, destination, first, callee), arguments.count)
+                let operation =
+                    self.build(Opcode::Call, destination, Register(arguments.to_range().start as u16), callee)?;
+                let (opcode, next) = match (callee, REGISTRY.get_builtin(operation.constant)) {
+                    (_, Some(builtin)) if builtin.name == "len" && arguments.count == 1 => (Opcode::Length, 0),
+                    (Operand::Constant(index), Some(_)) => (Opcode::CallNative, index),
+                    _ => (Opcode::Call, 0),
+                };
+                Some(Operation { opcode, target: arguments.count, next, ..operation })
             }
             Instruction::CallMethod {
                 destination,
@@ -228,6 +234,7 @@ impl Specializer<'_> {
             Instruction::Return { source } if !self.function.is_generator => {
                 self.build(Opcode::Return, 0, UNUSED, source)
             }
+            Instruction::Yield { .. } => Some(Operation { opcode: Opcode::Control, ..GENERIC }),
             _ => None,
         }
     }

@@ -164,6 +164,13 @@ impl Heap {
         }
         let [mode, source, position, extra] = self.read_fields(iterator)?;
         let index = position.to_usize();
+        if mode == IteratorMode::Enumerate.to_value()
+            && let Some(next_count) = position.to_small_int().and_then(|count| Value::from_small_int(count + 1))
+            && let Some(item) = self.try_advance_iterator(source)
+        {
+            self.store_field(iterator, POSITION_FIELD, next_count)?;
+            return self.new_tuple(&[position, item]).map(Some);
+        }
         let with_index = |(item, index)| (item, Value::from_usize(index));
         let step = match *MODES.get(mode.to_usize()).ok_or_else(new_corruption_error)? {
             IteratorMode::Sequence => self.get_optional_item(source, index)?.map(|item| with_index((item, index + 1))),

@@ -11,7 +11,7 @@ const STORAGE_FIELD: usize = 1;
 const CAPACITY_MIN: usize = 4;
 
 impl Heap {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn new_tuple(&mut self, items: &[Value]) -> Result<Value> {
         self.new_object(Kind::Tuple, items)
     }
