@@ -9,7 +9,6 @@ use crate::value::{Block, Kind, Span, Value};
 
 /// The length of the largest encoded dict that is searched instead of decoded.
 const SEARCH_BYTES_MAX: usize = 512;
-const FIELD_SEARCH_GAS: usize = 8;
 /// A str up to this length is not checked for ASCII until an operation depends on it.
 const UNCHECKED_STR_BYTES_MAX: usize = 32;
 
@@ -37,12 +36,8 @@ impl Heap {
             Token::Int(value) => self.new_int(value),
             Token::Float(value) => self.new_float(value),
             Token::Str { length } => {
-                let mut span = Span { offset: document.offset + end - length, length, ..document };
-                if length > UNCHECKED_STR_BYTES_MAX {
-                    self.charge_bytes(length / 4)?;
-                    span.is_known_ascii = self.try_read_span(span).is_some_and(<[u8]>::is_ascii);
-                }
-                Ok(Value::from_span(Kind::Str, span))
+                self.charge_bytes(length / 4)?;
+                Ok(Value::from_span(Kind::Str, self.get_str_span(document, length, end)))
             }
             Token::Array { .. } | Token::Map { .. } => Ok(Value::UNBOUND),
         }
@@ -91,43 +86,59 @@ impl Heap {
         self.set_entries(dict, entries, entries.length / 2)
     }
 
-    /// Looks `key` up without decoding `dict`. Returns unbound for a missing key, and `None` if `dict` is already
-    /// decoded or has to be: a container field must have one identity.
-    #[inline]
-    pub(crate) fn find_encoded_field(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
-        let [_, encoding] = self.read_fields(dict)?;
+    /// Looks `key` up in the encoding of `dict`, without allocating. Returns unbound for a missing key, and `None` if
+    /// `dict` is already decoded or has to be: for example, a container field must have one identity.
+    #[inline(always)]
+    pub(crate) fn find_encoded_field(&self, dict: Value, key: Value) -> Option<Value> {
+        let [_, encoding] = self.try_read_fields(dict)?;
         let document = encoding.to_span();
         if !encoding.has_tag(Kind::Document) || document.length > SEARCH_BYTES_MAX || !key.has_tag(Kind::Str) {
-            return Ok(None);
+            return None;
         }
-        self.charge(FIELD_SEARCH_GAS + document.length / 32)?;
-        match find_field(self.get_bytes(encoding)?, self.get_bytes(key)?).ok_or_else(new_corruption_error)? {
-            Some((token, end)) => Ok(self.decode_scalar(document, token, end)?.to_option()),
-            None => Ok(Some(Value::UNBOUND)),
+        let bytes = self.try_read_span(document)?;
+        let offset = locate_field(bytes, self.try_read_span(key.to_span())?)?;
+        if offset == bytes.len() {
+            return Some(Value::UNBOUND);
         }
+        match read_token(bytes, offset)? {
+            (Token::Str { length }, end) => Some(Value::from_span(Kind::Str, self.get_str_span(document, length, end))),
+            (Token::Int(value), _) => Value::from_small_int(value),
+            (Token::Float(value), _) => Value::from_immediate_float(value),
+            (Token::Bool(value), _) => Some(Value::from_bool(value)),
+            (Token::Nil, _) => Some(Value::NONE),
+            (Token::Array { .. } | Token::Map { .. }, _) => None,
+        }
+    }
+
+    /// The `length` bytes before `end` in `document`.
+    #[inline(always)]
+    fn get_str_span(&self, document: Span, length: usize, end: usize) -> Span {
+        let span = Span { offset: document.offset + end - length, length, ..document };
+        let is_known_ascii = length > UNCHECKED_STR_BYTES_MAX && self.try_read_span(span).is_some_and(<[u8]>::is_ascii);
+        Span { is_known_ascii, ..span }
     }
 }
 
-/// The first token of the value of `key` in the encoded map `bytes`, and its end. `None` if `bytes` is malformed.
+/// The offset of the value of `key` in the encoded map `bytes`, or the length of `bytes` if there is none. `None`
+/// unless the map is well-formed and its keys are shorter than 32 bytes.
 #[inline(always)]
-fn find_field(bytes: &[u8], key: &[u8]) -> Option<Option<(Token, usize)>> {
-    let (Token::Map { length }, mut offset) = read_token(bytes, 0)? else { return None };
-    for _ in 0..length {
-        // Keys are usually shorter than 32 bytes, and most values have a length that their first byte determines.
-        let (key_length, key_end) = match *bytes.get(offset)? {
-            marker @ 0xa0..=0xbf => (usize::from(marker - 0xa0), offset + usize::from(marker - 0x9f)),
-            _ => match read_token(bytes, offset)? {
-                (Token::Str { length }, end) => (length, end),
-                _ => return None,
-            },
-        };
-        if key_length == key.len() && are_bytes_equal(bytes.get(key_end - key_length..key_end)?, key) {
-            return read_token(bytes, key_end).map(Some);
+fn locate_field(bytes: &[u8], key: &[u8]) -> Option<usize> {
+    let mut offset = match *bytes.first()? {
+        0x80..=0x8f => 1,
+        0xde => 3,
+        _ => return None,
+    };
+    while let Some(marker) = bytes.get(offset) {
+        let key_length = usize::from(marker ^ 0xa0);
+        let value_offset = offset + 1 + key_length;
+        let value_marker = *bytes.get(value_offset).filter(|_| key_length < 32)?;
+        if key_length == key.len() && are_bytes_equal(&bytes[offset + 1..value_offset], key) {
+            return Some(value_offset);
         }
-        offset = match FIXED_LENGTHS[usize::from(*bytes.get(key_end)?)] {
-            0 => skip_value(bytes, key_end)?.end,
-            length => key_end + usize::from(length),
+        offset = match FIXED_LENGTHS[usize::from(value_marker)] {
+            0 => skip_value(bytes, value_offset)?.end,
+            length => value_offset + usize::from(length),
         };
     }
-    Some(None)
+    (offset == bytes.len()).then_some(offset)
 }

@@ -47,7 +47,14 @@ impl Encoder<'_> {
             (_, Some(Number::Float(float))) => write_float(float, self.output),
             (Kind::Str, _) => {
                 self.check_length(value.to_span().length)?;
-                meshvm_document::write_str(self.heap.get_str(value)?, self.output);
+                match self.heap.get_bytes(value)? {
+                    // Validating a key as UTF-8 would cost more than all the rest.
+                    bytes if bytes.len() < 32 && bytes.is_ascii() => {
+                        self.output.push(0xa0 | bytes.len() as u8);
+                        self.output.extend_from_slice(bytes);
+                    }
+                    _ => meshvm_document::write_str(self.heap.get_str(value)?, self.output),
+                }
             }
             (Kind::List | Kind::Tuple | Kind::Dict, _) => self.write_container(value, depth)?,
             _ => {

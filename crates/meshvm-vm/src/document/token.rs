@@ -88,6 +88,7 @@ pub(super) struct Extent {
 }
 
 /// Skips the value at `offset`, including the items of a container.
+#[inline(never)]
 pub(super) fn skip_value(bytes: &[u8], offset: usize) -> Option<Extent> {
     let mut extent = Extent { end: offset, token_count: 0, container_count: 0 };
     let mut expected_token_count = 1;

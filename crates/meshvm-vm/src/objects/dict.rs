@@ -14,6 +14,7 @@ const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 const COUNT_BITS: u32 = 24;
 const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
 const BUCKET_BYTES: usize = 4;
+const FIELD_SEARCH_GAS: usize = 6;
 
 /// The fields of a decoded dict.
 #[derive(Clone, Copy)]
@@ -141,6 +142,9 @@ impl Heap {
                 self.hash_value(key)?;
             }
             self.charge(2 + table.used_count / 2)?;
+            if key.has_tag(Kind::Str) {
+                return self.find_str_key(Block { offset: table.entries.offset, length: 2 * table.used_count }, key);
+            }
             for offset in (0..table.used_count).map(|entry_index| table.entries.offset + 2 * entry_index) {
                 if self.is_same_item(self.load(offset)?, key, depth)? {
                     return Ok(Some(offset));
@@ -167,16 +171,25 @@ impl Heap {
         Ok(None)
     }
 
+    #[inline(always)]
+    fn find_str_key(&self, entries: Block, key: Value) -> Result<Option<usize>> {
+        for (index, [candidate, _]) in self.read(entries)?.as_chunks().0.iter().enumerate() {
+            if *candidate == key || (candidate.has_tag(Kind::Str) && self.is_text_equal(*candidate, key)?) {
+                return Ok(Some(entries.offset + 2 * index));
+            }
+        }
+        Ok(None)
+    }
+
     /// `dict.get(key)`, also for a set.
     #[inline]
     pub(crate) fn get_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
-        match self.find_encoded_field(dict, key)? {
-            Some(field) => Ok(field.to_option()),
-            None => self.get_nested_dict_item(dict, key, 0),
-        }
+        let Some(field) = self.find_encoded_field(dict, key) else { return self.get_nested_dict_item(dict, key, 0) };
+        self.charge(FIELD_SEARCH_GAS + self.get_dict_length(dict)? / 2)?;
+        Ok(field.to_option())
     }
 
-    #[inline]
+    #[inline(never)]
     pub(super) fn get_nested_dict_item(&mut self, dict: Value, key: Value, depth: usize) -> Result<Option<Value>> {
         let table = self.get_table(dict)?;
         self.find_entry(table, key, depth)?.map(|offset| self.load(offset + 1)).transpose()
