@@ -59,6 +59,7 @@ fn unsupported_python_is_refused_with_an_alternative() {
         ("§hop('a')", "`hop` is not defined", "from meshvm import hop"),
         ("§math.pi", "`math` is not defined", "import math"),
         ("def f(parcel):\n    return 'é' + §parcle", "`parcle` is not defined", "`parcel`"),
+        ("x = §generator", "`generator` is not defined", ""),
         ("§enumarate([])", "`enumarate` is not defined", "`enumerate`"),
         ("def f(x: §Parcel): pass", "`Parcel` is not defined", "define"),
         ("def f(x: §print()): pass", "annotation", "quotes"),

@@ -33,7 +33,7 @@ pub(super) fn refuse_undefined_name<'a>(
         "eval" | "exec" | "compile" | "__import__" => "write the code as a function, and select functions with a dict",
         "globals" | "locals" | "vars" | "dir" => "keep the values in a dict",
         "getattr" | "setattr" | "hasattr" | "delattr" => "use a dict, or test the type with `isinstance`",
-        "object" | "super" | "property" | "staticmethod" | "classmethod" => RECORD_HINT,
+        "super" | "property" | "staticmethod" | "classmethod" => RECORD_HINT,
         "id" | "hash" => "its value differs between runs of CPython: use the value itself as a dict key",
         "bytearray" | "memoryview" => "use `bytes` or a list of ints",
         "complex" => "use a pair of floats",

@@ -17,7 +17,7 @@ use crate::source::{Refusal, Result};
 const ANNOTATION_MODULES: [&str; 3] = ["typing", "collections.abc", "__future__"];
 
 /// Builtin names that are valid in annotations even if the VM has no such value.
-const ANNOTATION_BUILTINS: [&str; 4] = ["object", "bytearray", "complex", "slice"];
+const ANNOTATION_BUILTINS: [&str; 3] = ["bytearray", "complex", "slice"];
 const TYPE_NAMES: [&str; 11] =
     ["list", "dict", "set", "frozenset", "type", "tuple", "int", "float", "str", "bytes", "bool"];
 

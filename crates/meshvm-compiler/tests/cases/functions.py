@@ -166,3 +166,9 @@ if __name__ == "__main__":
 
     with open(sys.argv[1]) as file:
         print(file)
+
+
+def test_object_as_a_sentinel():
+    missing = object()
+    hop("a")
+    return {}.get("k", missing) is missing, missing == object(), {missing: 1}[missing], isinstance(1, object)
