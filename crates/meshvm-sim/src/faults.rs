@@ -12,6 +12,18 @@ use crate::scheduler::Event;
 use crate::simulation::Simulation;
 use crate::{Mode, NetworkConditions};
 
+const OUTAGE_RENEWAL_INTERVAL: Duration = Duration::from_millis(700);
+
+/// Which faults may begin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Faulty,
+    Healed,
+    /// The scenario's outage is in effect.
+    Outage,
+    Finished,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     pub time: Duration,
@@ -80,6 +92,7 @@ impl FaultKind {
 impl Simulation<'_> {
     pub(crate) fn begin_fault(&mut self, fault: Fault) {
         match fault.target {
+            _ if self.phase != Phase::Faulty => {}
             Target::Node(node) => self.inject_fault(node, fault.kind, fault.duration),
             Target::AllNodes => {
                 for node in self.list_nodes() {
@@ -112,13 +125,10 @@ impl Simulation<'_> {
     }
 
     pub(crate) fn inject_fault(&mut self, node: NodeId, mut kind: FaultKind, duration: Duration) {
-        if self.is_healed {
-            return;
-        }
         if kind.loses_synced_data() && !self.may_lose_disk(node, kind) {
             kind = FaultKind::Crash;
         }
-        self.count_event(&format!("fault {kind:?}"));
+        self.count_event(&format!("{} {kind:?}", if self.phase == Phase::Outage { "outage" } else { "fault" }));
         if kind == FaultKind::Crash || kind.loses_synced_data() {
             self.crash_node(node, duration);
         }
@@ -180,13 +190,25 @@ impl Simulation<'_> {
         is_allowed
     }
 
+    pub(crate) fn renew_outage(&mut self) {
+        let Some((node, kind)) = self.scenario.outage.filter(|_| self.phase != Phase::Finished) else { return };
+        if self.phase == Phase::Outage
+            || self.machines.values().all(|machine| machine.is_running() && machine.has_recovered())
+        {
+            self.phase = Phase::Outage;
+            self.inject_fault(node, kind, 2 * OUTAGE_RENEWAL_INTERVAL);
+        }
+        self.context.get_scheduler().schedule_event(OUTAGE_RENEWAL_INTERVAL, Event::RenewOutage);
+    }
+
     /// Ends every fault. Messages with a long delay still arrive.
     pub(crate) fn heal_faults(&mut self) {
-        self.is_healed = true;
+        self.phase = Phase::Healed;
         self.partitions = Default::default();
         self.context.network.set(NetworkConditions::RELIABLE);
         let mut scheduler = self.context.get_scheduler();
         scheduler.trace_event(format_args!("HEAL"));
+        scheduler.schedule_event(Duration::ZERO, Event::RenewOutage);
         for (&node, machine) in &mut self.machines {
             machine.disk.0.borrow_mut().reads_until_error = None;
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
+    /// A fault that begins once all nodes have recovered from the others, and lasts until the clients have finished.
+    pub outage: Option<(NodeId, FaultKind)>,
 }
 
 impl Scenario {
@@ -50,8 +52,11 @@ impl Scenario {
         let heal_time = generator.draw_duration(2_000_000..=20_000_000);
         let node_count = generator.draw_number(3..=7);
         let partition_count = generator.0.random_range(1..=8);
+        let outage = generator.draw_outage(node_count);
+        let launch_period = if outage.is_some() { heal_time * 2 } else { heal_time };
         let job_count = generator.draw_number(1..=4);
-        let jobs: Vec<_> = (0..job_count).map(|index| generator.draw_job(index, partition_count, heal_time)).collect();
+        let jobs: Vec<_> =
+            (0..job_count).map(|index| generator.draw_job(index, partition_count, launch_period)).collect();
         Self {
             seed,
             mode,
@@ -67,6 +72,7 @@ impl Scenario {
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),
             jobs,
             heal_time,
+            outage,
         }
     }
 }
@@ -84,8 +90,8 @@ impl Generator {
         Duration::from_micros(self.draw_number(microseconds).into())
     }
 
-    fn draw_time(&mut self, heal_time: Duration) -> Duration {
-        heal_time.mul_f64(self.0.random())
+    fn draw_time(&mut self, period: Duration) -> Duration {
+        period.mul_f64(self.0.random())
     }
 
     /// Draws a number with `probability`, and otherwise returns `None`.
@@ -118,7 +124,7 @@ impl Generator {
         }
     }
 
-    fn draw_job(&mut self, job_index: u32, partition_count: u32, heal_time: Duration) -> JobPlan {
+    fn draw_job(&mut self, job_index: u32, partition_count: u32, launch_period: Duration) -> JobPlan {
         let default = Budget::default();
         let budget = Budget {
             gas: self.draw_optional(0.2, 50..=20_000).map_or(default.gas, u64::from),
@@ -129,14 +135,14 @@ impl Generator {
             .map(|batch_index| {
                 let ids = (0..self.draw_number(1..=20)).map(|index| format!("j{job_index}b{batch_index}i{index}"));
                 let programs = ids.map(|id| self.draw_program(id, partition_count, shape_probability)).collect();
-                (self.draw_time(heal_time), programs)
+                (self.draw_time(launch_period), programs)
             })
             .collect();
         // An ending just after a launch meets programs in flight.
         let ending_time = batches[0].0 + self.draw_duration(1_000..=3_000_000);
         let ending = [JobEnding::Cancel, JobEnding::Delete].get(self.0.random_range(0..6));
         let crash_count = self.draw_optional(0.4, 1..=3).unwrap_or(0);
-        let mut client_crash_times: Vec<_> = (0..crash_count).map(|_| self.draw_time(heal_time)).collect();
+        let mut client_crash_times: Vec<_> = (0..crash_count).map(|_| self.draw_time(launch_period)).collect();
         client_crash_times.sort();
         let ending = ending.map(|&ending| (ending_time, ending));
         let placement = [Placement::Auto, Placement::Move, Placement::Fetch][self.0.random_range(0..3)];
@@ -160,6 +166,13 @@ impl Generator {
             read_only_hops: (1..=stop_count).filter(|_| self.0.random_bool(0.15)).collect(),
             padding: Alphanumeric.sample_string(&mut self.0, padding_length),
         }
+    }
+
+    /// `CutSomeLinks` is left out: two leaders that cannot reach each other wait until they can.
+    fn draw_outage(&mut self, node_count: u32) -> Option<(NodeId, FaultKind)> {
+        use FaultKind::{Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk};
+        let kind = [Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk].get(self.0.random_range(0..24)).copied();
+        kind.map(|kind| (NodeId(self.0.random_range(1..=node_count)), kind))
     }
 
     fn draw_faults(&mut self, mode: Mode, node_count: u32, jobs: &[JobPlan], heal_time: Duration) -> Vec<Fault> {

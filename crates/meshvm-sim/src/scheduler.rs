@@ -51,6 +51,8 @@ pub(crate) enum Event {
         duration: Duration,
     },
     Heal,
+    /// Begins or extends the scenario's outage.
+    RenewOutage,
 }
 
 pub(crate) enum ProcessEvent {

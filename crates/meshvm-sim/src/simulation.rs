@@ -12,11 +12,12 @@ use rand::Rng;
 use twox_hash::XxHash3_64;
 
 use crate::clients::Context;
+use crate::faults::Phase;
 use crate::machine::Machine;
 use crate::network::Partitions;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
-use crate::{Fault, Scenario, Violation, checks};
+use crate::{Fault, FaultKind, Scenario, Violation, checks};
 
 /// After the healing, a cluster that commits no launch, stop or result for this long has stalled. There is no tighter
 /// bound on the total, because a scenario may pair a memory budget of kilobytes with a slow disk.
@@ -71,7 +72,7 @@ pub(crate) struct Simulation<'a> {
     /// The faults that wait for a message.
     pub(crate) armed_faults: Vec<Fault>,
     pub(crate) has_exceeded_promise: bool,
-    pub(crate) is_healed: bool,
+    pub(crate) phase: Phase,
     counters: BTreeMap<String, u64>,
     trace_hasher: XxHash3_64,
 }
@@ -93,7 +94,7 @@ impl<'a> Simulation<'a> {
             partitions: Partitions::default(),
             armed_faults: Vec::new(),
             has_exceeded_promise: false,
-            is_healed: false,
+            phase: Phase::Faulty,
             counters: BTreeMap::new(),
             trace_hasher: XxHash3_64::new(),
         }
@@ -102,6 +103,7 @@ impl<'a> Simulation<'a> {
     fn run_phases(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
         let workload = self.run_workload()?;
+        self.phase = Phase::Finished;
         checks::check_no_duplicates(scenario, &context.history.borrow())?;
         if self.has_exceeded_promise && workload.is_none() {
             self.count_event("beyond promise, stalled");
@@ -209,12 +211,15 @@ impl<'a> Simulation<'a> {
                 }
             }
             Event::Start(node) if self.machines[&node].is_running() => {}
+            Event::Start(node) if self.phase == Phase::Outage && scenario.outage == Some((node, FaultKind::Crash)) => {}
             Event::Start(node) => {
                 context.get_scheduler().trace_event(format_args!("START node {node}"));
                 let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario, &context.map);
                 self.check_node(node, result)?;
             }
             Event::FaultDue(index) => self.begin_fault(scenario.faults[index]),
+            Event::Inject { .. } if self.phase != Phase::Faulty => {}
+            Event::RenewOutage => self.renew_outage(),
             Event::Inject { node, kind, duration } => self.inject_fault(node, kind, duration),
             Event::Heal => self.heal_faults(),
         }
