@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::error::FatalError;
 use crate::io::{Effects, Input, RequestId, Timestamp};
-use crate::message::{Body, GroupMessage};
+use crate::message::{Body, GroupMessage, Lane};
 use crate::replica::Replica;
 
 /// The resolution of all timeouts while any is pending.
@@ -54,7 +54,10 @@ impl Node {
         let context = &mut self.context;
         match input {
             Input::Message { sender, message } if context.map.members.contains_key(&sender) => {
-                context.routes.record_message(sender, now);
+                // A heartbeat does not show that its sender receives anything.
+                if message.lane() == Lane::Transfer {
+                    context.routes.record_message(sender, now);
+                }
                 self.handle_message(sender, message.0)?;
             }
             Input::Message { sender, .. } => tracing::warn!(%sender, "dropped a message from an unknown node"),
