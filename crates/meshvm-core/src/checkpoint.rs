@@ -16,7 +16,7 @@ use crate::io::{LogPosition, LogReader, StoreView, StoreWrite, Timestamp};
 use crate::replica::{Durability, Replica};
 use crate::replication::{EntryId, Vote};
 use crate::state::Ledger;
-use crate::store::{Memtable, TableId, ValueRef};
+use crate::store::{Memtable, TableId, UnpackedCommands, ValueRef};
 
 pub(crate) const MANIFEST_KEY: &[u8] = b"manifest";
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
@@ -62,12 +62,15 @@ impl Checkpoint {
         for table in &self.dropped_tables {
             sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
         }
+        let mut cache = UnpackedCommands::default();
         for (table, memtable) in &self.memtables {
             for (key, value) in memtable.iter_from(&[]) {
                 let key = &table.build_store_key(key);
                 match value {
                     Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
-                    Some(ValueRef::Logged(slice)) => sink(StoreWrite::Put { key, value: &slice.read(log)? })?,
+                    Some(ValueRef::Logged(value)) => {
+                        sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
+                    }
                     None => sink(StoreWrite::Delete { key })?,
                 }
             }

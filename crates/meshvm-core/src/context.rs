@@ -14,6 +14,7 @@ use twox_hash::XxHash3_64;
 
 use crate::config::{Config, Identity};
 use crate::delegate::FetchPlan;
+use crate::finished_programs::FinishedPrograms;
 use crate::io::{Effects, Log, LogPosition, LogReader, RequestId, StoreView, Timestamp};
 use crate::liveness::Liveness;
 use crate::memory::Memory;
@@ -80,6 +81,7 @@ pub(crate) struct Context {
     pub liveness: Liveness,
     pub routes: Routes,
     pub modules: ModuleCache,
+    pub finished_programs: FinishedPrograms,
     /// Reused by the stops that finish within one slice.
     pub spare_machine: Option<Box<Machine>>,
     /// Queues of other leaders that get tokens instead of states, until the given time.
@@ -109,9 +111,10 @@ impl Context {
             tables,
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
-            liveness: Liveness::new(config.election_timeout, now),
+            liveness: Liveness::new(&config, now),
             routes: Routes::default(),
             modules: ModuleCache::default(),
+            finished_programs: FinishedPrograms::default(),
             spare_machine: None,
             congested_queues: FxHashMap::default(),
             receipts: BTreeMap::new(),
@@ -192,7 +195,7 @@ impl Context {
         self.route(shard, Body::PayloadRequest { shard, reply_to, payload });
     }
 
-    fn route(&mut self, shard: ShardId, body: Body) {
+    pub(crate) fn route(&mut self, shard: ShardId, body: Body) {
         if !self.has_shard(shard) {
             return;
         }

@@ -19,6 +19,7 @@ mod config;
 mod context;
 mod delegate;
 mod error;
+mod finished_programs;
 mod io;
 mod leader;
 mod liveness;

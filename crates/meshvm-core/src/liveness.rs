@@ -5,44 +5,56 @@ use std::time::Duration;
 use meshvm_protocol::NodeId;
 use rustc_hash::FxHashMap;
 
+use crate::config::Config;
 use crate::io::Timestamp;
 
-/// One late step cannot add more than this to the estimate of the scheduling delay.
-const DELAY_SAMPLE_MAX: Duration = Duration::from_millis(400);
-const DELAY_HALF_LIFE: Duration = Duration::from_secs(1);
+/// One observation cannot put the estimate of the scheduling delay above this.
+const DELAY_SAMPLE_MAX: Duration = Duration::from_secs(1);
+const DELAY_DECAY_TIME: Duration = Duration::from_secs(3);
 /// Electing a leader on a machine that is this overloaded would only add load.
-const DELAY_TIMEOUT_FACTOR: u32 = 4;
+const DELAY_TIMEOUT_FACTOR: u32 = 3;
+/// A single pause of this node says little about the next moment, so it counts for no more than this.
+const OWN_DELAY_SAMPLE_MAX: Duration = Duration::from_millis(200);
 
 struct Peer {
     boot_id: u64,
     last_heard: Timestamp,
     /// The start of the period in which the peer has not been silent for a timeout.
     stable_since: Timestamp,
+    /// When its last late heartbeat arrived, and by how much it was late.
+    lateness: (Timestamp, Duration),
 }
 
 pub(crate) struct Liveness {
     peers: FxHashMap<NodeId, Peer>,
     base_timeout: Duration,
-    /// How late this node's own steps have been recently.
+    heartbeat_interval: Duration,
+    /// How late this node's own steps, or the heartbeats of several peers, have been recently.
     scheduling_delay: Duration,
     last_step: Timestamp,
 }
 
 impl Liveness {
-    pub(crate) fn new(base_timeout: Duration, now: Timestamp) -> Self {
-        Self { peers: FxHashMap::default(), base_timeout, scheduling_delay: Duration::ZERO, last_step: now }
+    pub(crate) fn new(config: &Config, now: Timestamp) -> Self {
+        Self {
+            peers: FxHashMap::default(),
+            base_timeout: config.election_timeout,
+            heartbeat_interval: config.heartbeat_interval,
+            scheduling_delay: Duration::ZERO,
+            last_step: now,
+        }
     }
 
-    /// The silence after which a peer is suspected. It grows while this node is itself paused or starved.
+    /// The silence after which a peer is suspected. It grows while the machine or the network is overloaded.
     pub(crate) fn get_timeout(&self) -> Duration {
         self.base_timeout + DELAY_TIMEOUT_FACTOR * self.scheduling_delay
     }
 
     /// Records a step that was due at `deadline`, and returns whether the node was paused.
     pub(crate) fn record_step(&mut self, now: Timestamp, deadline: Timestamp) -> bool {
-        let half_lives = (now - self.last_step).div_duration_f64(DELAY_HALF_LIFE);
+        let decay = (now - self.last_step).div_duration_f64(DELAY_DECAY_TIME);
         let delay = now - deadline.max(self.last_step);
-        self.scheduling_delay = self.scheduling_delay.div_f64(1.0 + half_lives).max(delay.min(DELAY_SAMPLE_MAX));
+        self.scheduling_delay = self.scheduling_delay.div_f64(1.0 + decay).max(delay.min(OWN_DELAY_SAMPLE_MAX));
         self.last_step = now;
         let was_paused = delay > self.base_timeout / 2;
         if was_paused {
@@ -54,17 +66,35 @@ impl Liveness {
     /// Records a consensus message, and returns whether the peer's previous message had another boot id.
     pub(crate) fn record_message(&mut self, node: NodeId, boot_id: u64, now: Timestamp) -> bool {
         let timeout = self.get_timeout();
-        let peer = self.peers.entry(node).or_insert(Peer { boot_id, last_heard: now, stable_since: now });
+        let peer = self.peers.entry(node).or_insert(Peer {
+            boot_id,
+            last_heard: now,
+            stable_since: now,
+            lateness: Default::default(),
+        });
         let has_restarted = peer.boot_id != boot_id;
         if has_restarted || now - peer.last_heard > timeout {
             peer.stable_since = now;
         }
+        let lateness = (now - peer.last_heard).saturating_sub(self.heartbeat_interval);
         (peer.boot_id, peer.last_heard) = (boot_id, now);
+        if !has_restarted && lateness > self.heartbeat_interval / 2 {
+            peer.lateness = (now, lateness);
+            // One late peer was probably paused. Two at about the same time mean overload.
+            let others =
+                self.peers.iter().filter(|(id, peer)| **id != node && now - peer.lateness.0 < DELAY_DECAY_TIME / 3);
+            let confirmed = others.map(|(_, peer)| peer.lateness.1.min(lateness)).max().unwrap_or_default();
+            self.scheduling_delay = self.scheduling_delay.max(confirmed.min(DELAY_SAMPLE_MAX));
+        }
         has_restarted
     }
 
+    pub(crate) fn get_silence(&self, node: NodeId, now: Timestamp) -> Duration {
+        self.peers.get(&node).map_or(Duration::MAX, |peer| now - peer.last_heard)
+    }
+
     pub(crate) fn is_alive(&self, node: NodeId, now: Timestamp) -> bool {
-        self.peers.get(&node).is_some_and(|peer| now - peer.last_heard <= self.get_timeout())
+        self.get_silence(node, now) <= self.get_timeout()
     }
 
     pub(crate) fn is_stable_for(&self, node: NodeId, duration: Duration, now: Timestamp) -> bool {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
 use meshvm_vm::State;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::leader::{CopyVersion, FetchedStop};
@@ -55,6 +56,9 @@ pub(crate) enum Body {
         id: TransferId,
         message: FetchMessage,
     },
+    /// Any replica of the home shard answers with the serials of the programs that have their result.
+    FindFinished(ShardId),
+    Finished(ShardId, RangeSet<u64>),
     FindLeader(ShardId),
     /// Answers `FindLeader`, a misdirected message or a fenced offer.
     Redirect {
@@ -129,15 +133,8 @@ pub(crate) enum FetchMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum PayloadId {
     Link(LinkId),
-    LaunchInput {
-        home: ShardId,
-        serial: u64,
-    },
+    LaunchInput { home: ShardId, serial: u64 },
     JobDefinition(JobNumber),
-    /// The serials of the programs that have their result at `home`.
-    FinishedSerials {
-        home: ShardId,
-    },
 }
 
 /// `destination` has committed the transfer `id`.
@@ -190,6 +187,8 @@ impl PeerMessage {
             Body::Custody(_, CustodyMessage::PayloadResponse { .. }) => "payload_response",
             Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",
             Body::Receipts { .. } => "receipts",
+            Body::FindFinished(_) => "find_finished",
+            Body::Finished(..) => "finished",
             Body::FindLeader(_) => "find_leader",
             Body::Redirect { .. } => "redirect",
             Body::SnapshotRequest { .. } => "snapshot_request",

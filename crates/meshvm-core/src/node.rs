@@ -195,7 +195,7 @@ impl Node {
                 for acknowledgement in acknowledgements {
                     self.delegate.acknowledge(acknowledgement.destination, acknowledgement.id);
                     if let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&acknowledgement.id.source) {
-                        leader.handle_acknowledgement(acknowledgement, context.now);
+                        leader.handle_acknowledgement(acknowledgement, context);
                     }
                 }
                 let expiry = context.now + CONGESTION_DURATION;
@@ -209,6 +209,15 @@ impl Node {
                 }
             }
             Body::Fetch { shard, id, message } => self.delegate.handle_message(shard, id, message, context)?,
+            Body::FindFinished(home) => {
+                if let Some(replica) = replicas.get(&home) {
+                    context.send(sender, Body::Finished(home, replica.shard.ledger.finished_serials.clone()));
+                    if replica.leader.is_none() {
+                        context.send(sender, replica.create_redirect(context));
+                    }
+                }
+            }
+            Body::Finished(home, serials) => context.finished_programs.update(home, serials),
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
                     context.send(sender, replica.create_redirect(context));
@@ -265,11 +274,17 @@ impl Node {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
             self.delegate.expire(now);
+            context.routes.age_hop_latency();
         }
         for shard in context.routes.poll_watches(&context.map, now) {
             for node in context.map.get_replicas(shard).to_vec() {
                 context.send(node, Body::FindLeader(shard));
             }
+        }
+        let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
+        let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());
+        for home in context.finished_programs.poll(homes, context.counters.stops_committed, now) {
+            context.route(home, Body::FindFinished(home));
         }
         context.congested_queues.retain(|_, expiry| *expiry > now);
         context.send_receipts();

@@ -3,7 +3,7 @@
 use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
 use crate::context::Context;
-use crate::error::{Result, encode};
+use crate::error::Result;
 use crate::io::RequestId;
 use crate::leader::{Leader, create_busy_error};
 use crate::message::{Body, CustodyMessage, GroupMessage, PayloadId};
@@ -113,7 +113,6 @@ impl Replica {
             PayloadId::Link(link) => read(&keys::link(link))?,
             PayloadId::JobDefinition(job) => read(&keys::job_definition(job))?,
             PayloadId::LaunchInput { serial, .. } => read(&keys::launch_input(serial))?,
-            PayloadId::FinishedSerials { .. } => Some(encode(&self.shard.ledger.finished_serials).into()),
         };
         if let Some(data) = data {
             context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));

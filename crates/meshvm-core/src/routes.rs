@@ -11,11 +11,16 @@ use rustc_hash::FxHashMap;
 
 use crate::io::Timestamp;
 
-/// The silence of a presumed leader after which the shard's replicas are asked for the leader.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
-const QUERY_INTERVAL: Duration = Duration::from_millis(50);
-/// A sender that still needs the shard after this long starts a new watch with its next retry.
-const WATCH_DURATION: Duration = Duration::from_secs(2);
+/// The least silence of a presumed leader after which the shard's replicas are asked for the leader.
+const SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(150);
+/// Timeouts are multiples of the hop latency, so that retries do not add to an overload.
+const LATENCY_TIMEOUT_FACTOR: u32 = 3;
+/// One slow hop, such as one that met a failover, cannot move the estimate by more than this factor allows.
+const LATENCY_SAMPLE_FACTOR_MAX: u32 = 8;
+const LATENCY_MAX: Duration = Duration::from_secs(3);
+const LATENCY_SMOOTHING_DIVISOR: u32 = 64;
+/// The queries of one watch. A sender that still needs the shard then starts a new watch with its next retry.
+const QUERY_COUNT_MAX: u32 = 12;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
@@ -29,6 +34,7 @@ pub(crate) struct Route {
 struct Watch {
     started: Timestamp,
     next_query: Timestamp,
+    query_count: u32,
 }
 
 #[derive(Default)]
@@ -38,9 +44,26 @@ pub(crate) struct Routes {
     last_heard: FxHashMap<NodeId, Timestamp>,
     /// The shards whose leader has changed since `take_changed`.
     changed: Vec<ShardId>,
+    /// A moving average of the time from an offer to its acknowledgement.
+    hop_latency: Duration,
 }
 
 impl Routes {
+    pub(crate) fn record_hop_latency(&mut self, latency: Duration) {
+        let sample = latency.min(self.get_timeout() * LATENCY_SAMPLE_FACTOR_MAX).min(LATENCY_MAX);
+        self.hop_latency = (self.hop_latency * (LATENCY_SMOOTHING_DIVISOR - 1) + sample) / LATENCY_SMOOTHING_DIVISOR;
+    }
+
+    /// The time after which an answer from another shard is late.
+    pub(crate) fn get_timeout(&self) -> Duration {
+        SILENCE_TIMEOUT_MIN.max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)
+    }
+
+    /// Lets the estimate fall while nothing is measured. Call once per heartbeat interval.
+    pub(crate) fn age_hop_latency(&mut self) {
+        self.record_hop_latency(Duration::ZERO);
+    }
+
     /// `shard` must exist in `map`.
     pub(crate) fn get(&self, shard: ShardId, map: &ClusterMap) -> Route {
         let get_default = || Route { leader: map.get_replicas(shard)[0], epoch: Epoch(0), is_refuted: false };
@@ -70,13 +93,14 @@ impl Routes {
         let route = self.get(shard, map);
         if route.leader == sender {
             self.learned.insert(shard, Route { is_refuted: true, ..route });
-            self.watches.entry(shard).or_insert(Watch { started: now, next_query: now });
+            self.watches.entry(shard).or_insert(Watch { started: now, next_query: now, query_count: 0 });
         }
     }
 
     /// Records that a message was sent to the presumed leader of `shard`.
     pub(crate) fn watch(&mut self, shard: ShardId, now: Timestamp) {
-        self.watches.entry(shard).or_insert(Watch { started: now, next_query: now + SILENCE_TIMEOUT });
+        let next_query = now + self.get_timeout();
+        self.watches.entry(shard).or_insert(Watch { started: now, next_query, query_count: 0 });
     }
 
     pub(crate) fn has_watches(&self) -> bool {
@@ -90,11 +114,12 @@ impl Routes {
         watches.retain(|&shard, watch| {
             let route = self.get(shard, map);
             let has_answered = self.last_heard.get(&route.leader).is_some_and(|&heard| heard > watch.started);
-            if (has_answered && !route.is_refuted) || now - watch.started > WATCH_DURATION {
+            if (has_answered && !route.is_refuted) || watch.query_count == QUERY_COUNT_MAX {
                 return false;
             }
             if now >= watch.next_query {
-                watch.next_query = now + QUERY_INTERVAL;
+                watch.next_query = now + self.get_timeout() / 3;
+                watch.query_count += 1;
                 silent_shards.push(shard);
             }
             true

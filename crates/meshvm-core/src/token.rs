@@ -65,6 +65,8 @@ pub(crate) struct Transfer {
     pub state_hash: u64,
     pub state_bytes: u32,
     pub chain: ChainSize,
+    /// The log entry that committed the stop and its link. It is set when that entry is applied.
+    pub link_index: u64,
 }
 
 /// The right to commit one transfer at its destination.
@@ -76,6 +78,20 @@ pub(crate) struct FencingToken {
     /// That leader. The sender of the token may be its delegate.
     pub custodian: NodeId,
     pub transfer: Transfer,
+}
+
+impl FencingToken {
+    /// The last link of the transfer's chain.
+    pub(crate) fn get_link(&self) -> LinkLocation {
+        LinkLocation { shard: self.id.source, index: self.transfer.link_index }
+    }
+}
+
+/// Where one link of a given program is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LinkLocation {
+    pub shard: ShardId,
+    pub index: u64,
 }
 
 /// The input is immutable and named by the program's key, so only its length is hashed.

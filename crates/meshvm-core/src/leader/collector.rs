@@ -5,44 +5,55 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use meshvm_protocol::ShardId;
-use rangemap::RangeSet;
-
 use super::Leader;
 use super::proposals::Completion;
 use crate::context::Context;
 use crate::error::Result;
-use crate::message::{CustodyMessage, PayloadId};
-use crate::state::link::get_previous_shard;
+use crate::io::Timestamp;
+use crate::message::CustodyMessage;
+use crate::state::link::get_previous_link;
 use crate::state::{Command, Shard};
-use crate::store::{LinkId, keys};
+use crate::store::{Key, LinkId, keys};
 
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
-const LINKS_PER_COMMAND_MAX: usize = 1 << 16;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// A sweep examines this many links, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
+const SWEEP_LINK_COUNT_MIN: u64 = 4096;
+const SWEEP_LINKS_PER_STOP: u64 = 2;
+
+/// A cursor that goes round the shard's links, the oldest first.
+pub(super) struct Sweep {
+    next_key: Key,
+    next_time: Timestamp,
+    stop_count: u64,
+}
+
+impl Sweep {
+    pub(super) fn new(shard: &Shard) -> Self {
+        Self { next_key: Key::new(), next_time: Timestamp::default(), stop_count: shard.stop_count }
+    }
+}
 
 impl Leader {
-    /// Asks the homes of the stored links which of their programs have finished.
-    pub(super) fn poll_homes(&mut self, shard: &Shard, context: &mut Context) {
-        if shard.ledger.link_counts.is_empty() || context.now >= self.next_collection {
-            self.next_collection = context.now + COLLECTION_INTERVAL + context.draw_jitter(COLLECTION_INTERVAL / 2);
-            for &home in shard.ledger.link_counts.keys() {
-                context.request_payload(home, PayloadId::FinishedSerials { home }, shard.id);
-            }
+    /// Collects the links of the programs that the node knows to be finished.
+    pub(super) fn sweep_links(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        let sweep = &mut self.sweep;
+        if context.now < sweep.next_time || shard.ledger.link_counts.is_empty() {
+            return Ok(());
         }
-    }
-
-    pub(super) fn collect_finished(
-        &mut self,
-        home: ShardId,
-        finished_serials: &RangeSet<u64>,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<()> {
+        let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * (shard.stop_count - sweep.stop_count);
+        let first_key = std::mem::take(&mut sweep.next_key);
+        (sweep.next_time, sweep.stop_count) = (context.now + SWEEP_INTERVAL, shard.stop_count);
         let mut links = Vec::new();
-        let prefix = keys::links_of_home(home);
-        self.proposals.read(shard).scan(&prefix, &prefix, |key, _| {
-            links.extend(keys::split_link(key).filter(|link| finished_serials.contains(&link.serial)));
-            Ok(if links.len() < LINKS_PER_COMMAND_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        self.proposals.read(shard).scan(&keys::all_links(), &first_key, |key, _| {
+            if budget == 0 {
+                sweep.next_key = key.into();
+                return Ok(ControlFlow::Break(()));
+            }
+            budget -= 1;
+            links.extend(
+                keys::split_link(key).filter(|link| context.finished_programs.contains(link.home, link.serial)),
+            );
+            Ok(ControlFlow::Continue(()))
         })?;
         if !links.is_empty() {
             self.propose_collection(links, context);
@@ -50,13 +61,11 @@ impl Leader {
         Ok(())
     }
 
-    /// Deletes `link` and passes the request on to its predecessor. If that is lost, `poll_homes` finds the rest.
+    /// Deletes `link` and passes the request on to its predecessor. If that is lost, a sweep finds the rest.
     pub(super) fn collect_superseded(&mut self, link: LinkId, shard: &Shard, context: &mut Context) -> Result<()> {
         let Some(value) = self.proposals.read(shard).get(&keys::link(link))? else { return Ok(()) };
-        if let Some(previous_shard) = get_previous_shard(&value.read(&context.log)?)
-            && let Some(stop_index) = link.stop_index.checked_sub(1)
-        {
-            context.send_to_leader(previous_shard, CustodyMessage::DropLink(LinkId { stop_index, ..link }));
+        if let Some(previous) = get_previous_link(&value.read(&context.log)?) {
+            context.send_to_leader(previous.shard, CustodyMessage::DropLink(LinkId { index: previous.index, ..link }));
         }
         self.propose_collection(vec![link], context);
         Ok(())

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::memory::Reservation;
 use crate::state::Shard;
-use crate::store::keys;
+use crate::store::{UnpackedCommands, keys};
 use crate::token::ProgramKey;
 
 /// Programs in motion go first: nothing starts while this many queues are runnable.
@@ -34,6 +34,7 @@ pub(super) struct Launcher {
     backlogs: BTreeMap<JobNumber, Backlog>,
     queued_count: u64,
     cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
+    last_read: UnpackedCommands,
     /// Jobs take turns.
     last_job: JobNumber,
 }
@@ -104,6 +105,8 @@ impl Launcher {
             return Ok(input);
         }
         let input = shard.table.read().get(&keys::launch_input(program.serial))?;
-        input.ok_or_else(|| FatalError::Corrupt(format!("{program:?} has no launch input")))?.read(&context.log)
+        input
+            .ok_or_else(|| FatalError::Corrupt(format!("{program:?} has no launch input")))?
+            .read_cached(&context.log, &mut self.last_read)
     }
 }

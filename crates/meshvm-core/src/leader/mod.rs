@@ -22,6 +22,7 @@ mod stop_record;
 use meshvm_protocol::{Epoch, NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
+use self::collector::Sweep;
 use self::executor::Executor;
 use self::fetch::Fetches;
 pub(crate) use self::fetch::{CopyVersion, FetchedStop};
@@ -33,8 +34,7 @@ use self::rebuild::Rebuilder;
 pub(crate) use self::requests::create_busy_error;
 use self::results::ResultReaders;
 use crate::context::Context;
-use crate::error::{Result, decode};
-use crate::io::Timestamp;
+use crate::error::Result;
 use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
 use crate::replication::Group;
 use crate::state::{Applied, Command, JobFlags, Shard};
@@ -53,7 +53,7 @@ pub(crate) struct Leader {
     result_readers: ResultReaders,
     /// Includes the uncommitted tail.
     job_flags: JobFlags,
-    next_collection: Timestamp,
+    sweep: Sweep,
     /// Reused for encoding each command's writes.
     write_buffer: Vec<u8>,
 }
@@ -75,7 +75,7 @@ impl Leader {
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
             job_flags: shard.ledger.job_flags.clone(),
-            next_collection: context.now,
+            sweep: Sweep::new(shard),
             write_buffer: Vec::new(),
         }
     }
@@ -156,11 +156,6 @@ impl Leader {
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
                 self.handle_job_definition(job, &data, context);
             }
-            CustodyMessage::PayloadResponse { payload: PayloadId::FinishedSerials { home }, data } => {
-                if let Ok(finished_serials) = decode(&data) {
-                    self.collect_finished(home, &finished_serials, shard, context)?;
-                }
-            }
             CustodyMessage::PayloadResponse { payload, data } => {
                 if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {
                     self.outbox.resend_state(key, Some(state), context);
@@ -195,8 +190,9 @@ impl Leader {
         }
     }
 
-    pub(crate) fn handle_acknowledgement(&mut self, acknowledgement: Acknowledgement, now: Timestamp) {
-        if let Some(transfer) = self.outbox.acknowledge((acknowledgement.destination, acknowledgement.id.sequence), now)
+    pub(crate) fn handle_acknowledgement(&mut self, acknowledgement: Acknowledgement, context: &mut Context) {
+        if let Some(transfer) =
+            self.outbox.acknowledge((acknowledgement.destination, acknowledgement.id.sequence), context)
         {
             self.rebuilder.cancel(&transfer);
         }
@@ -251,7 +247,9 @@ impl Leader {
                     context.respond(request, Response::Launched { new_count });
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);
                 }
-                (Completion::Stop(stop), Applied::Stop { sequence }) => self.complete_stop(stop, sequence, context),
+                (Completion::Stop(stop), Applied::Stop { sequence }) => {
+                    self.complete_stop(stop, sequence, shard.applied.index, context)
+                }
                 (Completion::Result(inbound), outcome) => {
                     context.counters.results_committed += u64::from(outcome != Applied::Fenced);
                     self.acknowledge_inbound(inbound, context);
@@ -269,7 +267,7 @@ impl Leader {
         self.tick_executor(shard.id, context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
-        self.poll_homes(shard, context);
+        self.sweep_links(shard, context)?;
         self.result_readers.answer_due(shard, context)
     }
 }

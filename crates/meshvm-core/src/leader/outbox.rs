@@ -18,11 +18,12 @@ use crate::message::CustodyMessage;
 use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 
-const FIRST_PROBE_DELAY: Duration = Duration::from_millis(250);
-/// Longer, because a probe that overtakes the delegate costs a rebuild.
-const DELEGATE_PROBE_DELAY: Duration = Duration::from_millis(500);
-const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
-const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+// Probes only repair losses: a change of leader is followed by a probe at once. Their delays are multiples of the
+// routing timeout.
+const FIRST_PROBE_FACTOR: u32 = 2;
+/// Also for a transfer that waits in a congested queue. A delegate gets half, as an early probe costs a rebuild.
+const PROBE_FACTOR_MAX: u32 = 8;
+const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 const TOKENS_PER_PROBE_MAX: usize = 1024;
 /// Acknowledgements are logged with other commands, or alone after this long.
 const ACKNOWLEDGEMENT_LOG_DELAY: Duration = Duration::from_millis(200);
@@ -51,7 +52,10 @@ struct Outbound {
     transfer: Transfer,
     ghost: Option<Ghost>,
     last_offer: Timestamp,
-    probe_delay: Duration,
+    /// 0 makes the probe due at once.
+    probe_factor: u32,
+    /// The time of the offer, unless the transfer had to wait for room or for a new leader.
+    timed_since: Option<Timestamp>,
 }
 
 pub(super) struct Outbox {
@@ -70,7 +74,8 @@ impl Outbox {
         let mut unacknowledged = BTreeMap::new();
         for (&destination, queue) in &shard.ledger.outbox {
             for (&sequence, &transfer) in &queue.unacknowledged {
-                let outbound = Outbound { transfer, ghost: None, last_offer: context.now, probe_delay: Duration::ZERO };
+                let outbound =
+                    Outbound { transfer, ghost: None, last_offer: context.now, probe_factor: 0, timed_since: None };
                 unacknowledged.insert((destination, sequence), outbound);
             }
         }
@@ -114,13 +119,28 @@ impl Outbox {
         }
         let has_sent_state = context.offer(destination, token, &state);
         let ghost = Ghost::try_keep(state, !has_sent_state, context);
-        let probe_delay = if has_sent_state { FIRST_PROBE_DELAY } else { PROBE_INTERVAL_MAX };
-        self.unacknowledged.insert(key, Outbound { transfer, ghost, last_offer: context.now, probe_delay });
+        let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR } else { PROBE_FACTOR_MAX };
+        self.unacknowledged.insert(
+            key,
+            Outbound {
+                transfer,
+                ghost,
+                last_offer: context.now,
+                probe_factor,
+                timed_since: has_sent_state.then_some(context.now),
+            },
+        );
     }
 
     /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
     pub(super) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
-        let outbound = Outbound { transfer, ghost: None, last_offer: context.now, probe_delay: DELEGATE_PROBE_DELAY };
+        let outbound = Outbound {
+            transfer,
+            ghost: None,
+            last_offer: context.now,
+            probe_factor: PROBE_FACTOR_MAX / 2,
+            timed_since: None,
+        };
         self.unacknowledged.insert(key, outbound);
         self.create_token(key.1, transfer)
     }
@@ -136,15 +156,18 @@ impl Outbox {
             }
             (None, None) => return false,
         };
-        (outbound.last_offer, outbound.probe_delay) = (context.now, FIRST_PROBE_DELAY);
+        (outbound.last_offer, outbound.probe_factor, outbound.timed_since) = (context.now, FIRST_PROBE_FACTOR, None);
         let transfer = outbound.transfer;
         context.send_state(key.0, self.create_token(key.1, transfer), state);
         true
     }
 
     /// Returns the transfer, unless it was already acknowledged.
-    pub(super) fn acknowledge(&mut self, key: OutboxKey, now: Timestamp) -> Option<Transfer> {
-        let outbound = self.unacknowledged.remove(&key)?;
+    pub(super) fn acknowledge(&mut self, key: OutboxKey, context: &mut Context) -> Option<Transfer> {
+        let (outbound, now) = (self.unacknowledged.remove(&key)?, context.now);
+        if let Some(offered) = outbound.timed_since {
+            context.routes.record_hop_latency(now - offered);
+        }
         if self.unlogged_acknowledgements.is_empty() {
             self.log_deadline = now + ACKNOWLEDGEMENT_LOG_DELAY;
         }
@@ -165,7 +188,7 @@ impl Outbox {
     pub(super) fn probe_destination(&mut self, destination: ShardId, context: &mut Context) {
         let mut has_transfers = false;
         for (_, outbound) in self.unacknowledged.range_mut((destination, 0)..=(destination, u64::MAX)) {
-            outbound.probe_delay = Duration::ZERO;
+            (outbound.probe_factor, outbound.timed_since) = (0, None);
             has_transfers = true;
         }
         if has_transfers {
@@ -179,13 +202,13 @@ impl Outbox {
             return;
         }
         self.next_scan = context.now + SCAN_INTERVAL;
-        let mut overdue = Vec::new();
+        let (mut overdue, timeout) = (Vec::new(), context.routes.get_timeout());
         for (&key, outbound) in &mut self.unacknowledged {
-            if context.now - outbound.last_offer < outbound.probe_delay {
+            if context.now - outbound.last_offer < timeout * outbound.probe_factor {
                 continue;
             }
             outbound.last_offer = context.now;
-            outbound.probe_delay = (2 * outbound.probe_delay).clamp(FIRST_PROBE_DELAY, PROBE_INTERVAL_MAX);
+            outbound.probe_factor = (2 * outbound.probe_factor).clamp(FIRST_PROBE_FACTOR, PROBE_FACTOR_MAX);
             // A slow destination must not keep new programs from starting.
             if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {
                 outbound.ghost = Ghost::try_keep(ghost.state, true, context);

@@ -12,7 +12,7 @@ use crate::io::RequestId;
 use crate::memory::Reservation;
 use crate::state::{Command, EntryBuilder, Shard, encode_writes};
 use crate::store::{Memtable, TableReader};
-use crate::token::{Transfer, TransferId};
+use crate::token::{LinkLocation, Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
@@ -38,7 +38,7 @@ pub(super) struct StopCompletion {
     pub destination: ShardId,
     pub outbound: Transfer,
     pub successor: Successor,
-    pub supersedes_chain: bool,
+    pub superseded_link: Option<LinkLocation>,
 }
 
 pub(super) enum Completion {

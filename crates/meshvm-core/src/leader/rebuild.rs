@@ -4,7 +4,6 @@
 //! shard is unavailable; in both cases the next probe decides what happens.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{INPUT_BYTES_MAX, ShardId, unpack};
@@ -16,11 +15,10 @@ use crate::context::Context;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::PayloadId;
-use crate::state::link::{apply_link, get_previous_shard};
+use crate::state::link::{apply_link, get_previous_link};
 use crate::store::LinkId;
-use crate::token::{Transfer, TransferKind, hash_state};
+use crate::token::{LinkLocation, Transfer, TransferKind, hash_state};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_COUNT_MAX: u32 = 12;
 
 struct Rebuild {
@@ -28,8 +26,8 @@ struct Rebuild {
     transfer: Transfer,
     /// The latest first.
     links: Vec<Bytes>,
-    /// The shard that has the next link to fetch; `None` once the checkpoint is fetched.
-    next_shard: Option<ShardId>,
+    /// `None` once the checkpoint is fetched.
+    next_link: Option<LinkLocation>,
     input: Option<Bytes>,
     next_retry: Timestamp,
     retry_count: u32,
@@ -39,8 +37,7 @@ struct Rebuild {
 impl Rebuild {
     fn get_next_link(&self) -> Option<(ShardId, PayloadId)> {
         let (home, serial) = (self.transfer.program.home, self.transfer.program.serial);
-        let stop_index = self.transfer.stop_index.checked_sub(self.links.len() as u32)?;
-        Some((self.next_shard?, PayloadId::Link(LinkId { home, serial, stop_index })))
+        self.next_link.map(|LinkLocation { shard, index }| (shard, PayloadId::Link(LinkId { index, home, serial })))
     }
 
     fn get_missing_input(&self) -> Option<(ShardId, PayloadId)> {
@@ -101,9 +98,9 @@ impl Rebuilder {
                 key,
                 transfer,
                 links: Vec::new(),
-                next_shard: Some(self.shard),
+                next_link: Some(LinkLocation { shard: self.shard, index: transfer.link_index }),
                 input: (transfer.kind != TransferKind::Hop { has_input: true }).then(Bytes::new),
-                next_retry: context.now + RETRY_INTERVAL,
+                next_retry: context.now + 2 * context.routes.get_timeout(),
                 retry_count: 0,
                 _reservation: context.memory.rebuilds.reserve(bytes),
             };
@@ -125,14 +122,14 @@ impl Rebuilder {
         let rebuild = self.running.get_mut(&(home, serial))?;
         let is_expected = |request: Option<(ShardId, PayloadId)>| request.is_some_and(|(_, id)| id == payload);
         if is_expected(rebuild.get_next_link()) {
-            rebuild.next_shard = get_previous_shard(&data);
+            rebuild.next_link = get_previous_link(&data);
             rebuild.links.push(data);
-            (rebuild.next_retry, rebuild.retry_count) = (context.now + RETRY_INTERVAL, 0);
+            (rebuild.next_retry, rebuild.retry_count) = (context.now + 2 * context.routes.get_timeout(), 0);
             request_payloads([rebuild.get_next_link()], self.shard, context);
         } else if is_expected(rebuild.get_missing_input()) {
             rebuild.input = unpack(&data, INPUT_BYTES_MAX).ok();
         }
-        if rebuild.next_shard.is_some() || rebuild.input.is_none() {
+        if rebuild.next_link.is_some() || rebuild.input.is_none() {
             return None;
         }
         let rebuild = self.running.remove(&(home, serial))?;
@@ -149,7 +146,8 @@ impl Rebuilder {
     pub(super) fn tick(&mut self, context: &mut Context) {
         self.running.retain(|_, rebuild| {
             if context.now >= rebuild.next_retry {
-                (rebuild.next_retry, rebuild.retry_count) = (context.now + RETRY_INTERVAL, rebuild.retry_count + 1);
+                (rebuild.next_retry, rebuild.retry_count) =
+                    (context.now + 2 * context.routes.get_timeout(), rebuild.retry_count + 1);
                 request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
             }
             rebuild.retry_count < RETRY_COUNT_MAX

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::io::{RequestId, Timestamp};
 use crate::state::Shard;
-use crate::store::keys;
+use crate::store::{UnpackedCommands, keys};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -69,11 +69,12 @@ impl Reader {
             return Ok(());
         }
         let (mut results, mut bytes) = (Vec::new(), 0);
+        let mut cache = UnpackedCommands::default();
         let first_key = keys::result(self.job, self.first_index, &[]);
         shard.table.read().scan(&keys::results_of_job(self.job), &first_key, |key, value| {
             let program_id =
                 keys::split_result(key).ok_or_else(|| FatalError::Corrupt(format!("result key {key:?}")))?;
-            let packed_outcome = value.read(&context.log)?;
+            let packed_outcome = value.read_cached(&context.log, &mut cache)?;
             bytes += key.len() + packed_outcome.len();
             results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
             Ok(if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })

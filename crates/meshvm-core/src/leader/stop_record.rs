@@ -11,7 +11,7 @@ use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage};
 use crate::state::{Command, StopRecord, encode_writes};
 use crate::stop::{Ending, PreparedStop};
 use crate::store::{LinkId, Memtable};
-use crate::token::{ProgramKey, measure_state};
+use crate::token::{LinkLocation, ProgramKey, measure_state};
 
 impl Leader {
     /// Proposes a stop that ran here, and returns the size of its new image.
@@ -45,7 +45,7 @@ impl Leader {
         successor: Successor,
         context: &mut Context,
     ) {
-        let PreparedStop { destination, outbound, link, supersedes_chain } = stop;
+        let PreparedStop { destination, outbound, link, superseded_link } = stop;
         context.counters.link_bytes_proposed += link.len() as u64;
         let state_bytes = if let Successor::Local(state) = &successor { measure_state(state) } else { 0 };
         let held_bytes = size_of::<Completion>() + state_bytes + link.len() + 2 * writes.memory_bytes();
@@ -58,12 +58,19 @@ impl Leader {
             writes: encode_writes(&writes, &mut self.write_buffer),
             link: batch.entry.add_payload(&link),
         };
-        let completion = StopCompletion { inbound, destination, outbound, successor, supersedes_chain };
+        let completion = StopCompletion { inbound, destination, outbound, successor, superseded_link };
         batch.add(&Command::Stop(record), Completion::Stop(completion));
         batch.overlay.absorb(writes);
     }
 
-    pub(super) fn complete_stop(&mut self, stop: StopCompletion, sequence: u64, context: &mut Context) {
+    pub(super) fn complete_stop(
+        &mut self,
+        mut stop: StopCompletion,
+        sequence: u64,
+        link_index: u64,
+        context: &mut Context,
+    ) {
+        stop.outbound.link_index = link_index;
         let key = (stop.destination, sequence);
         match stop.successor {
             Successor::Local(state) => self.outbox.offer(key, stop.outbound, state, context),
@@ -77,9 +84,9 @@ impl Leader {
         let Some(inbound) = stop.inbound else { return };
         context.counters.stops_committed += 1;
         self.acknowledge_inbound(inbound, context);
-        if stop.supersedes_chain {
-            let (ProgramKey { home, serial, .. }, stop_index) = (stop.outbound.program, stop.outbound.stop_index - 1);
-            context.send_to_leader(inbound.id.source, CustodyMessage::DropLink(LinkId { home, serial, stop_index }));
+        if let Some(LinkLocation { shard, index }) = stop.superseded_link {
+            let ProgramKey { home, serial, .. } = stop.outbound.program;
+            context.send_to_leader(shard, CustodyMessage::DropLink(LinkId { index, home, serial }));
         }
     }
 

@@ -84,7 +84,7 @@ impl Group {
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
         let has_live_leader =
-            self.is_leader() || self.get_leader_silence(context.now) < context.config.election_timeout * 2 / 3;
+            self.is_leader() || self.get_leader_silence(context.now) < context.liveness.get_timeout() * 2 / 3;
         self.floor.is_none_or(|floor| request.position >= floor)
             && !(request.kind == RaftKind::PreVote && has_live_leader)
     }
@@ -149,7 +149,9 @@ impl Group {
 
     /// Resigns if no follower is heard, or if the followers commit what this node's disk does not sync.
     fn check_leader_health(&mut self, context: &Context) {
-        let has_quorum = self.peers.iter().any(|peer| context.liveness.is_alive(peer.node, context.now));
+        // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
+        let timeout = 2 * context.liveness.get_timeout();
+        let has_quorum = self.peers.iter().any(|peer| context.liveness.get_silence(peer.node, context.now) <= timeout);
         let log = &self.raw.raft.raft_log;
         let is_disk_stalled = log.committed > log.persisted && context.get_sync_delay() > DISK_STALL_TIMEOUT;
         if !has_quorum || is_disk_stalled {

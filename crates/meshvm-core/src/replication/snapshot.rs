@@ -17,7 +17,7 @@ use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
 use crate::message::Body;
 use crate::state::{Ledger, Shard};
-use crate::store::{Table, keys};
+use crate::store::{Table, UnpackedCommands, keys};
 
 const DOWNLOAD_COUNT_MAX: usize = 3;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -104,8 +104,9 @@ impl Snapshots {
         };
         upload.last_request = context.now;
         let (mut pairs, mut bytes) = (Vec::new(), 0);
+        let mut cache = UnpackedCommands::default();
         upload.snapshot.table.read().scan(&[], &keys::get_successor(&start_after), |key, value| {
-            let value = value.read(&context.log)?;
+            let value = value.read_cached(&context.log, &mut cache)?;
             bytes += key.len() + value.len();
             pairs.push((Bytes::copy_from_slice(key), value));
             Ok(if bytes < context.config.snapshot_chunk_bytes {

@@ -8,7 +8,7 @@ use crate::error::{FatalError, Result, decode_next};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
 use crate::store::{LinkId, Value, keys};
-use crate::token::{ProgramKey, TransferId};
+use crate::token::{ProgramKey, Transfer, TransferId};
 
 /// What the proposer of a command needs to know about its application.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,14 +74,14 @@ impl Shard {
         self.stop_count += u64::from(stop.inbound.is_some());
         apply_writes(stop.writes, &mut self.table.active)?;
 
-        let link = LinkId { home: program.home, serial: program.serial, stop_index: stop.outbound.stop_index };
+        let link = LinkId { index: self.applied.index, home: program.home, serial: program.serial };
         self.table.active.insert_new(keys::link(link), entry.resolve_payload(stop.link)?);
         *self.ledger.link_counts.entry(program.home).or_default() += 1;
 
         let queue = self.ledger.outbox.entry(stop.destination).or_default();
         let sequence = queue.next_sequence;
         queue.next_sequence += 1;
-        queue.unacknowledged.insert(sequence, stop.outbound);
+        queue.unacknowledged.insert(sequence, Transfer { link_index: link.index, ..stop.outbound });
         Ok(Applied::Stop { sequence })
     }
 

@@ -3,19 +3,19 @@
 //! An entry is: the epoch in which the batch was built, the packed commands, then the attachments. Commands
 //! compress well together. Attachments are large, already packed, and stay addressable in the log.
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack, unpack};
+use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{FatalError, Result, decode_next, encode_into};
 use crate::io::LogPosition;
-use crate::store::{LinkId, LogSlice, Memtable, Value, ValueRef};
+use crate::store::{LinkId, LogSlice, LoggedValue, Memtable, Value, ValueRef, unpack_commands};
 use crate::token::{ProgramKey, Transfer, TransferId};
 
 /// From this length on, a payload is an attachment.
 const ATTACHMENT_BYTES_MIN: usize = 1024;
-/// Far above the largest batch that a leader builds.
-const COMMAND_BYTES_MAX: usize = 1 << 30;
 
 /// A borrowed byte string that serializes with one copy, not byte by byte.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -147,6 +147,7 @@ impl EntryBuilder {
 pub(super) struct EntryReader<'a> {
     pub epoch: Epoch,
     pub commands: Bytes,
+    packed_commands: LogSlice,
     attachments: &'a [u8],
     attachment_position: LogPosition,
 }
@@ -155,20 +156,25 @@ impl<'a> EntryReader<'a> {
     /// Opens the entry `data`, which the log holds at `position`.
     pub(super) fn new(data: &'a [u8], position: LogPosition) -> Result<Self> {
         let mut attachments = data;
-        let (epoch, commands) = decode_next::<(Epoch, &[u8])>(&mut attachments)?;
-        let commands = unpack(commands, COMMAND_BYTES_MAX).map_err(|error| FatalError::Corrupt(error.to_string()))?;
+        let (epoch, packed) = decode_next::<(Epoch, &[u8])>(&mut attachments)?;
         let attachment_position = position + (data.len() - attachments.len()) as u64;
-        Ok(Self { epoch, commands, attachments, attachment_position })
+        let packed_commands = LogSlice::new(attachment_position - packed.len() as u64, packed);
+        Ok(Self { epoch, commands: unpack_commands(packed)?, packed_commands, attachments, attachment_position })
     }
 
+    /// Returns where the log holds `payload`, which must come from `commands`.
     pub(super) fn resolve_payload(&self, payload: Payload<'_>) -> Result<Value> {
-        match payload {
-            Payload::Inline(Slice(data)) => Ok(data.into()),
+        Ok(Value::Logged(match payload {
+            Payload::Inline(Slice(data)) => {
+                let Some(length) = NonZeroU32::new(data.len() as u32) else { return Ok(data.into()) };
+                let offset = data.as_ptr().addr() - self.commands.as_ptr().addr();
+                LoggedValue::new(self.packed_commands, Some((offset as u32, length)))
+            }
             Payload::Attached { offset, length } => {
                 let data = self.attachments.get(offset..).and_then(|rest| rest.get(..length));
                 let data = data.ok_or_else(|| FatalError::Corrupt(format!("{payload:?} is outside its entry")))?;
-                Ok(Value::Logged(LogSlice::new(self.attachment_position + offset as u64, data)))
+                LoggedValue::new(LogSlice::new(self.attachment_position + offset as u64, data), None)
             }
-        }
+        }))
     }
 }

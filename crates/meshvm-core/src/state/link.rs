@@ -1,15 +1,15 @@
 //! The links of a custody chain.
 //!
 //! A stop logs a link, not its whole state. A checkpoint link holds the image. A delta link holds the bytes that
-//! the stop changed and names the shard that has the previous link. The launch input is in no link: the home shard
+//! the stop changed and names the previous link. The launch input is in no link: the home shard
 //! has it. So the state at any hop can be rebuilt from replicated data without running bytecode.
 
 use bytes::Bytes;
-use meshvm_protocol::{ShardId, pack, unpack};
+use meshvm_protocol::{pack, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{decode_next, encode_into};
-use crate::token::ChainSize;
+use crate::token::{ChainSize, LinkLocation};
 
 const WORD_BYTES: usize = 8;
 /// Unchanged regions are skipped in blocks of this length.
@@ -26,44 +26,44 @@ const IMAGE_BYTES_MAX: usize = 128 << 20;
 #[derive(Serialize, Deserialize)]
 struct Header {
     /// `None` for a checkpoint.
-    previous_shard: Option<ShardId>,
+    previous: Option<LinkLocation>,
     is_packed: bool,
 }
 
 /// The image from which a stop started, and the end of its chain.
 pub(crate) struct Predecessor<'a> {
-    pub shard: ShardId,
+    pub link: LinkLocation,
     pub image: &'a [u8],
     pub chain: ChainSize,
 }
 
 /// Returns the link that leads to `image`, and the size of the chain with it. `state_bytes` includes the input.
 pub(crate) fn build_link(predecessor: Option<Predecessor<'_>>, image: &[u8], state_bytes: usize) -> (Bytes, ChainSize) {
-    if let Some(Predecessor { shard, image: previous_image, chain }) = predecessor
+    if let Some(Predecessor { link, image: previous_image, chain }) = predecessor
         && chain.delta_count < DELTA_COUNT_MAX
     {
         let delta = encode_delta(previous_image, image);
         let delta_bytes = chain.delta_bytes as usize + delta.len();
         if delta.len() < image.len() && delta_bytes <= state_bytes.max(DELTA_ALLOWANCE_BYTES) {
             let chain = ChainSize { delta_count: chain.delta_count + 1, delta_bytes: delta_bytes as u32 };
-            return (encode_link(Some(shard), &delta), chain);
+            return (encode_link(Some(link), &delta), chain);
         }
     }
     (encode_link(None, image), ChainSize::default())
 }
 
-fn encode_link(previous_shard: Option<ShardId>, data: &[u8]) -> Bytes {
+fn encode_link(previous: Option<LinkLocation>, data: &[u8]) -> Bytes {
     let packed = (data.len() >= PACKED_BYTES_MIN).then(|| pack(data));
     let data = packed.as_deref().unwrap_or(data);
     let mut link = Vec::with_capacity(size_of::<Header>() + data.len());
-    encode_into(&Header { previous_shard, is_packed: packed.is_some() }, &mut link);
+    encode_into(&Header { previous, is_packed: packed.is_some() }, &mut link);
     link.extend_from_slice(data);
     link.into()
 }
 
-/// Returns the shard that has the link before `link`, or `None` if `link` is a checkpoint.
-pub(crate) fn get_previous_shard(mut link: &[u8]) -> Option<ShardId> {
-    decode_next::<Header>(&mut link).ok()?.previous_shard
+/// Returns the location of the link before `link`, or `None` if `link` is a checkpoint.
+pub(crate) fn get_previous_link(mut link: &[u8]) -> Option<LinkLocation> {
+    decode_next::<Header>(&mut link).ok()?.previous
 }
 
 /// Turns the image before `link` into the image after it. Returns `None` if `link` is malformed.
@@ -71,7 +71,7 @@ pub(crate) fn apply_link(mut link: &[u8], image: &mut Vec<u8>) -> Option<()> {
     let header: Header = decode_next(&mut link).ok()?;
     let unpacked = if header.is_packed { Some(unpack(link, IMAGE_BYTES_MAX).ok()?) } else { None };
     let data = unpacked.as_deref().unwrap_or(link);
-    if header.previous_shard.is_some() {
+    if header.previous.is_some() {
         return apply_delta(data, image);
     }
     data.clone_into(image);
@@ -125,8 +125,10 @@ mod tests {
 
     use super::*;
 
+    const PREVIOUS: LinkLocation = LinkLocation { shard: meshvm_protocol::ShardId(3), index: 9 };
+
     fn follow(image: &[u8], chain: ChainSize) -> Option<Predecessor<'_>> {
-        Some(Predecessor { shard: ShardId(3), image, chain })
+        Some(Predecessor { link: PREVIOUS, image, chain })
     }
 
     proptest! {
@@ -150,7 +152,7 @@ mod tests {
         #[test]
         fn arbitrary_link_grows_the_image_by_at_most_its_length(data in vec(0..40u8, 0..64)) {
             let mut image = vec![0; 100];
-            apply_link(&encode_link(Some(ShardId(1)), &data), &mut image);
+            apply_link(&encode_link(Some(PREVIOUS), &data), &mut image);
             prop_assert!(image.len() <= 100 + data.len());
         }
     }
@@ -162,10 +164,10 @@ mod tests {
         after[30_000] = 8;
         let (link, chain) = build_link(follow(&before, ChainSize::default()), &after, after.len());
         assert!(link.len() < 24, "{} bytes", link.len());
-        assert_eq!((get_previous_shard(&link), chain.delta_count), (Some(ShardId(3)), 1));
+        assert_eq!((get_previous_link(&link), chain.delta_count), (Some(PREVIOUS), 1));
 
         let long_chain = ChainSize { delta_count: DELTA_COUNT_MAX, delta_bytes: 0 };
         let (link, chain) = build_link(follow(&before, long_chain), &after, after.len());
-        assert_eq!((get_previous_shard(&link), chain), (None, ChainSize::default()));
+        assert_eq!((get_previous_link(&link), chain), (None, ChainSize::default()));
     }
 }

@@ -6,7 +6,9 @@ use meshvm_vm::{State, Summary, read_summary};
 use serde::{Deserialize, Serialize};
 
 use crate::state::link::{Predecessor, build_link};
-use crate::token::{FencingToken, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
+use crate::token::{
+    FencingToken, LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state,
+};
 
 /// A chain that a checkpoint replaces is collected at once if its links may be this large, or if the program has
 /// made this many stops. Other links wait for the program's result, which costs no message per link.
@@ -37,8 +39,8 @@ pub(crate) struct PreparedStop {
     pub destination: ShardId,
     pub outbound: Transfer,
     pub link: Bytes,
-    /// The link is a checkpoint, and the chain before it is worth collecting at once.
-    pub supersedes_chain: bool,
+    /// If the link is a checkpoint and the chain before it is worth collecting at once, the end of that chain.
+    pub superseded_link: Option<LinkLocation>,
 }
 
 impl PreparedStop {
@@ -64,15 +66,25 @@ impl PreparedStop {
         };
         let state_bytes = measure_state(&state);
         let predecessor =
-            inbound.map(|(token, image)| Predecessor { shard: token.id.source, image, chain: token.transfer.chain });
+            inbound.map(|(token, image)| Predecessor { link: token.get_link(), image, chain: token.transfer.chain });
         let (link, chain) = build_link(predecessor, &state.image, state_bytes);
-        let supersedes_chain = chain.delta_count == 0
-            && inbound.is_some_and(|(_, image)| {
-                image.len() >= EARLY_COLLECTION_BYTES_MIN || stop_index >= EARLY_COLLECTION_STOP_COUNT_MIN
-            });
+        let is_long_program = stop_index >= EARLY_COLLECTION_STOP_COUNT_MIN;
+        let superseded_link = inbound
+            .filter(|(_, image)| {
+                chain.delta_count == 0 && (is_long_program || image.len() >= EARLY_COLLECTION_BYTES_MIN)
+            })
+            .map(|(token, _)| token.get_link());
         let state_hash = hash_state(&state);
-        let outbound =
-            Transfer { program, stop_index, kind, queue, state_hash, state_bytes: state_bytes as u32, chain };
-        (Self { destination, outbound, link, supersedes_chain }, state)
+        let outbound = Transfer {
+            program,
+            stop_index,
+            kind,
+            queue,
+            state_hash,
+            state_bytes: state_bytes as u32,
+            chain,
+            link_index: 0,
+        };
+        (Self { destination, outbound, link, superseded_link }, state)
     }
 }

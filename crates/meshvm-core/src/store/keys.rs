@@ -10,7 +10,7 @@ pub(crate) type Key = SmallVec<[u8; 32]>;
 enum Space {
     /// Partition length, partition, key: the record's document.
     Record = 1,
-    /// Home, serial, stop index: a link of a custody chain.
+    /// Entry index, home, serial: a link of a custody chain.
     Link,
     /// Serial: the packed input of an unfinished program.
     LaunchInput,
@@ -67,30 +67,31 @@ pub(crate) fn split_record(key: &[u8]) -> Option<(&str, &str)> {
     Some((str::from_utf8(partition).ok()?, str::from_utf8(key).ok()?))
 }
 
-/// Names the link that one stop of one program committed.
+/// Names a link within its shard. New links have the highest keys, so adding one touches little memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct LinkId {
+    /// The log entry that committed the stop. It has no other stop of the same program.
+    pub index: u64,
     pub home: ShardId,
     pub serial: u64,
-    pub stop_index: u32,
 }
 
-pub(crate) fn links_of_home(home: ShardId) -> Key {
-    join(Space::Link, &[&home.0.to_be_bytes()])
+pub(crate) fn all_links() -> Key {
+    join(Space::Link, &[])
 }
 
 pub(crate) fn link(id: LinkId) -> Key {
-    join(Space::Link, &[&id.home.0.to_be_bytes(), &id.serial.to_be_bytes(), &id.stop_index.to_be_bytes()])
+    join(Space::Link, &[&id.index.to_be_bytes(), &id.home.0.to_be_bytes(), &id.serial.to_be_bytes()])
 }
 
 /// Inverts [`link`].
 pub(crate) fn split_link(key: &[u8]) -> Option<LinkId> {
-    let (home, rest) = key.get(1..)?.split_first_chunk()?;
-    let (serial, stop_index) = rest.split_first_chunk()?;
+    let (index, rest) = key.get(1..)?.split_first_chunk()?;
+    let (home, serial) = rest.split_first_chunk()?;
     Some(LinkId {
+        index: u64::from_be_bytes(*index),
         home: ShardId(u32::from_be_bytes(*home)),
-        serial: u64::from_be_bytes(*serial),
-        stop_index: u32::from_be_bytes(stop_index.try_into().ok()?),
+        serial: u64::from_be_bytes(serial.try_into().ok()?),
     })
 }
 

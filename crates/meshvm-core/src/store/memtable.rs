@@ -4,80 +4,11 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
-use bytes::Bytes;
-use twox_hash::XxHash3_64;
-
-use super::Key;
-use crate::error::{FatalError, Result};
-use crate::io::{LogPosition, LogReader};
+use super::{Key, LoggedValue, Value, ValueRef};
+use crate::io::LogPosition;
 
 /// The memory that a key takes beyond its bytes and its value's: the tree slot, its slack and the allocator's.
 const SLOT_OVERHEAD_BYTES: usize = 96;
-
-/// A checksummed byte range of the write-ahead log.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LogSlice {
-    pub position: LogPosition,
-    length: u32,
-    checksum: u32,
-}
-
-impl LogSlice {
-    /// Describes `data`, which the log holds at `position`.
-    pub(crate) fn new(position: LogPosition, data: &[u8]) -> Self {
-        Self { position, length: data.len() as u32, checksum: XxHash3_64::oneshot(data) as u32 }
-    }
-
-    pub(crate) fn len(self) -> usize {
-        self.length as usize
-    }
-
-    pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
-        let data = log.read(self.position, self.len())?;
-        if XxHash3_64::oneshot(&data) as u32 != self.checksum {
-            let Self { position, length, .. } = self;
-            return Err(FatalError::Corrupt(format!(
-                "the {length} bytes at log position {position} fail their checksum"
-            )));
-        }
-        Ok(data)
-    }
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum Value {
-    Inline(Box<[u8]>),
-    Logged(LogSlice),
-}
-
-impl From<&[u8]> for Value {
-    fn from(data: &[u8]) -> Self {
-        Self::Inline(data.into())
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum ValueRef<'a> {
-    Inline(&'a [u8]),
-    Logged(LogSlice),
-}
-
-impl<'a> ValueRef<'a> {
-    pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
-        match self {
-            Self::Inline(data) => Ok(Bytes::copy_from_slice(data)),
-            Self::Logged(slice) => slice.read(log),
-        }
-    }
-
-    /// For the key spaces whose values are never left in the log.
-    pub(crate) fn expect_inline(self) -> &'a [u8] {
-        match self {
-            Self::Inline(data) => data,
-            Self::Logged(slice) => unreachable!("expected an inline value, found {slice:?}"),
-        }
-    }
-}
 
 #[derive(Clone, Debug)]
 struct Slot {
@@ -140,7 +71,7 @@ impl Memtable {
     }
 
     fn set_slot(&mut self, key: Key, slot: Slot) {
-        if let Some(Value::Logged(slice)) = &slot.value {
+        if let Some(Value::Logged(LoggedValue { slice, .. })) = &slot.value {
             self.first_log_position = Some(self.first_log_position.map_or(slice.position, |p| p.min(slice.position)));
         }
         let key_length = key.len();

@@ -1,0 +1,113 @@
+//! Values of a table, which are in memory or still in the write-ahead log.
+
+use std::num::NonZeroU32;
+
+use bytes::Bytes;
+use meshvm_protocol::unpack;
+use twox_hash::XxHash3_64;
+
+use crate::error::{FatalError, Result};
+use crate::io::{LogPosition, LogReader};
+
+/// Far above the largest batch of commands that a leader builds.
+const COMMAND_BYTES_MAX: usize = 1 << 30;
+
+/// A checksummed byte range of the write-ahead log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LogSlice {
+    pub position: LogPosition,
+    length: u32,
+    checksum: u32,
+}
+
+impl LogSlice {
+    /// Describes `data`, which the log holds at `position`.
+    pub(crate) fn new(position: LogPosition, data: &[u8]) -> Self {
+        Self { position, length: data.len() as u32, checksum: XxHash3_64::oneshot(data) as u32 }
+    }
+
+    pub(crate) fn len(self) -> usize {
+        self.length as usize
+    }
+
+    pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
+        let data = log.read(self.position, self.len())?;
+        if XxHash3_64::oneshot(&data) as u32 != self.checksum {
+            let Self { position, length, .. } = self;
+            return Err(FatalError::Corrupt(format!(
+                "the {length} bytes at log position {position} fail their checksum"
+            )));
+        }
+        Ok(data)
+    }
+}
+
+/// A value that is still in the write-ahead log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LoggedValue {
+    pub slice: LogSlice,
+    /// If the slice holds the packed commands of an entry, the offset and length of the value within them.
+    part: Option<(u32, NonZeroU32)>,
+}
+
+/// The commands that the last read unpacked. Neighbouring keys often share them.
+#[derive(Default)]
+pub(crate) struct UnpackedCommands(Option<(LogPosition, Bytes)>);
+
+impl LoggedValue {
+    pub(crate) fn new(slice: LogSlice, part: Option<(u32, NonZeroU32)>) -> Self {
+        Self { slice, part }
+    }
+
+    pub(crate) fn read(self, log: &dyn LogReader, cache: &mut UnpackedCommands) -> Result<Bytes> {
+        let Some((offset, length)) = self.part else { return self.slice.read(log) };
+        let commands = match &mut cache.0 {
+            Some((position, commands)) if *position == self.slice.position => commands,
+            stale => &mut stale.insert((self.slice.position, unpack_commands(&self.slice.read(log)?)?)).1,
+        };
+        Ok(Bytes::copy_from_slice(&commands[offset as usize..][..length.get() as usize]))
+    }
+}
+
+pub(crate) fn unpack_commands(packed: &[u8]) -> Result<Bytes> {
+    unpack(packed, COMMAND_BYTES_MAX).map_err(|error| FatalError::Corrupt(error.to_string()))
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Value {
+    Inline(Box<[u8]>),
+    Logged(LoggedValue),
+}
+
+impl From<&[u8]> for Value {
+    fn from(data: &[u8]) -> Self {
+        Self::Inline(data.into())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum ValueRef<'a> {
+    Inline(&'a [u8]),
+    Logged(LoggedValue),
+}
+
+impl<'a> ValueRef<'a> {
+    pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
+        self.read_cached(log, &mut UnpackedCommands::default())
+    }
+
+    pub(crate) fn read_cached(self, log: &dyn LogReader, cache: &mut UnpackedCommands) -> Result<Bytes> {
+        match self {
+            Self::Inline(data) => Ok(Bytes::copy_from_slice(data)),
+            Self::Logged(value) => value.read(log, cache),
+        }
+    }
+
+    /// For the key spaces whose values are never left in the log.
+    pub(crate) fn expect_inline(self) -> &'a [u8] {
+        match self {
+            Self::Inline(data) => data,
+            Self::Logged(slice) => unreachable!("expected an inline value, found {slice:?}"),
+        }
+    }
+}
