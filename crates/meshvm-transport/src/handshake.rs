@@ -208,6 +208,11 @@ async fn discard_input(mut read_half: ReadHalf) {
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // Loopback has no link to congest, and a default of BBR would pace it with timers (journal/transport.md).
+    #[cfg(target_os = "linux")]
+    if socket.peer_addr()?.ip().is_loopback() {
+        let _ = SockRef::from(socket).set_tcp_congestion(b"reno");
+    }
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL / 4);
     SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
