@@ -2,7 +2,6 @@
 //! Each figure is the least of several runs.
 
 #[path = "../tests/vm/support.rs"]
-#[expect(dead_code, reason = "the tests use the rest")]
 mod support;
 
 use std::io::Write;

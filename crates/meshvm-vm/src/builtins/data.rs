@@ -7,7 +7,7 @@ use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
 use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX};
 use crate::library;
-use crate::limits::{OUTPUT_BYTES_MAX, STOP_WRITE_BYTES_MAX};
+use crate::limits::{OUTPUT_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
 use crate::value::{Kind, Span, Value};
 
@@ -62,6 +62,7 @@ impl Stop {
     }
 
     fn count_writes(&mut self, write_count: usize, byte_count: usize) -> Result<()> {
+        let byte_count = byte_count + write_count * WRITE_OVERHEAD_BYTES;
         self.check_written_bytes(byte_count)?;
         self.written_bytes += byte_count;
         self.write_count = self.write_count.saturating_add(write_count as u64);
@@ -190,8 +191,7 @@ fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[record
 fn delete_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[key, ..]: &Arguments) -> Result<Value> {
     stop.begin_access(heap)?;
     let key = get_key(heap, "key", key)?;
-    // An empty key counts as one byte, so that the limit bounds the number of writes too.
-    stop.count_writes(1, key.len().max(1))?;
+    stop.count_writes(1, key.len())?;
     host.delete(key);
     Ok(Value::NONE)
 }

@@ -318,6 +318,7 @@ impl Interpreter {
                         if callee.register_count <= SMALL_FRAME_LENGTH - FRAME_HEADER_LENGTH {
                             slots[..SMALL_FRAME_LENGTH].fill(Value::UNBOUND);
                         } else {
+                            call_heap!(heap.charge(callee.register_count / 4));
                             slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
                         }
                         copy_values(

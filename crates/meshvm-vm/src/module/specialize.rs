@@ -196,7 +196,9 @@ impl Specializer<'_> {
                 let operation = self.build(Opcode::ForNext, destination, Register(iterator), UNUSED)?;
                 Some(Operation { next: (address + 1).try_into().ok()?, ..operation })
             }
-            Instruction::Unpack { targets, source, starred: None } if targets.to_range().end <= 256 => {
+            Instruction::Unpack { targets, source, starred: None }
+                if targets.to_range().end <= 256 && targets.count <= 16 =>
+            {
                 with_target(self.build(Opcode::Unpack, targets.first, source, UNUSED), targets.count)
             }
             Instruction::GetItem { destination, object, key } => self.build(Opcode::GetItem, destination, object, key),

@@ -6,7 +6,7 @@ use twox_hash::XxHash3_64;
 
 use super::{Number, are_bytes_equal, is_set_like};
 use crate::bytecode::CompareOperator;
-use crate::fault::{Result, exception};
+use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::extension;
 use crate::limits::NESTING_MAX;
@@ -98,6 +98,7 @@ impl Heap {
         }
         match (left.kind(), right.kind()) {
             (Kind::Extension, _) | (_, Kind::Extension) => extension::is_equal(self, left, right),
+            (Kind::DictValues, _) if left == right => Err(unsupported!("dict.values() has no equality; compare lists")),
             _ if left == right => Ok(true),
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => self.is_text_equal(left, right),
             (Kind::List, Kind::List) | (Kind::Tuple, Kind::Tuple) | (Kind::BoundMethod, Kind::BoundMethod) => {

@@ -2,7 +2,7 @@
 //!
 //! A set is a dict whose values are zero. A removed entry has an unbound key until the next resize.
 
-use crate::fault::{Result, new_corruption_error};
+use crate::fault::{Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::value::{Block, Kind, Value};
 
@@ -13,6 +13,7 @@ const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 /// The width of each of the two counts, and of the entry number in a bucket. A bucket's other 8 bits are hash bits.
 const COUNT_BITS: u32 = 24;
 const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
+const MODIFICATION_COUNT_MASK: usize = (1 << 14) - 1;
 const BUCKET_BYTES: usize = 4;
 const FIELD_SEARCH_GAS: usize = 6;
 
@@ -59,8 +60,12 @@ impl Heap {
         Ok(Table { length: counts & COUNT_MASK, used_count: counts >> COUNT_BITS, entries, index })
     }
 
+    /// Also increments the wrapping modification count, which is in the bits above the two counts.
     fn set_counts(&mut self, dict: Value, length: usize, used_count: usize) -> Result<()> {
-        self.store_field(dict, COUNTS_FIELD, Value::from_usize(used_count << COUNT_BITS | length))
+        let previous = self.read_fields::<1>(dict)?[COUNTS_FIELD].to_small_int().unwrap_or_default() as usize;
+        let modification_count = ((previous >> (2 * COUNT_BITS)) + 1) & MODIFICATION_COUNT_MASK;
+        let counts = (modification_count << COUNT_BITS | used_count) << COUNT_BITS | length;
+        self.store_field(dict, COUNTS_FIELD, Value::from_usize(counts))
     }
 
     pub(crate) fn get_dict_length(&self, dict: Value) -> Result<usize> {
@@ -71,6 +76,19 @@ impl Heap {
     pub(crate) fn get_dict_version(&mut self, dict: Value) -> Result<Value> {
         self.get_table(dict)?;
         Ok(self.read_fields::<1>(dict)?[COUNTS_FIELD])
+    }
+
+    /// Fails if a key was added or removed since `version`.
+    pub(super) fn check_dict_version(&mut self, dict: Value, version: Value) -> Result<()> {
+        if self.get_dict_version(dict)? == version {
+            return Ok(());
+        }
+        let name = if dict.has_tag(Kind::Set) { "Set" } else { "dictionary" };
+        if self.get_dict_length(dict)? == version.to_usize() & COUNT_MASK {
+            // What CPython does then depends on when it resizes its table.
+            return Err(unsupported!("{name} keys changed during iteration; iterate over a copy"));
+        }
+        Err(exception!(RuntimeError, "{name} changed size during iteration"))
     }
 
     /// Alternating keys and values, including those of removed entries. The block is within the heap.
@@ -257,7 +275,10 @@ impl Heap {
     /// Gives `destination` the entries of `source`, which must not be used afterwards.
     pub(crate) fn move_table(&mut self, source: Value, destination: Value) -> Result<()> {
         self.discard_entries(destination)?;
-        self.copy_block(Block { length: 3, ..source.to_block() }, destination.to_block().offset)
+        let table = self.get_table(source)?;
+        self.store_field(destination, ENTRIES_FIELD, Value::from_block(Kind::Storage, table.entries))?;
+        self.store_field(destination, INDEX_FIELD, table.index)?;
+        self.set_counts(destination, table.length, table.used_count)
     }
 
     /// Removes `key`, and returns its value.

@@ -224,10 +224,7 @@ impl Heap {
         version: Value,
         is_reversed: bool,
     ) -> Result<Option<(Value, usize)>> {
-        if self.get_dict_version(table)? != version {
-            let name = if table.has_tag(Kind::Set) { "Set" } else { "dictionary" };
-            return Err(exception!(RuntimeError, "{name} changed size during iteration"));
-        }
+        self.check_dict_version(table, version)?;
         let entries = self.get_entry_block(table)?;
         loop {
             self.charge(1)?;

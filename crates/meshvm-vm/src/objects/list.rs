@@ -35,12 +35,14 @@ impl Heap {
         let length: usize = parts.iter().map(|part| part.length).sum();
         let items = self.allocate(length.saturating_mul(repeat_count))?;
         let mut end = items.offset;
+        for part in parts.iter().filter(|_| repeat_count > 0) {
+            self.copy_block(*part, end)?;
+            end += part.length;
+        }
         while end < items.offset + items.length {
-            for part in parts {
-                self.charge(1)?;
-                self.copy_block(*part, end)?;
-                end += part.length;
-            }
+            let length = (end - items.offset).min(items.offset + items.length - end);
+            self.copy_block(Block { offset: items.offset, length }, end)?;
+            end += length;
         }
         self.new_sequence(kind, items)
     }

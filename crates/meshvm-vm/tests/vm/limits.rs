@@ -207,3 +207,16 @@ fn uncaught_exception_has_a_traceback() {
     let frames: Vec<_> = error.traceback.iter().map(|frame| (frame.function.as_str(), frame.line)).collect();
     assert_eq!((error.type_name.as_str(), frames), ("ZeroDivisionError", vec![("main", 7), ("divide", 3)]));
 }
+
+#[test]
+fn replacing_keys_during_iteration_is_an_error_that_is_not_caught() {
+    let body = "
+        table = {'a': 1, 'b': 2, 'c': 3}
+        try:
+            for key in table:
+                table[key * 2] = table.pop(key)
+        except Exception:
+            return 'caught'
+    ";
+    assert_starts_with(&evaluate(body), "UnsupportedError: dictionary keys changed during iteration");
+}
