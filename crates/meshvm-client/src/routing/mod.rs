@@ -1,5 +1,6 @@
 //! Sends each request to the leader of its shard, and repeats it until a leader answers.
 
+mod discovery;
 mod link;
 
 use std::collections::BTreeMap;
@@ -7,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::{select_all, select_ok};
+use futures_util::future::select_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
     ClusterMap, NodeId, NodeStatus, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest,
@@ -15,6 +16,7 @@ use meshvm_protocol::{
 use meshvm_transport::Credentials;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::discovery::discover_cluster;
 use self::link::{Link, PROBE_INTERVAL};
 use crate::{ClientError, Result};
 
@@ -30,8 +32,6 @@ const BACKOFF_MAX: Duration = Duration::from_millis(50);
 /// Each repetition of a refused batch sends all its bytes again.
 const BUSY_BACKOFF_MAX: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The delay between the first requests to consecutive seed addresses.
-const SEED_STAGGER: Duration = Duration::from_millis(50);
 /// The number of concurrent requests of an operation on every shard.
 const BROADCAST_CONCURRENCY: usize = 256;
 
@@ -108,29 +108,7 @@ pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result
 impl Client {
     /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
-        if addresses.is_empty() {
-            return Err(ClientError::InvalidArgument("no cluster address was given".to_owned()));
-        }
-        let causes = Mutex::new(Vec::new());
-        let queries = addresses.iter().zip(0..).map(|(address, index)| {
-            let (link, causes) = (Link::new(address, &options.credentials), &causes);
-            Box::pin(async move {
-                if index > 0 {
-                    sleep(SEED_STAGGER * index.min(10)).await;
-                }
-                let cause = match link.send_within(&Request::GetClusterMap, options.connect_timeout).await {
-                    Ok(Response::ClusterMap(map)) => return Ok(map),
-                    Ok(Response::Error(error)) => error.to_string(),
-                    Ok(_) => "the response is not a cluster map".to_owned(),
-                    Err(cause) => cause,
-                };
-                causes.lock().unwrap().push(format!("{address}: {cause}"));
-                Err(())
-            })
-        });
-        let map = select_ok(queries).await.map(|(map, _)| map);
-        let map = map.map_err(|()| ClientError::Unreachable { causes: causes.lock().unwrap().join("; ") })?;
-
+        let map = discover_cluster(addresses, &options).await?;
         let nodes = map.members.iter().map(|(&node, member)| {
             let create_link = || Link::new(&member.address, &options.credentials);
             (node, NodeLinks { control: create_link(), data: create_link() })

@@ -48,10 +48,11 @@ impl MockCluster {
         for _ in 0..3 {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
+        let cluster_id = ClusterId(listeners[0].local_addr().unwrap().port().into());
         let addresses = listeners.iter().map(|listener| listener.local_addr().unwrap().to_string());
         let members = addresses.map(|address| Member { address, failure_domain: String::new() }).collect();
         let state = Arc::new(Mutex::new(State { leader: Some(NodeId(1)), epoch: 1, ..State::default() }));
-        let cluster = Self { map: ClusterMap::new(ClusterId(1), members, Some(5)).unwrap(), state };
+        let cluster = Self { map: ClusterMap::new(cluster_id, members, Some(5)).unwrap(), state };
         for (listener, node) in listeners.into_iter().zip((1..).map(NodeId)) {
             let cluster = cluster.clone();
             tokio::spawn(async move {
@@ -76,7 +77,7 @@ impl MockCluster {
     }
 
     async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
-        let identity = ServerIdentity { cluster_id: ClusterId(1), node, credentials: None };
+        let identity = ServerIdentity { cluster_id: self.map.cluster_id, node, credentials: None };
         let Accepted::Frames(_, mut reader, mut writer) = accept(socket, &identity).await? else { return Ok(()) };
         let (sender, mut responses) = mpsc::unbounded_channel();
         loop {

@@ -87,3 +87,22 @@ async fn connect_needs_only_one_address_that_answers() {
     let outcome = Client::connect(addresses, options).await;
     assert!(matches!(outcome, Err(ClientError::Unreachable { causes }) if causes.contains(&addresses[0])));
 }
+
+#[tokio::test]
+async fn addresses_of_different_clusters_are_refused() {
+    let (cluster, other_cluster) = (MockCluster::start().await, MockCluster::start().await);
+    let (own, other) = (cluster.get_addresses(), other_cluster.get_addresses());
+    let options = ClientOptions { connect_timeout: Duration::from_secs(2), ..Default::default() };
+    let connect = async |addresses: &[&String]| {
+        let addresses: Vec<_> = addresses.iter().copied().cloned().collect();
+        Client::connect(&addresses, options.clone()).await.map(drop).map_err(|error| error.to_string())
+    };
+    assert!(connect(&[&other[0], &own[0]]).await.unwrap_err().contains("different clusters"));
+
+    // A silent address is tolerated unless such addresses are the majority.
+    cluster.lock_state().paused_node = Some(NodeId(1));
+    let (minority, majority) = ([&other[0], &own[0]], [&other[0], &own[0], &own[0]]);
+    let (minority, majority) = tokio::join!(connect(&minority), connect(&majority));
+    assert_eq!(minority, Ok(()));
+    assert!(majority.unwrap_err().contains("different clusters"));
+}

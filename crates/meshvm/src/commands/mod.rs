@@ -64,7 +64,9 @@ impl Command {
 
 /// Runs `future` on a multi-threaded runtime that ends with it.
 pub(crate) fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    // Parsing has its own threads, so more workers only lengthen the start (journal/client-launch-path.md).
+    let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     let output = runtime.block_on(future);
     // A blocking read of stdin must not delay the exit.
     runtime.shutdown_background();

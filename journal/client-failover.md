@@ -1,0 +1,26 @@
+# The client through failovers and crashes
+
+## Finding a new leader
+
+A paused leader keeps its socket open and answers nothing, exactly like a leader with a slow disk. A short timeout would
+resend megabytes to a disk that is already behind, and a long one would stall the job.
+
+After 150 ms (350 ms for a long poll) a request keeps waiting while the two other replicas are asked for their status,
+at most 20 times a second per node and on a separate connection. It moves only to a replica that itself claims to lead
+in the highest epoch seen. Following a follower's hint was rejected on paper: a stale hint would abandon a healthy
+request.
+
+Measured on 3 nodes with 1,500 launches a second, pausing one node for the rest of the run (load average about 50): the
+most delayed result was 0.49, 0.49, 0.50, 0.51, 0.58 and 0.69 s late in six runs, election included. With a scripted
+commit delay of 1.2 s, a launch is sent once.
+
+## Recognizing an interrupted job
+
+Without `--job-id`, a repeated `run` must resume a dead client's job but not join a live one. The first version dropped a
+candidate as soon as its catalog record changed. Review found that a heartbeat which is in flight when the client is
+killed can commit after the new client's first read, so the dead job looked alive and every program ran twice. A job now
+needs two heartbeats within 15 polls to count as alive, and heartbeats come every 300 ms instead of 400 ms. Polls are
+counted instead of time, because no heartbeat can commit while the metadata shard is down.
+
+The remaining ambiguity is inherent: a client that is suspended for over a second looks dead, and one that is killed
+between releasing its job and exiting looks finished. `--job-id` has neither problem.

@@ -1,0 +1,49 @@
+# The client's launch path
+
+## Problem
+
+The main job reads 1.7 GB of JSON Lines (50,000 lines) on the cores that the cluster needs. A program's home shard
+depends on the job number, and without `--job-id` the job is found by a hash of all inputs, so no launch can precede a
+full read of the file. A bad line in the middle should not leave half a job running either.
+
+## Design: two parallel passes
+
+Pass 1 parses, checks ids and hashes. Pass 2 reads again, compresses and launches. Up to 16 threads `pread` chunks of
+512 KiB into reused buffers, and the consumer takes the chunks in file order. Each home shard has a task with two
+batches in flight; a batch is whatever queued meanwhile, so the first ones are small and need no timer. One semaphore
+bounds the unacknowledged bytes.
+
+Not built: keeping pass 1's launches in memory (unbounded, and compression would delay the first launch), and launching
+during the only pass (needs a job id, and a bad line leaves a partial job).
+
+## Measurements
+
+32 cores shared with builds and other clusters, file in the page cache. "Null cluster" is a server of 16 nodes and 64
+shards that acknowledges at once and returns a result of about 1 KB.
+
+| Step, null cluster, load average 20, system allocator | Wall | CPU |
+|---|---|---|
+| Pass 1 alone (4 runs) | 70 to 101 ms; 522 ms in a first run | 0.7 s; 2.4 s |
+| Both passes, all launches and results (2 runs) | 0.40 s, 0.62 s | 5.9 s, 6.5 s; 125 MB peak RSS in a third run |
+| Import of 1.6 million records, 403 MB | 0.66 s | 8.1 s |
+
+Pass 1 is about 3% of a 3 s job, so validation before launch is not optional. In the profile, zstd's histogram and
+Huffman coding take about 38% of the client's CPU, the kernel's copies 7%, and JSON string scanning 4%. What is left to
+gain is in the compression of inputs.
+
+| `meshvm run`, null cluster, load average 70, mimalloc | 50,000 programs: wall (3 alternating runs) | Peak RSS | One program (mean of 30) |
+|---|---|---|---|
+| 32 runtime workers | 3.46, 2.34, 2.55 s | 304 to 322 MB | 41 ms |
+| 32 workers, no huge pages | 2.54, 2.36, 2.69 s | 172 to 194 MB | 40 ms |
+| 8 workers (chosen) | 2.20, 1.79, 2.20 s | 279 to 303 MB | 24 ms |
+| 8 workers, no huge pages | 2.30, 2.46, 2.49 s | 160 to 163 MB | 25 ms |
+
+`meshvm --version` took 19 ms under a similar load. On a real cluster, page clearing was 15% of the client's profile
+(load average 100, 12 s of CPU, 499 MB). The guess that mimalloc's huge pages cost time was not confirmed: turning them
+off saves memory, multiplies the page faults by about eight and gains no CPU time.
+
+## Polling for results
+
+One long poll per shard would cost one request per result in a large job. A shard's task therefore sleeps 100 µs for
+each shard that is being polled, which aims at 10,000 requests a second in all. The sleep shrinks with the number of
+unfinished programs and is zero for fewer than 40. The alternative without pacing was not measured.
