@@ -37,17 +37,26 @@ def plant(path: str, old: str, new: str) -> Bug:
 
 BUGS = {
     "no-deduplication": plant("state/mod.rs", "sequences.insert(id.sequence..id.sequence + 1);", ""),
-    "no-epoch-check": plant(
-        "replication/group.rs",
-        "let kind = message.kind;",
-        """let (kind, mut message) = (message.kind, message);
-        if kind == RaftKind::Append && message.epoch < self.epoch() && self.is_follower() {
-            let reply = (message.epoch.0, self.raw.raft.msgs.len());
-            message.epoch = self.epoch();
-            self.raw.step(message.into_raft(sender, context.node)).ok();
-            self.raw.raft.msgs[reply.1..].iter_mut().for_each(|message| message.term = reply.0);
-            return;
-        }""",
+    # A deposed leader carries on, and followers take its entries.
+    "no-epoch-check": Bug(
+        (
+            Edit("replication/group.rs", "if epoch > self.epoch() {", "if epoch > self.epoch() && !self.is_leader() {"),
+            Edit(
+                "replication/group.rs",
+                "let kind = message.kind;",
+                """let (kind, epoch, mut message) = (message.kind, message.epoch, message);
+                if self.is_leader() && epoch > self.epoch() && self.raw.raft.lead_transferee.is_none() {
+                    return;
+                }
+                if kind == RaftKind::Append && epoch < self.epoch() && self.is_follower() {
+                    let first_reply = self.raw.raft.msgs.len();
+                    message.epoch = self.epoch();
+                    self.raw.step(message.into_raft(sender, context.node)).ok();
+                    self.raw.raft.msgs[first_reply..].iter_mut().for_each(|reply| reply.term = epoch.0);
+                    return;
+                }""",
+            ),
+        )
     ),
     "offer-before-commit": Bug(
         (
