@@ -32,6 +32,8 @@ pub(super) struct Election {
     /// The last epoch in which this replica was seen as a candidate or as the leader.
     observed_role: Option<(Epoch, StateRole)>,
     failed_campaign_count: u32,
+    /// The epoch in which this replica has waited for a pre-candidate, since it last heard from a leader.
+    deferred_epoch: Option<Epoch>,
     next_handover: Timestamp,
     handover_deadline: Option<Timestamp>,
 }
@@ -41,6 +43,7 @@ impl Election {
         self.last_leader_contact = Some(now);
         self.next_campaign = now;
         self.failed_campaign_count = 0;
+        self.deferred_epoch = None;
     }
 }
 
@@ -91,6 +94,11 @@ impl Group {
 
     /// Gives a candidate that this replica has supported the time to win.
     pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
+        // Only once, because a pre-candidate that cannot receive asks for ever.
+        let epoch = self.epoch();
+        if kind == RaftKind::PreVote && self.election.deferred_epoch.replace(epoch) == Some(epoch) {
+            return;
+        }
         let timeout = context.liveness.get_timeout();
         let delay = if kind == RaftKind::Vote { 2 * timeout } else { timeout / 2 };
         self.election.next_campaign = self.election.next_campaign.max(context.now + delay);
