@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
 use crate::leader::{CopyVersion, FetchedStop};
-use crate::memory::Reservation;
+use crate::memory::{Pool, Reservation};
 use crate::message::{CustodyMessage, FetchMessage};
 use crate::planner::FetchOutcome;
 use crate::state::{decode_writes, encode_writes};
@@ -24,7 +24,7 @@ use crate::stop::{PreparedStop, RunningStop};
 use crate::store::TableReader;
 use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
 
-/// After this, the custodian is on its own.
+/// After this, the custodian is on its own, unless the state only waits for room at its destination.
 const HOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A committed transfer whose state this node has, and that the planner has chosen to fetch for.
@@ -83,12 +83,20 @@ impl Delegate {
         let partition = read_summary(&state.image).map(|summary| summary.partition.to_owned()).unwrap_or_default();
         context.counters.fetches_started += 1;
         context.send_to_leader(destination, CustodyMessage::FetchRequest { token, partition, bytes_max });
-        self.hold(destination, token, state, Phase::Fetching, context);
+        self.hold(destination, token, state, Phase::Fetching, &context.memory.delegated_states, context.now);
     }
 
-    fn hold(&mut self, destination: ShardId, token: FencingToken, state: State, phase: Phase, context: &Context) {
-        let reservation = context.memory.delegated_states.reserve(size_of::<Holding>() + measure_state(&state));
-        let holding = Holding { token, state, phase, deadline: context.now + HOLDING_TIMEOUT, reservation };
+    fn hold(
+        &mut self,
+        destination: ShardId,
+        token: FencingToken,
+        state: State,
+        phase: Phase,
+        pool: &Pool,
+        now: Timestamp,
+    ) {
+        let reservation = pool.reserve(size_of::<Holding>() + measure_state(&state));
+        let holding = Holding { token, state, phase, deadline: now + HOLDING_TIMEOUT, reservation };
         self.holdings.insert((destination, token.id), holding);
     }
 
@@ -118,10 +126,9 @@ impl Delegate {
             }
             _ => false,
         };
-        if must_move {
+        if must_move && let Some(Holding { token, state, .. }) = self.holdings.remove(&(shard, id)) {
             record_outcome(job, FetchOutcome::Moved, context);
-            holding.phase = Phase::Offered;
-            context.offer(shard, holding.token, &holding.state);
+            self.move_state(shard, token, state, context);
         }
         Ok(())
     }
@@ -130,8 +137,15 @@ impl Delegate {
         if let Some(bytes_max) = plan_fetch(destination, &token, context) {
             return self.begin_fetch(FetchPlan { destination, token, state, bytes_max }, context);
         }
-        context.offer(destination, token, &state);
-        self.hold(destination, token, state, Phase::Offered, context);
+        self.move_state(destination, token, state, context);
+    }
+
+    fn move_state(&mut self, destination: ShardId, token: FencingToken, state: State, context: &mut Context) {
+        let has_sent_state = context.offer(destination, token, &state);
+        let pool = if has_sent_state { &context.memory.delegated_states } else { &context.memory.waiting_ghosts };
+        if has_sent_state || pool.has_room() {
+            self.hold(destination, token, state, Phase::Offered, pool, context.now);
+        }
     }
 
     /// Sends the state that `destination` has requested, and returns `false` if this delegate does not have it.
@@ -161,8 +175,15 @@ impl Delegate {
         self.holdings.remove(&(destination, id));
     }
 
-    pub(crate) fn expire(&mut self, now: Timestamp) {
-        self.holdings.retain(|_, holding| holding.deadline > now);
+    pub(crate) fn expire(&mut self, context: &Context) {
+        self.holdings.retain(|_, holding| {
+            if matches!(holding.phase, Phase::Offered)
+                && context.congested_queues.contains_key(&holding.token.transfer.queue)
+            {
+                holding.deadline = context.now + HOLDING_TIMEOUT;
+            }
+            holding.deadline > context.now
+        });
     }
 }
 

@@ -49,6 +49,7 @@ pub(crate) enum Body {
     StateRequest {
         destination: ShardId,
         id: TransferId,
+        is_forwarded: bool,
     },
     /// From the leader of `shard` to the delegate that holds the transfer `id`.
     Fetch {

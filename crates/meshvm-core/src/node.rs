@@ -201,11 +201,17 @@ impl Node {
                 let expiry = context.now + CONGESTION_DURATION;
                 context.congested_queues.extend(congested_queues.into_iter().map(|queue| (queue, expiry)));
             }
-            Body::StateRequest { destination, id } => {
-                if !self.delegate.resend_state(destination, id, context)
-                    && let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&id.source)
-                {
-                    leader.handle_state_request(destination, id.sequence, context);
+            Body::StateRequest { destination, id, is_forwarded } => {
+                if self.delegate.resend_state(destination, id, context) {
+                    return Ok(());
+                }
+                match replicas.get_mut(&id.source).and_then(|replica| replica.leader.as_mut()) {
+                    Some(leader) => leader.handle_state_request(destination, id.sequence, context),
+                    // This node is a former delegate or custodian. The receiver is keeping room for the state.
+                    None if !is_forwarded => {
+                        context.route(id.source, Body::StateRequest { destination, id, is_forwarded: true })
+                    }
+                    None => {}
                 }
             }
             Body::Fetch { shard, id, message } => self.delegate.handle_message(shard, id, message, context)?,
@@ -273,7 +279,7 @@ impl Node {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
-            self.delegate.expire(now);
+            self.delegate.expire(context);
             context.routes.age_hop_latency();
         }
         for shard in context.routes.poll_watches(&context.map, now) {

@@ -6,7 +6,6 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId, ShardId};
 use meshvm_vm::State;
@@ -18,8 +17,8 @@ use crate::memory::Reservation;
 use crate::message::Body;
 use crate::token::{FencingToken, ProgramKey, QueueKey, TransferId, measure_state};
 
-/// After this, the room that was set aside for a requested state is released. The custodian will probe again.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// After this many routing timeouts, the room for a requested state is released. The custodian will probe again.
+const REQUEST_TIMEOUT_FACTOR: u32 = 4;
 /// The memory of a queued item beyond its state.
 const ITEM_BYTES: usize = 192;
 
@@ -256,13 +255,13 @@ impl Inbox {
                 if let Some(admission) = self.admissions.get_mut(&id)
                     && let Progress::Waiting { .. } = admission.progress
                 {
-                    let deadline = context.now + REQUEST_TIMEOUT;
+                    let deadline = context.now + context.routes.get_timeout() * REQUEST_TIMEOUT_FACTOR;
                     let reservation = context.memory.requested_states.reserve(ITEM_BYTES + admission.state_bytes);
                     admission.progress = Progress::Requested { deadline, _reservation: reservation };
                     queue.requested_bytes += admission.state_bytes;
                     self.request_deadlines.push_back((deadline, id));
                     context.counters.states_requested += 1;
-                    context.send(admission.holder, Body::StateRequest { destination: shard, id });
+                    context.send(admission.holder, Body::StateRequest { destination: shard, id, is_forwarded: false });
                 }
             }
             if queue.waiting.is_empty() {
