@@ -14,6 +14,7 @@ use crate::batching::{BatchReceiver, PIPELINE_DEPTH, ShardQueues, group_by_shard
 use crate::files::{FileOptions, RowShape, Source};
 use crate::{Client, ClientError, Result};
 
+const CHECKPOINT_RECORDS_PER_NODE: u64 = 5000;
 const RECORD_SHAPE: RowShape<2> = RowShape {
     names: [("partition", PARTITION_BYTES_MAX), ("key", KEY_BYTES_MAX)],
     payload: ("value", RECORD_BYTES_MAX),
@@ -79,6 +80,10 @@ impl Client {
             }
         };
         queues.finish().await?;
+        // Otherwise the next job would begin with full memtables, and pay for this import's checkpoint.
+        if record_count >= CHECKPOINT_RECORDS_PER_NODE * self.map().members.len() as u64 {
+            self.request_checkpoints().await;
+        }
         outcome.map(|()| ImportSummary { record_count, elapsed_seconds: started_at.elapsed().as_secs_f64() })
     }
 }

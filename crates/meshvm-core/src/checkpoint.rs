@@ -7,16 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{Response, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::error::{FatalError, encode};
-use crate::io::{LogPosition, LogReader, StoreView, StoreWrite, Timestamp};
+use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
 use crate::replica::{Durability, Replica};
 use crate::replication::{EntryId, Vote};
 use crate::state::Ledger;
-use crate::store::{Memtable, TableId, UnpackedCommands, ValueRef};
+use crate::store::{Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
 
 pub(crate) const MANIFEST_KEY: &[u8] = b"manifest";
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
@@ -24,6 +24,10 @@ const NEW_ENTRY_COUNT_MAX: usize = 200_000;
 /// A node whose log has stopped growing for this long frees its memtables and log, if they are worth it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_LOG_BYTES_MIN: u64 = 4 << 20;
+/// About twice the memory of one, so that the values that a checkpoint leaves in the log fill half the memtables.
+const MEMTABLE_BYTES_PER_KEPT_VALUE: usize = 240;
+/// A client's request for a checkpoint is ignored while the memtables are below this part of their limit.
+const REQUEST_THRESHOLD_DIVISOR: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -42,6 +46,8 @@ pub(crate) struct SavedReplica {
     pub applied: EntryId,
     pub vote: Option<Vote>,
     pub ledger: Ledger,
+    /// Values that are not in the store, but in the log before `Manifest::log_position`.
+    pub logged_values: Vec<(Key, LoggedValue)>,
 }
 
 /// The changes that bring the store up to one point of the log. It is written on any thread.
@@ -91,13 +97,30 @@ pub(crate) struct Checkpointer {
     phase: Phase,
     /// The replay position of the latest checkpoint.
     log_position: LogPosition,
+    /// The latest checkpoint refers to nothing before this position; 0 if that is unknown.
+    referenced_position: LogPosition,
     retained_entry_count: usize,
+    /// Clients that wait for the checkpoint in progress, and for the next one.
+    current_requests: Vec<RequestId>,
+    next_requests: Vec<RequestId>,
     last_growth: (LogPosition, Timestamp),
 }
 
 impl Checkpointer {
     pub(crate) fn new(log_position: LogPosition, now: Timestamp) -> Self {
-        Self { phase: Phase::Idle, log_position, retained_entry_count: 0, last_growth: (log_position, now) }
+        Self {
+            phase: Phase::Idle,
+            log_position,
+            referenced_position: 0,
+            retained_entry_count: 0,
+            current_requests: Vec::new(),
+            next_requests: Vec::new(),
+            last_growth: (log_position, now),
+        }
+    }
+
+    pub(crate) fn request(&mut self, request: RequestId) {
+        self.next_requests.push(request);
     }
 
     /// Updates the memtable accounting, and returns a checkpoint when one is ready to be written.
@@ -108,9 +131,12 @@ impl Checkpointer {
     ) -> Option<Checkpoint> {
         let tables = replicas.values_mut().flat_map(Replica::iter_tables);
         context.memory.memtable_bytes = tables.map(|table| table.active.memory_bytes()).sum();
-        if matches!(self.phase, Phase::Idle) && self.is_due(replicas, context) {
-            self.log_position = context.log.end();
-            self.phase = Phase::AwaitingSync(Box::new(freeze(replicas, context)), context.log.end());
+        if context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR {
+            self.current_requests.append(&mut self.next_requests);
+        }
+        if matches!(self.phase, Phase::Idle) {
+            self.current_requests.drain(..).for_each(|request| context.respond(request, Response::Done));
+            self.begin_if_due(replicas, context);
         }
         match mem::replace(&mut self.phase, Phase::Writing) {
             Phase::AwaitingSync(checkpoint, position) if position <= context.synced_position => Some(*checkpoint),
@@ -121,18 +147,28 @@ impl Checkpointer {
         }
     }
 
-    fn is_due(&mut self, replicas: &BTreeMap<ShardId, Replica>, context: &Context) -> bool {
+    fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
         let end = context.log.end();
         if end != self.last_growth.0 {
             self.last_growth = (end, context.now);
         }
-        let new_log_bytes = end - self.log_position;
-        let has_garbage = new_log_bytes >= IDLE_LOG_BYTES_MIN || !context.tables.dropped.is_empty();
-        new_log_bytes >= context.config.checkpoint_log_bytes
+        let has_garbage = end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.tables.dropped.is_empty();
+        let is_idle = has_garbage && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
+        let is_due = is_idle
+            || !self.next_requests.is_empty()
+            || end - self.log_position >= context.config.checkpoint_log_bytes
             || context.memory.memtable_bytes >= context.memory.memtable_limit
             || count_entries(replicas) >= self.retained_entry_count + NEW_ENTRY_COUNT_MAX
-            || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint)
-            || (has_garbage && context.now - self.last_growth.1 >= IDLE_TIMEOUT)
+            || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint);
+        if !is_due {
+            return;
+        }
+        let keep_position = if is_idle { end } else { end.saturating_sub(context.config.checkpoint_log_bytes) };
+        let checkpoint = freeze(replicas, keep_position, context);
+        let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
+        (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
+        self.current_requests.append(&mut self.next_requests);
+        self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.log.end());
     }
 
     pub(crate) fn finish(
@@ -145,7 +181,7 @@ impl Checkpointer {
         self.phase = Phase::Idle;
         context.counters.checkpoints_written += 1;
         let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
-        let mut needed_position = self.log_position;
+        let mut needed_position = self.referenced_position;
         for replica in replicas.values_mut() {
             replica.iter_tables().for_each(|table| table.finish_checkpoint(store.clone()));
             if replica.durability == Durability::InCheckpoint {
@@ -169,7 +205,8 @@ fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
     replicas.values().map(|replica| replica.group.entries().len()).sum()
 }
 
-fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) -> Checkpoint {
+/// Short-lived values that the log holds from `keep_position` on are left there.
+fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition, context: &mut Context) -> Checkpoint {
     let mut manifest = Manifest {
         format_version: crate::DISK_FORMAT_VERSION,
         log_position: context.log.end(),
@@ -177,18 +214,23 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) -> C
         ..Manifest::default()
     };
     let mut memtables = Vec::new();
+    let mut keep_count = context.memory.memtable_limit / MEMTABLE_BYTES_PER_KEPT_VALUE;
     for (&id, replica) in replicas {
-        memtables.extend(replica.iter_tables().map(|table| table.begin_checkpoint()));
-        manifest.orphan_tables.extend(replica.snapshots.get_download_table().map(|table| table.id));
+        let shard = &mut replica.shard;
+        let logged_values = shard.table.active.take_logged(keys::short_lived(), keep_position, keep_count);
+        keep_count -= logged_values.len();
+        memtables.push(shard.table.begin_checkpoint(&logged_values));
+        if let Some(table) = replica.snapshots.get_download_table() {
+            memtables.push(table.begin_checkpoint(&[]));
+            manifest.orphan_tables.push(table.id);
+        }
         if replica.durability == Durability::NeedsCheckpoint {
             replica.durability = Durability::InCheckpoint;
         }
-        let (shard, vote) = (&replica.shard, replica.group.begin_checkpoint(context));
-        manifest.replicas.insert(
-            id,
-            SavedReplica { table: shard.table.id, applied: shard.applied, vote, ledger: shard.ledger.clone() },
-        );
+        let (vote, ledger) = (replica.group.begin_checkpoint(context), shard.ledger.clone());
+        manifest
+            .replicas
+            .insert(id, SavedReplica { table: shard.table.id, applied: shard.applied, vote, ledger, logged_values });
     }
-    context.memory.memtable_bytes = 0;
     Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), memtables, manifest }
 }

@@ -150,6 +150,10 @@ impl Node {
         let response = match request {
             Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
+            Request::Checkpoint => {
+                self.checkpointer.request(id);
+                return Ok(());
+            }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
                 Some(replica) => return replica.handle_request(id, request, &mut self.context),
                 None if self.context.has_shard(shard) => {

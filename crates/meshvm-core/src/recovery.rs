@@ -40,8 +40,10 @@ impl Recovery {
         let mut replicas = BTreeMap::new();
         for id in identity.map.all_shards().filter(|&shard| identity.map.get_replicas(shard).contains(&identity.node)) {
             let (table, applied, vote, ledger) = match manifest.replicas.remove(&id) {
-                Some(SavedReplica { table, applied, vote, ledger }) => {
-                    (Table::new(table, tables.store.clone()), applied, vote, ledger)
+                Some(SavedReplica { table, applied, vote, ledger, logged_values }) => {
+                    let mut table = Table::new(table, tables.store.clone());
+                    table.restore_logged(&logged_values);
+                    (table, applied, vote, ledger)
                 }
                 None => (tables.create(), EntryId::default(), None, Ledger::default()),
             };

@@ -19,6 +19,9 @@ pub enum Request {
     GetClusterMap,
     /// Any node answers with its own `NodeStatus`.
     GetNodeStatus,
+    /// Any node moves its memtables to its store, unless they are small, and answers `Done`. This frees memory after
+    /// a bulk load; durability does not depend on it.
+    Checkpoint,
     /// Only the shard's leader answers; other nodes return `NotLeader`.
     Shard(ShardId, ShardRequest),
 }

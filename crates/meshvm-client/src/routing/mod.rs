@@ -31,6 +31,7 @@ const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(50);
 /// Each repetition of a refused batch sends all its bytes again.
 const BUSY_BACKOFF_MAX: Duration = Duration::from_millis(200);
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of concurrent requests of an operation on every shard.
 const BROADCAST_CONCURRENCY: usize = 256;
@@ -120,6 +121,13 @@ impl Client {
             options,
             last_warning_at: Mutex::default(),
         })))
+    }
+
+    /// Asks every node to free its memtables, and waits briefly for that. Failures are ignored, as nothing depends on it.
+    pub(crate) async fn request_checkpoints(&self) {
+        let requests =
+            self.0.nodes.values().map(|links| links.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
+        futures_util::future::join_all(requests).await;
     }
 
     pub fn map(&self) -> &ClusterMap {

@@ -1,5 +1,7 @@
 //! The key layout of a shard's table. Integers are big-endian, so that keys sort by them.
 
+use std::ops::Range;
+
 use meshvm_protocol::{JobNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -74,6 +76,11 @@ pub(crate) struct LinkId {
     pub index: u64,
     pub home: ShardId,
     pub serial: u64,
+}
+
+/// The keys of the links and launch inputs, which live only as long as their programs run.
+pub(crate) fn short_lived() -> Range<Key> {
+    join(Space::Link, &[])..join(Space::ProgramId, &[])
 }
 
 pub(crate) fn all_links() -> Key {

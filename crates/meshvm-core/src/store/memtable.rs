@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use super::{Key, LoggedValue, Value, ValueRef};
 use crate::io::LogPosition;
@@ -68,6 +68,27 @@ impl Memtable {
     /// Moves the writes of `newer` into this memtable.
     pub(crate) fn absorb(&mut self, newer: Self) {
         newer.slots.into_iter().for_each(|(key, slot)| self.set_slot(key, slot));
+    }
+
+    /// Removes and returns at most `count_max` values in `range` that are in no older layer and are in the log at or
+    /// after `first_position`.
+    pub(crate) fn take_logged(
+        &mut self,
+        range: Range<Key>,
+        first_position: LogPosition,
+        count_max: usize,
+    ) -> Vec<(Key, LoggedValue)> {
+        let get_logged = |slot: &Slot| match slot.value {
+            Some(Value::Logged(value)) if slot.is_new && value.slice.position >= first_position => Some(value),
+            _ => None,
+        };
+        let slots = self.slots.extract_if(range, |_, slot| get_logged(slot).is_some()).take(count_max);
+        slots
+            .filter_map(|(key, slot)| {
+                self.bytes -= slot.measure(key.len());
+                Some((key, get_logged(&slot)?))
+            })
+            .collect()
     }
 
     fn set_slot(&mut self, key: Key, slot: Slot) {

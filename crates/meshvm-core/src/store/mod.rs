@@ -1,7 +1,7 @@
 //! A shard's keys and values.
 //!
-//! Writes go to a memtable, which a checkpoint later merges into the driver's store. A link, input or result stays in
-//! the write-ahead log until then, so one that is deleted before the next checkpoint is written to disk only once.
+//! Writes go to a memtable, which a checkpoint later merges into the driver's store. A link or launch input stays in
+//! the write-ahead log until it is old, so that of a program which finishes soon is written to disk only once.
 
 pub(crate) mod keys;
 mod memtable;

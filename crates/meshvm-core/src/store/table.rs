@@ -8,7 +8,7 @@ use std::{io, iter, mem};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Key, Memtable, ValueRef};
+use super::{Key, LoggedValue, Memtable, Value, ValueRef};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreCursor, StoreView};
 
@@ -42,9 +42,16 @@ impl Table {
         Self { id, active: Memtable::default(), frozen: None, store }
     }
 
-    pub(crate) fn begin_checkpoint(&mut self) -> (TableId, Arc<Memtable>) {
+    /// Freezes the active memtable, except for `logged_values`, which were taken from it and stay in the log.
+    pub(crate) fn begin_checkpoint(&mut self, logged_values: &[(Key, LoggedValue)]) -> (TableId, Arc<Memtable>) {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
-        (self.id, self.frozen.insert(Arc::new(mem::take(&mut self.active))).clone())
+        let frozen = self.frozen.insert(Arc::new(mem::take(&mut self.active))).clone();
+        self.restore_logged(logged_values);
+        (self.id, frozen)
+    }
+
+    pub(crate) fn restore_logged(&mut self, logged_values: &[(Key, LoggedValue)]) {
+        logged_values.iter().for_each(|(key, value)| self.active.insert_new(key.clone(), Value::Logged(*value)));
     }
 
     pub(crate) fn finish_checkpoint(&mut self, store: Rc<dyn StoreView>) {

@@ -1,9 +1,11 @@
 //! Values of a table, which are in memory or still in the write-ahead log.
 
+use std::io::ErrorKind;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use meshvm_protocol::unpack;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::error::{FatalError, Result};
@@ -13,7 +15,7 @@ use crate::io::{LogPosition, LogReader};
 const COMMAND_BYTES_MAX: usize = 1 << 30;
 
 /// A checksummed byte range of the write-ahead log.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LogSlice {
     pub position: LogPosition,
     length: u32,
@@ -31,7 +33,10 @@ impl LogSlice {
     }
 
     pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
-        let data = log.read(self.position, self.len())?;
+        let data = log.read(self.position, self.len()).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => FatalError::Corrupt(error.to_string()),
+            _ => error.into(),
+        })?;
         if XxHash3_64::oneshot(&data) as u32 != self.checksum {
             let Self { position, length, .. } = self;
             return Err(FatalError::Corrupt(format!(
@@ -43,7 +48,7 @@ impl LogSlice {
 }
 
 /// A value that is still in the write-ahead log.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LoggedValue {
     pub slice: LogSlice,
     /// If the slice holds the packed commands of an entry, the offset and length of the value within them.
