@@ -77,17 +77,17 @@ pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
 
 pub(super) fn refuse_module(module: &str, range: TextRange) -> Refusal {
     let alternative = match module.split('.').next().unwrap_or(module) {
-        "time" | "datetime" => "programs have no clock: pass the time in the request, as an int or an ISO 8601 string",
+        "time" => "programs have no clock: pass the time in the request, as an int or an ISO 8601 string",
         "random" | "secrets" | "uuid" => "programs have no randomness: pass random values in the request",
         "os" | "sys" | "io" | "pathlib" | "socket" | "subprocess" | "urllib" | "http" | "requests" | "csv" => {
             INPUT_HINT
         }
-        "json" => "the request, the records and the result are converted from and to JSON automatically",
+
         "collections" => "use a dict with `get` or `setdefault` for Counter and defaultdict, and a list for deque",
         "itertools" | "functools" | "operator" => "use a loop, a comprehension or a lambda",
-        "decimal" | "fractions" => "keep amounts as ints of the smallest unit, such as cents",
+        "fractions" => "use `decimal.Decimal`, or ints of the smallest unit, such as cents",
         "dataclasses" | "enum" => RECORD_HINT,
-        "re" => "use str methods such as `split`, `partition`, `startswith` and `isdigit`",
+
         "logging" => "use `print`: its output is part of the program's result",
         _ => &format!("a program is one file, which can import `{}`", list_modules().join("`, `")),
     };

@@ -37,7 +37,14 @@ def test_money_is_exact() -> list[object]:
     total = sum([Decimal("0.10")] * 3 + [Decimal("19.995")])
     assert isinstance(total, Decimal)
     cents = total.quantize(Decimal("0.01"), rounding=ROUND_HALF_UP)
-    return [total, cents, f"{cents * 1000:>12,.2f}", sorted([cents, 1, 20.5]), {Decimal("2.0"): 1}[Decimal(2)]]
+    return [
+        total,
+        cents,
+        f"{cents * 1000:>12,.2f}",
+        sorted([cents, Decimal(1)]),
+        cents < 20.5,
+        {Decimal("2.0"): 1}[Decimal(2)],
+    ]
 
 
 def test_exception_hierarchy() -> list[object]:
@@ -75,3 +82,17 @@ def test_cyclic_containers() -> list[str]:
         return [json.dumps(items[:1] + [{"again": items[:1]}]), repr(items), repr(table), json.dumps([items, table])]
     except (TypeError, ValueError) as error:
         return [repr(items), repr(table), str(error)]
+
+
+def test_deep_containers() -> list[object]:
+    results: list[object] = []
+    for depth in (300, 5000):
+        nested: object = 1
+        for level in range(depth):
+            nested = [nested] if level % 2 else {"a": nested}
+        for convert in (repr, json.dumps):
+            try:
+                results.append(len(convert(nested)))
+            except RecursionError:
+                results.append("too deep")
+    return results

@@ -27,12 +27,16 @@ def test_properties() -> list[str]:
 
 def test_case_mappings() -> list[str]:
     text = " ".join([" ".join(list_characters(start)) for start in BLOCK_STARTS])
-    return [compute_checksum(convert(text)) for convert in (str.lower, str.upper, str.title, str.swapcase, str.casefold)]
+    return [
+        compute_checksum(convert(text)) for convert in (str.lower, str.upper, str.title, str.swapcase, str.casefold)
+    ]
 
 
 def test_contextual_properties() -> list[str]:
     return [
-        compute_checksum([(("a" + item).isidentifier(), ("a" + item + "Σ").lower()[-1]) for item in list_characters(start)])
+        compute_checksum(
+            [(("a" + item).isidentifier(), ("a" + item + "Σ").lower()[-1]) for item in list_characters(start)]
+        )
         for start in BLOCK_STARTS
     ]
 

@@ -75,7 +75,9 @@ fn realistic_programs_match_cpython() {
 
 #[test]
 fn documented_examples_match_cpython() {
-    let examples = include_str!("../../../../docs/language.md").split("```python\n").skip(1);
+    let examples = [include_str!("../../../../docs/language.md"), include_str!("../../../../docs/library.md")]
+        .into_iter()
+        .flat_map(|page| page.split("```python\n").skip(1));
     let build_case = |text: &str| {
         let (source, _) = text.split_once("```").unwrap();
         Case { name: source.to_owned(), source: source.to_owned(), request: "null".to_owned() }

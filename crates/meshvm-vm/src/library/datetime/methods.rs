@@ -6,7 +6,7 @@ use super::constructors::{get_zone, require_zone};
 use super::operators::divide_exactly;
 use super::temporal::{SECOND, Temporal, Time, UNIX_EPOCH, convert_ordinal, get_date_fields};
 use super::{DAY, define_natives, directives, iso, new_temporal, read_temporal};
-use crate::fault::{Result, exception, new_corruption_error};
+use crate::fault::{Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::library::text::get_single_item;
 use crate::native::{Arguments, Native};
@@ -110,9 +110,14 @@ fn get_zone_name(heap: &mut Heap, arguments: &Arguments) -> Result<Value> {
 
 fn convert_to_zone(heap: &mut Heap, arguments: &Arguments) -> Result<Value> {
     let (offset_seconds, instant) = (require_zone(get_zone(heap, arguments[1])?)?, read_instant(heap, arguments)?);
-    if read_time(heap, arguments)?.offset_seconds != Some(offset_seconds) {
-        // CPython converts through UTC, which must also be within the range of years.
-        convert_ordinal(instant.div_euclid(DAY))?;
+    // CPython converts through UTC, which must be within the range of years, unless both zones are the same object.
+    if let Err(error) = convert_ordinal(instant.div_euclid(DAY)) {
+        let has_same_offset = read_time(heap, arguments)?.offset_seconds == Some(offset_seconds);
+        return Err(if has_same_offset {
+            unsupported!("astimezone needs a time that is in the years 1 to 9999 in UTC")
+        } else {
+            error
+        });
     }
     new_temporal(heap, Temporal::create_datetime(instant + i128::from(offset_seconds) * SECOND, Some(offset_seconds))?)
 }

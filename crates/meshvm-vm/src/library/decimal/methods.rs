@@ -1,7 +1,7 @@
 //! The methods of `Decimal`.
 
 use super::conversion::{convert_to_decimal, rescale};
-use super::{Context, Decimal, Rounding, SERIES_GAS, compute, new_decimal, read_decimal, read_operand};
+use super::{Context, Decimal, Rounding, compute, estimate_series_gas, new_decimal, read_decimal, read_operand};
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
@@ -20,14 +20,14 @@ pub(crate) const NATIVES: &[Native] = define_methods! {
     "quantize"("self, /, exp, rounding=") => quantize,
     "to_integral_value"("self, /, rounding=") => round_to_integral,
     "to_integral"("self, /, rounding=") => round_to_integral,
-    "normalize"("self, /") => |heap, arguments| apply_unary(heap, arguments, 0, Context::reduce),
-    "sqrt"("self, /") => |heap, arguments| apply_unary(heap, arguments, SERIES_GAS / 20, Context::sqrt),
-    "exp"("self, /") => |heap, arguments| apply_unary(heap, arguments, SERIES_GAS, Context::exp),
-    "ln"("self, /") => |heap, arguments| apply_unary(heap, arguments, SERIES_GAS, Context::ln),
-    "log10"("self, /") => |heap, arguments| apply_unary(heap, arguments, SERIES_GAS, Context::log10),
-    "copy_negate"("self, /") => |heap, arguments| apply_unary(heap, arguments, 0, Context::neg),
+    "normalize"("self, /") => |heap, arguments| apply_unary(heap, arguments, Context::reduce),
+    "sqrt"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::sqrt),
+    "exp"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::exp),
+    "ln"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::ln),
+    "log10"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::log10),
+    "copy_negate"("self, /") => |heap, arguments| apply_unary(heap, arguments, Context::neg),
     "copy_abs"("self, /") => |heap, arguments| {
-        apply_unary(heap, arguments, 0, |context, number| if number.is_negative() { context.neg(number) })
+        apply_unary(heap, arguments, |context, number| if number.is_negative() { context.neg(number) })
     },
     "scaleb"("self, /, other") => |heap, arguments| {
         apply_binary(heap, arguments, |context, number, exponent| {
@@ -84,11 +84,15 @@ fn classify(heap: &Heap, arguments: &Arguments, predicate: fn(&Decimal) -> bool)
 fn apply_unary(
     heap: &mut Heap,
     arguments: &Arguments,
-    gas: usize,
+
     operation: impl FnOnce(&mut Context, &mut Decimal),
 ) -> Result<Value> {
-    heap.charge(gas)?;
     new_decimal(heap, &compute(heap, read_decimal(heap, arguments[0])?, operation)?)
+}
+
+fn apply_series(heap: &mut Heap, arguments: &Arguments, operation: fn(&mut Context, &mut Decimal)) -> Result<Value> {
+    heap.charge(estimate_series_gas(&read_decimal(heap, arguments[0])?))?;
+    apply_unary(heap, arguments, operation)
 }
 
 fn apply_binary(
@@ -103,7 +107,7 @@ fn apply_binary(
             heap.get_type_name(arguments[1])
         ));
     };
-    apply_unary(heap, arguments, 0, |context, number| operation(context, number, &other))
+    apply_unary(heap, arguments, |context, number| operation(context, number, &other))
 }
 
 fn quantize(heap: &mut Heap, arguments: &Arguments) -> Result<Value> {
@@ -116,5 +120,5 @@ fn quantize(heap: &mut Heap, arguments: &Arguments) -> Result<Value> {
 
 fn round_to_integral(heap: &mut Heap, arguments: &Arguments) -> Result<Value> {
     let rounding = get_rounding(heap, arguments[1])?;
-    apply_unary(heap, arguments, 0, |_, number| *number = rescale(*number, 0, rounding))
+    apply_unary(heap, arguments, |_, number| *number = rescale(*number, 0, rounding))
 }

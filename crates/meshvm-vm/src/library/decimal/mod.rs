@@ -30,8 +30,6 @@ const FLOAT_UNIT_COUNT: usize = 260;
 const PRECISION: usize = 28;
 const EXPONENT_MAX: isize = 999_999;
 const OPERATION_GAS: usize = 100;
-/// The gas of a square root, logarithm, exponential or fractional power.
-const SERIES_GAS: usize = 200_000;
 
 pub(super) type Decimal = dec::Decimal<UNIT_COUNT>;
 type Context = dec::Context<Decimal>;
@@ -58,6 +56,11 @@ fn read_operand(heap: &Heap, value: Value) -> Result<Option<Decimal>> {
         Some(Number::Int(int)) => Ok(Some(int.into())),
         _ => is_decimal(heap, value).then(|| read_decimal(heap, value)).transpose(),
     }
+}
+
+/// The gas of a logarithm, exponential or fractional power, which work with all the digits of `operand`.
+fn estimate_series_gas(operand: &Decimal) -> usize {
+    100 * (operand.digits() as usize).max(PRECISION).pow(2)
 }
 
 fn new_invalid_operation(condition: &str) -> Box<Fault> {
@@ -109,7 +112,7 @@ pub(super) fn apply_binary(
             return Err(new_invalid_operation("InvalidOperation"));
         }
         BinaryOperator::Power if right.exponent() == 0 && right.digits() < 5 => (Context::pow, 40 * OPERATION_GAS),
-        BinaryOperator::Power => (Context::pow, SERIES_GAS),
+        BinaryOperator::Power => (Context::pow, estimate_series_gas(&left) + estimate_series_gas(&right)),
         _ => return Ok(None),
     };
     heap.charge(gas + 4 * right.digits() as usize)?;

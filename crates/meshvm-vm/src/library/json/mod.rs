@@ -54,7 +54,10 @@ fn parse(heap: &mut Heap, &[source, parse_float, options, ..]: &Arguments) -> Re
     };
     heap.charge(60 + 3 * json.len())?;
     let mut document = Vec::with_capacity(json.len());
-    meshvm_document::encode_json(json, &mut document).map_err(|error| convert_error(json, &error))?;
+    if let Err(error) = meshvm_document::encode_json(json, &mut document) {
+        heap.charge(30 * json.len())?;
+        return Err(convert_error(json, &error));
+    }
     let parse_float: exact::FloatParser = match parse_float {
         _ if parse_float.is_missing_or_none() || parse_float == get_builtin_value("float") => {
             let span = heap.new_span(&document)?;

@@ -51,7 +51,7 @@ pub(crate) const NATIVES: &[Native] =
         define_unary!("exp2", pxfm::f_exp2, new_range_error),
         define_unary!("expm1", libm::expm1, new_range_error),
         define_unary!("log2", pxfm::f_log2),
-        define_unary!("log10", pxfm::f_log10),
+        define_unary!("log10", compute_log10),
         define_unary!("log1p", libm::log1p),
         define_unary!("sin", pxfm::f_sin),
         define_unary!("cos", pxfm::f_cos),
@@ -85,7 +85,12 @@ pub(crate) const NATIVES: &[Native] =
         }),
         Native::new("math.atan2", "y, x, /", |heap, arguments| apply_binary(heap, arguments, pxfm::f_atan2)),
         Native::new("math.fmod", "x, y, /", |heap, arguments| apply_binary(heap, arguments, libm::fmod)),
-        Native::new("math.remainder", "x, y, /", |heap, arguments| apply_binary(heap, arguments, libm::remainder)),
+        Native::new("math.remainder", "x, y, /", |heap, arguments| {
+            // The division takes one step per bit of the quotient.
+            let [x, y] = convert_arguments(heap, [arguments[0], arguments[1]])?.map(|operand| libm::frexp(operand).1);
+            heap.charge((x - y).max(0) as usize)?;
+            apply_binary(heap, arguments, libm::remainder)
+        }),
         Native::new("math.pow", "x, y, /", |heap, arguments| {
             apply_binary(heap, arguments, |x, y| {
                 if x == 0.0 && y < 0.0 && y.is_finite() { f64::NAN } else { compute_power(x, y) }
@@ -175,6 +180,16 @@ fn new_pair(heap: &mut Heap, first: f64, second: Number) -> Result<Value> {
     heap.new_tuple(&items)
 }
 
+/// `log10(m * 2**k) = k * log10(2) + ln(m) / ln(10)`, with the roundings of glibc, which is not correctly rounded.
+fn compute_log10(x: f64) -> f64 {
+    const LOG10_2_HIGH: f64 = 0.301_029_995_663_611_77;
+    const LOG10_2_LOW: f64 = 3.694_239_077_158_931e-13;
+    let (fraction, exponent) = libm::frexp(x);
+    let (mantissa, exponent) = if x >= 1.0 { (2.0 * fraction, exponent - 1) } else { (fraction, exponent) };
+    let exponent = f64::from(exponent);
+    exponent * LOG10_2_LOW + consts::LOG10_E * pxfm::f_log(mantissa) + exponent * LOG10_2_HIGH
+}
+
 fn compute_acosh(x: f64) -> f64 {
     // `libm::acosh` looks only at the exponent, and returns a number for some negative arguments.
     if x < 1.0 { f64::NAN } else { libm::acosh(x) }
@@ -228,6 +243,7 @@ fn sum_exactly(heap: &mut Heap, &[iterable, ..]: &Arguments) -> Result<Value> {
     let floats = collect_floats(heap, iterable)?;
     let (mut sum, mut non_finite_sum) = (ExactSum::default(), 0.0);
     for &float in &floats {
+        heap.charge(4 * sum.count_terms())?;
         if float.is_finite() {
             sum.add(float).ok_or_else(|| exception!(OverflowError, "intermediate overflow in fsum"))?;
         } else {

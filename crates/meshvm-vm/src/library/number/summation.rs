@@ -26,6 +26,10 @@ impl ExactSum {
         value.is_finite().then_some(())
     }
 
+    pub(super) fn count_terms(&self) -> usize {
+        self.terms.len()
+    }
+
     /// Returns the correctly rounded sum.
     pub(super) fn round(mut self) -> f64 {
         let (mut total, mut error) = (self.terms.pop().unwrap_or(0.0), 0.0);
@@ -41,7 +45,7 @@ impl ExactSum {
     }
 }
 
-/// Returns the Euclidean norm: the square root of an exact sum of squares, with one Newton correction.
+/// Returns the Euclidean norm: the square root of a compensated sum of squares, with one Newton correction.
 pub(super) fn compute_norm(coordinates: &[f64]) -> f64 {
     let largest = coordinates.iter().fold(0.0, |largest: f64, coordinate| largest.max(coordinate.abs()));
     if largest.is_finite() && coordinates.iter().any(|coordinate| coordinate.is_nan()) {
@@ -51,15 +55,14 @@ pub(super) fn compute_norm(coordinates: &[f64]) -> f64 {
     }
     let (_, exponent) = libm::frexp(largest);
     let sum_squares = |subtracted_root: f64| {
-        let mut sum = ExactSum::default();
+        let (mut sum, mut error) = (0.0, 0.0);
         let scaled = coordinates.iter().map(|coordinate| (libm::ldexp(*coordinate, -exponent), 1.0));
         for (value, sign) in scaled.chain([(subtracted_root, -1.0)]) {
             let square = value * value;
-            // The scaled values are below 1, so the sum cannot overflow.
-            sum.add(sign * square);
-            sum.add(sign * value.mul_add(value, -square));
+            let (next_sum, addition_error) = add_exactly(sum, sign * square);
+            (sum, error) = (next_sum, error + addition_error + sign * value.mul_add(value, -square));
         }
-        sum.round()
+        sum + error
     };
     let root = sum_squares(0.0).sqrt();
     libm::ldexp(root + sum_squares(root) / (2.0 * root), exponent)

@@ -92,7 +92,7 @@ pub(super) fn compile_cached(
         return Err(unsupported!("a pattern of {} bytes exceeds the limit of {PATTERN_BYTES_MAX}", source.len()));
     }
     // Only an estimate precedes the work, which the limits on the source and on the automaton bound.
-    heap.charge(2000 + source.len() * if is_ascii_subject && flags & IGNORECASE == 0 { 200 } else { 600 })?;
+    heap.charge(estimate_parsing_gas(source, flags, is_ascii_subject))?;
     let (mut compiled, key) = (heap.patterns.compiled.borrow_mut(), (source.into(), flags, is_ascii_subject));
     let pattern = compiled.get(&key).cloned().map_or_else(|| compile(key.clone()).map(Arc::new), Ok)?;
     heap.charge(pattern.compilation_gas)?;
@@ -105,6 +105,15 @@ pub(super) fn compile_cached(
     }
     paid.push(pattern.clone());
     Ok(pattern)
+}
+
+fn estimate_parsing_gas(source: &[u8], flags: u32, is_ascii_subject: bool) -> usize {
+    let contains = |text: &[u8]| memchr::memmem::find(source, text).is_some();
+    let may_ignore_case = flags & IGNORECASE != 0 || contains(b"(?") && contains(b"i");
+    // Folding the case of a range takes time for each cased letter in it.
+    let may_fold_wide_ranges = may_ignore_case && (!source.is_ascii() || contains(b"\\u") || contains(b"\\U"));
+    let wide_range_count = if may_fold_wide_ranges { memchr::memchr_iter(b'-', source).count() } else { 0 };
+    2000 + source.len() * if is_ascii_subject && !may_ignore_case { 200 } else { 600 } + wide_range_count * 60_000
 }
 
 fn compile(key: Key) -> Result<CompiledPattern> {
