@@ -53,5 +53,7 @@ Apart from other cases of those causes, the rest took at most 5.2 ns per gas.
 `generate_library_calls.py` makes 20 random calls per seed, many of them invalid. The first run, of 20,000 calls, had 20
 differences with 3 causes: the power above, a zero flag in the format of a `Decimal`, and the exception class for an
 enormous timestamp. A later run of 200,000 other calls had 8, with 2 causes: `astimezone` in year 1, and the exception
-class for a non-ASCII format character in bytes. All are fixed. With exception messages compared too, 1% of calls
-differ, nearly all in the wording of a `TypeError`, an `OverflowError` or a `re.error`.
+class for a non-ASCII format character in bytes. The first is now refused. The second is a bug in CPython, which raises
+`OverflowError` instead of `ValueError` when the byte follows a point; imitating it broke other cases, so the generator
+no longer produces it. With exception messages compared too, 1% of calls differ, nearly all in the wording of a
+`TypeError`, an `OverflowError` or a `re.error`.

@@ -9,7 +9,8 @@ const IMPORTS: &str = "import hashlib, json, re\nfrom datetime import date, date
 
 fn evaluate_on(machine: &mut Machine, expression: &str, gas: u64) -> Outcome {
     let source = format!(
-        "{IMPORTS}def main(request):\n    try:\n        result = {expression}\n    except Exception:\n        return 'caught'\n"
+        "{IMPORTS}def main(request):\n    try:\n        result = {expression}\n    \
+         except Exception:\n        return 'caught'\n"
     );
     let module = Arc::new(Module::load(&meshvm_compiler::compile(&source).unwrap()).unwrap());
     machine.start(&module, Budget { gas, hops: 0 }, meshvm_document::NIL.into()).unwrap();

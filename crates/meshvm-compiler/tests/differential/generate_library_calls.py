@@ -35,7 +35,7 @@ CALLS = """
     ord(<sub>) ; chr(<small> * 1000) ; repr(<any>) ; ascii(<any>) ; str(<any>) ; str(KeyError(<any>))
     format(<int>, <specification>) ; format(<float>, <specification>) ; format(<float>, <specification>)
     format(<any>, <specification>) ; format(<str>, <specification>) ; <percent> % <number> ; <percent> % (<any>,)
-    <percent> % <float> ; (<percent> + <percent>) % (<small>, <any>) ; <percent>.encode() % <any>
+    <percent> % <float> ; (<percent> + <percent>) % (<small>, <any>) ; <percent>.encode('ascii', 'replace') % <any>
     <percent> % {'k': <any>} ; <template>.format(<any>, <small>, k=[<any>]) ; <template>.format_map({'k': <any>})
     int(<numeral>) ; int(<numeral>, <base>) ; float(<numeral>) ; int(<any>) ; float(<any>) ; float(repr(<float>))
     <number> <operator> <number> ; <int> / <int> ; <small> ** <small> ; <int> << <small> ; divmod(<number>, <number>)

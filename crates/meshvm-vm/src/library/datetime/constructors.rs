@@ -29,7 +29,9 @@ macro_rules! allocate {
 }
 
 pub(super) const NATIVES: &[Native] = define_natives! {
-    [date] ""("year, month, day") => allocate!(|heap, fields| override_date(heap, NaiveDate::MIN, fields).map(Temporal::Date)),
+    [date] ""("year, month, day") => allocate!(|heap, fields| {
+        override_date(heap, NaiveDate::MIN, fields).map(Temporal::Date)
+    }),
     [time] ""("hour=, minute=, second=, microsecond=, tzinfo=") => allocate!(|heap, fields| {
         override_time(heap, Time::default(), fields).map(Temporal::Time)
     }),
@@ -42,7 +44,10 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     [timezone] ""("offset, name=") => allocate!(|heap, &[offset, name, ..]| match read_temporal(heap, offset)? {
         _ if name != Value::UNBOUND => Err(unsupported!("the name of a timezone is not supported")),
         Some(Temporal::Delta(offset)) => iso::convert_offset(offset).map(Temporal::Zone),
-        _ => Err(exception!(TypeError, "timezone() argument 1 must be datetime.timedelta, not {}", heap.get_type_name(offset))),
+        _ => {
+            let name = heap.get_type_name(offset);
+            Err(exception!(TypeError, "timezone() argument 1 must be datetime.timedelta, not {name}"))
+        }
     }),
 
     [date] ".replace"("self, /, year=, month=, day=") => replace_fields,
@@ -56,10 +61,18 @@ pub(super) const NATIVES: &[Native] = define_natives! {
         *rest = rest.strip_prefix('T').unwrap_or(rest);
         Some(iso::take_time(rest)?.map(Temporal::Time))
     })),
-    [datetime] ".fromisoformat"("date_string, /") => allocate!(|heap, &[text, ..]| parse_iso(heap, text, iso::take_datetime)),
-    [datetime] ".strptime"("string, format, /") => allocate!(|heap, &[text, format, ..]| directives::parse_datetime(heap, text, format)),
-    [date] ".fromordinal"("ordinal, /") => allocate!(|heap, &[ordinal, ..]| parse_ordinal(heap, ordinal).map(Temporal::Date)),
-    [datetime] ".fromordinal"("ordinal, /") => allocate!(|heap, &[ordinal, ..]| parse_ordinal(heap, ordinal).map(attach_midnight)),
+    [datetime] ".fromisoformat"("date_string, /") => allocate!(|heap, &[text, ..]| {
+        parse_iso(heap, text, iso::take_datetime)
+    }),
+    [datetime] ".strptime"("string, format, /") => allocate!(|heap, &[text, format, ..]| {
+        directives::parse_datetime(heap, text, format)
+    }),
+    [date] ".fromordinal"("ordinal, /") => allocate!(|heap, &[ordinal, ..]| {
+        parse_ordinal(heap, ordinal).map(Temporal::Date)
+    }),
+    [datetime] ".fromordinal"("ordinal, /") => allocate!(|heap, &[ordinal, ..]| {
+        parse_ordinal(heap, ordinal).map(attach_midnight)
+    }),
     [date] ".fromisocalendar"("year, week, day") => allocate!(|heap, fields| {
         create_week_date(override_ints(heap, [0; 3], fields)?).map(Temporal::Date)
     }),
@@ -67,7 +80,9 @@ pub(super) const NATIVES: &[Native] = define_natives! {
         create_week_date(override_ints(heap, [0; 3], fields)?).map(attach_midnight)
     }),
     [datetime] ".combine"("date, time, tzinfo=") => allocate!(|heap, arguments| combine(heap, arguments)),
-    [datetime] ".utcfromtimestamp"("timestamp, /") => allocate!(|heap, &[timestamp, ..]| convert_timestamp(heap, timestamp, None)),
+    [datetime] ".utcfromtimestamp"("timestamp, /") => allocate!(|heap, &[timestamp, ..]| {
+        convert_timestamp(heap, timestamp, None)
+    }),
     [datetime] ".fromtimestamp"("timestamp, tz=") => allocate!(|heap, &[timestamp, zone, ..]| {
         convert_timestamp(heap, timestamp, Some(require_zone(get_zone(heap, zone)?)?))
     }),

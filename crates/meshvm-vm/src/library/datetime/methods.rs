@@ -13,10 +13,14 @@ use crate::native::{Arguments, Native};
 use crate::value::{Kind, Value};
 
 pub(super) const NATIVES: &[Native] = define_natives! {
-    [date, datetime] ".year"("@property") => |heap, arguments| query_date(heap, arguments, |date| get_date_fields(date)[0]),
+    [date, datetime] ".year"("@property") => |heap, arguments| {
+        query_date(heap, arguments, |date| get_date_fields(date)[0])
+    },
     [date, datetime] ".month"("@property") => |heap, arguments| query_date(heap, arguments, |date| date.month().into()),
     [date, datetime] ".day"("@property") => |heap, arguments| query_date(heap, arguments, |date| date.day().into()),
-    [date, datetime] ".toordinal"("self, /") => |heap, arguments| query_date(heap, arguments, |date| date.num_days_from_ce().into()),
+    [date, datetime] ".toordinal"("self, /") => |heap, arguments| {
+        query_date(heap, arguments, |date| date.num_days_from_ce().into())
+    },
     [date, datetime] ".weekday"("self, /") => |heap, arguments| {
         query_date(heap, arguments, |date| date.weekday().num_days_from_monday().into())
     },
@@ -41,7 +45,9 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     [timezone] ".tzname"("self, dt, /") => get_zone_name,
 
     [datetime] ".date"("self, /") => |heap, arguments| new_temporal(heap, Temporal::Date(read_date(heap, arguments)?)),
-    [datetime] ".timetz"("self, /") => |heap, arguments| new_temporal(heap, Temporal::Time(read_time(heap, arguments)?)),
+    [datetime] ".timetz"("self, /") => |heap, arguments| {
+        new_temporal(heap, Temporal::Time(read_time(heap, arguments)?))
+    },
     [datetime] ".time"("self, /") => |heap, arguments| {
         new_temporal(heap, Temporal::Time(Time { offset_seconds: None, ..read_time(heap, arguments)? }))
     },
@@ -51,8 +57,12 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     [datetime] ".astimezone"("self, /, tz=") => convert_to_zone,
 
     [date] ".isoformat"("self, /") => |heap, arguments| format_iso(heap, arguments, Value::UNBOUND, Value::UNBOUND),
-    [time] ".isoformat"("self, /, timespec=") => |heap, arguments| format_iso(heap, arguments, Value::UNBOUND, arguments[1]),
-    [datetime] ".isoformat"("self, /, sep=, timespec=") => |heap, arguments| format_iso(heap, arguments, arguments[1], arguments[2]),
+    [time] ".isoformat"("self, /, timespec=") => |heap, arguments| {
+        format_iso(heap, arguments, Value::UNBOUND, arguments[1])
+    },
+    [datetime] ".isoformat"("self, /, sep=, timespec=") => |heap, arguments| {
+        format_iso(heap, arguments, arguments[1], arguments[2])
+    },
     [date, time, datetime] ".strftime"("self, /, format") => |heap, arguments| {
         heap.new_str(&directives::format_temporal(heap, read_receiver(heap, arguments)?, heap.get_str(arguments[1])?)?)
     },

@@ -59,10 +59,6 @@ impl Formatter<'_> {
                 's' | 'r' | 'a' | 'c' => self.format_text(specification, code, value)?,
                 'b' if self.kind == Kind::Bytes => self.format_text(specification, 's', value)?,
                 _ => {
-                    // CPython sign-extends such a byte, and fails to build the message.
-                    if self.kind == Kind::Bytes && !code.is_ascii() {
-                        return Err(exception!(OverflowError, "character argument not in range(0x110000)"));
-                    }
                     let index = template[..template.len() - rest.len()].chars().count() - 1;
                     let (shown, number) = (if matches!(code, '\x1f'..='~') { code } else { '?' }, u32::from(code));
                     return Err(exception!(

@@ -41,7 +41,9 @@ pub(super) const NATIVES: &[Native] = define_searches! {
     "finditer"("string", ", pos=, endpos=") => iterate_matches,
     "split"("string, maxsplit=", "") => split,
     "sub"("repl, string, count=", "") => |heap, arguments| Ok(substitute(heap, arguments)?[0]),
-    "subn"("repl, string, count=", "") => |heap, arguments| substitute(heap, arguments).and_then(|pair| heap.new_tuple(&pair)),
+    "subn"("repl, string, count=", "") => |heap, arguments| {
+        substitute(heap, arguments).and_then(|pair| heap.new_tuple(&pair))
+    },
 };
 
 fn call_with_pattern(

@@ -15,7 +15,8 @@ pub(crate) const NATIVES: &[Native] = define_text_methods! {
         convert_case(heap, arguments, |previous| if previous.is_some() { Case::Lower } else { Case::Title })
     },
     "title"("self, /") => |heap, arguments| {
-        convert_case(heap, arguments, |previous| if previous.is_some_and(unicode::is_cased) { Case::Lower } else { Case::Title })
+        let follows_cased = |previous: Option<char>| previous.is_some_and(unicode::is_cased);
+        convert_case(heap, arguments, |previous| if follows_cased(previous) { Case::Lower } else { Case::Title })
     },
     "isalnum"("self, /") => |heap, arguments| has_property(heap, arguments, &unicode::ALPHANUMERIC),
     "isalpha"("self, /") => |heap, arguments| has_property(heap, arguments, &unicode::ALPHABETIC),
