@@ -213,3 +213,17 @@ fn shard_that_lost_all_three_disks_stalls() {
     let totals = check_scenarios(scenarios, &[]);
     assert_eq!((totals["beyond promise, stalled"], totals["programs_launched"]), (5, 5 * 40));
 }
+
+/// Among these, a node that sends but does not receive keeps its heartbeats and pre-votes coming.
+#[test]
+fn programs_finish_while_one_node_stays_faulty() {
+    use FaultKind::{Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk};
+    let kinds = [Crash, CutInbound, CutOutbound, Isolate, Pause, StallDisk];
+    let scenarios = (1..=4).flat_map(|node| kinds.map(|kind| (NodeId(node), kind))).map(|outage| Scenario {
+        heal_time: get_time(10),
+        outage: Some(outage),
+        ..build_scenario(12, [])
+    });
+    let totals = check_scenarios(scenarios, &["outage CutInbound", "transfers_revived"]);
+    assert_eq!(totals["result Completed"], 24 * 12);
+}
