@@ -43,6 +43,8 @@ fn main() {
     let stop_cases = [
         ("reconcile", reconcile, new_reconcile_request(23), 16, 4000),
         ("reconcile-256", reconcile, new_reconcile_request(23), 256, 400),
+        ("growing", include_str!("../../../workload/shapes/growing_state.py"), new_reconcile_request(23), 16, 1000),
+        ("rewritten", include_str!("../../../workload/shapes/rewritten_state.py"), new_reconcile_request(23), 16, 400),
         ("small-objects", SMALL_OBJECTS, "520".to_owned(), 0, 40),
     ];
     for (name, source, request, parcel_count, run_count) in stop_cases {
@@ -72,12 +74,12 @@ fn measure_stops(name: &str, source: &str, request: &str, mut partition: Partiti
     let usage = runner.run(request).usage;
     let changed_bytes: usize = runner.states.windows(2).map(|pair| count_changed_bytes(&pair[0], &pair[1])).sum();
     println!(
-        "{name:14} per stop: {:.2?} (median {:.2?}), {} gas, {} changed bytes; last image: {} bytes",
+        "{name:14} per stop: {:.2?} (median {:.2?}), {} gas, {} changed bytes; image of {} bytes",
         durations[0] / usage.hop_count,
         durations[run_count / 2] / usage.hop_count,
         usage.gas_used / u64::from(usage.hop_count),
         changed_bytes / (runner.states.len() - 1),
-        runner.states.last().unwrap().image.len(),
+        runner.states.iter().map(|state| state.image.len()).sum::<usize>() / runner.states.len(),
     );
 }
 

@@ -114,7 +114,10 @@ impl Interpreter {
         }
         let live_length = self.collector.get_end() - image_start + stack_length;
         let garbage_length = (self.heap.words.len() - image_start).saturating_sub(live_length);
-        if must_compact || copies_input || garbage_length > live_length.max(GARBAGE_WORDS_MIN) {
+        // If this stop created most of what is reachable, the images differ that much with or without compaction.
+        let is_rewritten = self.heap.words.len() - self.heap.nursery_start > live_length / 2;
+        let garbage_length_max = if is_rewritten { live_length / 2 } else { live_length };
+        if must_compact || copies_input || garbage_length > garbage_length_max.max(GARBAGE_WORDS_MIN) {
             self.collector.commit(&mut self.heap);
             self.stack[..stack_length].copy_from_slice(&roots);
             self.layout.root_capacity = 0;

@@ -64,8 +64,34 @@ fn mutated_module_is_refused_or_runs() {
 
 #[test]
 fn mutated_state_is_refused_or_runs() {
-    let mut runner = Runner { budget: BUDGET, ..new_mixed_runner() };
-    assert_eq!(runner.run(&new_mixed_request(18, 10)).error, None);
+    check_state_mutations(crate::images::MIXED_SOURCE, &new_mixed_request(18, 10));
+}
+
+#[test]
+fn mutated_library_objects_are_refused_or_run() {
+    let source = r#"
+import hashlib, json, re
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+from meshvm import hop
+def main(request):
+    pattern, digest, text = re.compile(r"(?P<word>[a-z]+)-(\d+)"), hashlib.sha256(b"seed"), "größe abc-12 " * 12
+    moment = datetime(2024, 2, 29, 12, tzinfo=timezone(timedelta(hours=2)))
+    values = [Decimal("1.25"), date(2024, 1, 31), timedelta(days=1), moment, range(1, 9, 2), frozenset({1, "a"}), b"\xff", text]
+    match, view, method = pattern.search(text), dict.fromkeys(range(20)).items(), text.partition
+    for index in range(2):
+        hop("a")
+        digest.update(match.group("word").encode())
+        text += f"{values[0] * 3:.1f} {values[1] + values[2]} {moment.astimezone(timezone.utc):%H}"
+        request = [repr(values), set(values), sorted(view), match.span(2), digest.hexdigest(), method("-"), text[3::-1]]
+        request = json.dumps([len(request), pattern.sub(r"\2", text).title().split(), text.encode().hex(), text[-2]])
+"#;
+    check_state_mutations(source, "null");
+}
+
+fn check_state_mutations(source: &str, request: &str) {
+    let mut runner = Runner { budget: BUDGET, ..Runner::new(source) };
+    assert_eq!(runner.run(request).error, None);
     let states = runner.states.clone();
     check_mutations(|random| {
         let State { image, input } = states[random.random_range(0..states.len())].clone();

@@ -93,7 +93,7 @@ pub(crate) fn format_parcel(index: usize) -> String {
 }
 
 pub(crate) fn new_manifest(parcel_count: usize) -> Partition {
-    (0..parcel_count).map(|index| (format!("parcel/{index:03}"), parse_json(&format_parcel(index)).into())).collect()
+    (0..parcel_count).map(|index| (format!("parcel/{index:02}"), parse_json(&format_parcel(index)).into())).collect()
 }
 
 /// A request of `workload/reconcile.py` with an invoice of 32 KB.
