@@ -2,18 +2,21 @@
 
 use std::cell::RefCell;
 use std::ops::ControlFlow;
+use std::pin::pin;
 use std::rc::Rc;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Instant;
 
 use meshvm_core::{Effects, FatalError, Identity, Input, Node, Recovery, RequestId, Timestamp};
 use meshvm_protocol::Response;
 use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clients::Responder;
 use crate::disk::{CheckpointWriter, SharedLog, SnapshotView};
 use crate::inbox::{Event, Inbox};
+use crate::io_runtime::{IoMode, IoRuntime, Spawner};
 use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
 use crate::{NodeError, NodeOptions};
@@ -31,7 +34,12 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Rebuilds the core from the last checkpoint and the log behind it.
-    pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
+    pub(crate) fn recover(
+        options: &NodeOptions,
+        directory: &DataDirectory,
+        inbox: &Inbox,
+        spawner: Arc<Spawner>,
+    ) -> Result<Self, NodeError> {
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let mut recovery =
@@ -48,7 +56,7 @@ impl Driver {
         let checkpoint_writer = CheckpointWriter::new(store, appender.reader().clone(), inbox.clone(), metrics.clone());
         let log = SharedLog(Rc::new(RefCell::new(appender)));
         Ok(Self {
-            links: PeerLinks::new(options, inbox.clone(), metrics.clone()),
+            links: PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner),
             responders: FxHashMap::default(),
             next_request_id: 0,
             checkpoint_writer,
@@ -64,26 +72,53 @@ impl Driver {
     }
 
     /// Returns `Ok` after [`Event::Stop`].
-    pub(crate) fn run(mut self, receiver: &mpsc::Receiver<Event>) -> Result<(), NodeError> {
+    pub(crate) fn run(mut self, runtime: &IoRuntime, receiver: &mut UnboundedReceiver<Event>) -> Result<(), NodeError> {
+        let mut next_mode = Some(IoMode::Inline);
+        while let Some(mode) = next_mode {
+            tracing::debug!("the I/O mode is {mode:?}");
+            next_mode = runtime.block_on(mode, self.run_in_mode(mode, runtime, receiver))??;
+        }
+        Ok(())
+    }
+
+    /// Returns the next mode when the load has changed, or `None` after [`Event::Stop`].
+    async fn run_in_mode(
+        &mut self,
+        mode: IoMode,
+        runtime: &IoRuntime,
+        receiver: &mut UnboundedReceiver<Event>,
+    ) -> Result<Option<IoMode>, NodeError> {
         let (mut effects, mut events) = (Effects::default(), Vec::new());
-        loop {
+        let mut load_meter = runtime.create_load_meter(mode);
+        let mut timer = pin!(tokio::time::sleep_until(self.clock_origin.into()));
+        while load_meter.choose_mode() == mode {
             let deadline = self.node.step(self.read_clock(), &mut effects)?;
             self.dispatch_effects(&mut effects)?;
-            let timeout = deadline - self.read_clock();
-            if !timeout.is_zero() {
-                events.extend(receiver.recv_timeout(timeout));
+            if deadline > self.read_clock() && receiver.is_empty() {
+                let deadline = (self.clock_origin + deadline.0).into();
+                if timer.deadline() != deadline {
+                    timer.as_mut().reset(deadline);
+                }
+                tokio::select! {
+                    biased;
+                    event = receiver.recv() => events.extend(event),
+                    () = &mut timer => {}
+                }
+            } else if mode == IoMode::Inline {
+                tokio::task::yield_now().await;
             }
             // The events keep their permits until they are handled, so producers cannot prolong this round.
-            events.extend(receiver.try_iter());
+            events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
             let now = self.read_clock();
             for event in events.drain(..) {
                 if self.handle_event(now, event)?.is_break() {
-                    return Ok(());
+                    return Ok(None);
                 }
             }
             // Entries that a follower has just appended reach the disk while the step runs.
             self.log.0.borrow_mut().submit();
         }
+        Ok(Some(load_meter.choose_mode()))
     }
 
     fn read_clock(&self) -> Timestamp {

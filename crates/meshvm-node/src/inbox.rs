@@ -1,11 +1,9 @@
 //! The channel into the core's thread. Each producer bounds what it has queued there.
 
-use std::sync::mpsc;
-
 use meshvm_core::{FatalError, PeerMessage};
 use meshvm_protocol::{NodeId, Request};
 use meshvm_storage::StoreSnapshot;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::clients::Responder;
 
@@ -25,11 +23,11 @@ pub(crate) enum Event {
 }
 
 #[derive(Clone)]
-pub(crate) struct Inbox(mpsc::Sender<Event>);
+pub(crate) struct Inbox(mpsc::UnboundedSender<Event>);
 
 impl Inbox {
-    pub(crate) fn new() -> (Self, mpsc::Receiver<Event>) {
-        let (sender, receiver) = mpsc::channel();
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
         (Self(sender), receiver)
     }
 

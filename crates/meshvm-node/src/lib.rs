@@ -1,9 +1,9 @@
 //! Drives the meshvm protocol core with real sockets, files and threads.
 //!
-//! One thread runs the core (`driver`) and never touches payload bytes. A small tokio runtime encodes, decodes and
-//! does all socket I/O (`listener`, `peers`, `clients`, `http`). One thread writes the log, and one exists while a
-//! checkpoint is written (`disk`). They reach the core through one channel of batched events (`inbox`), and every
-//! queue between them is bounded in bytes (`quota`).
+//! One thread runs the core (`driver`). Tokio tasks encode, decode and do all socket I/O (`listener`, `peers`,
+//! `clients`, `http`): on that thread while it has time to spare, otherwise on their own (`io_runtime`). One thread
+//! writes the log, and one exists while a checkpoint is written (`disk`). They reach the core through one channel of
+//! batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).
 
 mod clients;
 mod disk;
@@ -11,6 +11,7 @@ mod driver;
 mod fault_injection;
 mod http;
 mod inbox;
+mod io_runtime;
 mod lifecycle;
 mod listener;
 mod metrics;

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
+use crate::io_runtime::IoRuntime;
 use crate::{NodeOptions, listener};
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -124,24 +125,19 @@ fn serve(
     own_address: &str,
     stop_request: Option<&Arc<Notify>>,
 ) -> Result<(), NodeError> {
-    let thread_count = options.choose_io_thread_count(own_address);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("io")
-        .enable_all()
-        .build()?;
+    let runtime = IoRuntime::new(options.choose_io_thread_count(own_address))?;
     let _runtime_guard = runtime.enter();
     let describe = |cause| NodeError::Listen { address: address.to_string(), cause };
     let socket = bind_socket(address).map_err(describe)?;
 
-    let (inbox, events) = Inbox::new();
-    let driver = Driver::recover(options, directory, &inbox)?;
+    let (inbox, mut events) = Inbox::new();
+    let driver = Driver::recover(options, directory, &inbox, runtime.spawner())?;
     forward_stop_request(stop_request.cloned(), inbox.clone())?;
     // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.
     let listener = socket.listen(LISTEN_BACKLOG).map_err(describe)?;
-    tokio::spawn(listener::accept_connections(listener, options.clone(), inbox, driver.metrics()));
+    tokio::spawn(listener::accept_connections(listener, options.clone(), inbox, driver.metrics(), runtime.spawner()));
     tracing::info!("node {} of cluster {} listens on {address}", options.node, options.map.cluster_id);
-    driver.run(&events)
+    driver.run(&runtime, &mut events)
 }
 
 fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {

@@ -11,6 +11,7 @@ use crate::NodeOptions;
 use crate::clients::ClientServer;
 use crate::http::serve_http;
 use crate::inbox::{Event, Inbox};
+use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::peers::LANE_COUNT;
 use crate::quota::InboundQuota;
@@ -33,6 +34,7 @@ pub(crate) async fn accept_connections(
     options: NodeOptions,
     inbox: Inbox,
     metrics: Arc<Metrics>,
+    spawner: Arc<Spawner>,
 ) {
     let server = Arc::new(Server {
         http_router: options.http_router.unwrap_or_default(),
@@ -50,7 +52,7 @@ pub(crate) async fn accept_connections(
         match listener.accept().await {
             Ok((socket, address)) => {
                 let server = server.clone();
-                tokio::spawn(async move {
+                spawner.spawn(async move {
                     match server.serve_connection(socket).await {
                         Err(error) if error.is_protocol_violation() => {
                             tracing::warn!("closed the connection from {address}: {error}");

@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshvm_protocol::NodeStatus;
 use meshvm_storage::LogStatistics;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
+
+use crate::io_runtime::read_cpu_time;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -39,10 +41,7 @@ impl Metrics {
             ("log_syncs", &log.sync_count),
         ];
         status.counters.extend(counters.map(|(name, counter)| (name.to_owned(), counter.load(Relaxed))));
-        let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-        status
-            .counters
-            .insert("cpu_microseconds".into(), (cpu_time.tv_sec * 1_000_000 + cpu_time.tv_nsec / 1000) as u64);
+        status.counters.insert("cpu_microseconds".into(), read_cpu_time(ClockId::ProcessCPUTime).as_micros() as u64);
 
         // The memory gauges are absent on systems without this file.
         let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();

@@ -21,7 +21,8 @@ pub struct NodeOptions {
     pub credentials: Option<Credentials>,
     /// Served on the node's port. The router must check the token, `Host` and `Origin`, as that of `meshvm-http` does.
     pub http_router: Option<axum::Router>,
-    /// By default, this node's share of the host's cores, from 1 to 4.
+    /// The threads that take over socket I/O while the core's thread is busy. By default, this node's share of the
+    /// host's cores, from 1 to 4, and none on a host with one core.
     pub io_thread_count: Option<usize>,
     /// Off by default; fault tests turn it on to cut links without privileges (journal/transport.md). Messages to the
     /// node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
@@ -49,7 +50,8 @@ impl NodeOptions {
         let hosts = self.map.members.values().map(|member| extract_host(&member.address));
         let local_node_count = hosts.filter(|host| *host == own_host || is_loopback_host(host)).count();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        self.io_thread_count.unwrap_or((core_count / local_node_count).min(IO_THREAD_COUNT_MAX)).max(1)
+        self.io_thread_count
+            .unwrap_or((core_count / local_node_count).clamp(1, IO_THREAD_COUNT_MAX).min(core_count - 1))
     }
 }
 

@@ -18,6 +18,7 @@ use tokio::time::{Instant, interval_at, sleep};
 use crate::NodeOptions;
 use crate::fault_injection::BlockedPeers;
 use crate::inbox::{Event, Inbox};
+use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::quota::{OutboundLimits, OutboundQuota};
 
@@ -47,6 +48,7 @@ struct LinkContext {
     blocked_peers: Option<BlockedPeers>,
     inbox: Inbox,
     metrics: Arc<Metrics>,
+    spawner: Arc<Spawner>,
 }
 
 /// The side of the links that the core's thread uses.
@@ -58,7 +60,7 @@ pub(crate) struct PeerLinks {
 }
 
 impl PeerLinks {
-    pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>, spawner: Arc<Spawner>) -> Self {
         let context = LinkContext {
             node: options.node,
             map: options.map.clone(),
@@ -66,6 +68,7 @@ impl PeerLinks {
             blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
             inbox,
             metrics,
+            spawner,
         };
         // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
         let budget_bytes = options.config.memory_budget_bytes;
@@ -105,7 +108,9 @@ impl PeerLinks {
 fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8, limits: &Arc<OutboundLimits>) -> Link {
     let (batches, receiver) = mpsc::unbounded_channel();
     let quota = OutboundQuota::new(limits.clone());
-    tokio::spawn(LinkTask { context: context.clone(), peer, lane, quota: quota.clone(), batches: receiver }.run());
+    context
+        .spawner
+        .spawn(LinkTask { context: context.clone(), peer, lane, quota: quota.clone(), batches: receiver }.run());
     Link { quota, pending: Batch::default(), batches }
 }
 
