@@ -151,8 +151,10 @@ impl Generator {
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {
         let stop_count = self.draw_optional(0.02, 30..=150).unwrap_or_else(|| self.0.random_range(0..=12));
+        // Large enough to fill a batch by itself, and for automatic placement to fetch.
+        let large_padding_length = self.draw_optional(shape_probability / 50.0, 100_000..=500_000);
         let mut draw_shape = |range| self.draw_optional(shape_probability, range).unwrap_or(0);
-        let padding_length = draw_shape(100..=40_000) as usize;
+        let padding_length = large_padding_length.unwrap_or(draw_shape(100..=40_000)) as usize;
         ProgramInput {
             id,
             stop_count,
