@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::{ChildStdout, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -37,7 +37,7 @@ pub(crate) struct Clients<'a> {
     pub is_killing_enabled: bool,
     pub started_at: Instant,
     /// Once this has passed, commands are killed and not retried.
-    pub deadline: OnceLock<Instant>,
+    pub deadline: Mutex<Option<Instant>>,
     pub history: Mutex<History>,
 }
 
@@ -170,8 +170,12 @@ impl Clients<'_> {
         self.scope.directory().join("clients.log")
     }
 
+    pub(crate) fn set_timeout(&self, timeout: Duration) {
+        *self.deadline.lock().expect("no thread panics") = Some(Instant::now() + timeout);
+    }
+
     fn is_past_deadline(&self) -> bool {
-        self.deadline.get().is_some_and(|&deadline| Instant::now() > deadline)
+        self.deadline.lock().expect("no thread panics").is_some_and(|deadline| Instant::now() > deadline)
     }
 
     fn write_lines(&self, file_name: &str, mut lines: impl Iterator<Item = String>) -> Result<()> {

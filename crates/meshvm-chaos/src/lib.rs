@@ -49,7 +49,7 @@ pub struct ChaosOptions {
     pub program_count: usize,
     pub round_count: usize,
     pub faults: Vec<FaultKind>,
-    /// How long the cluster may take to recover, and to deliver all results and records after the last round.
+    /// How long the cluster may take for each of: a recovery, the results after the last round, and the export.
     pub timeout: Duration,
     /// Where to save the logs and the history. Without it, a run that fails saves them to a temporary directory.
     pub log_directory: Option<PathBuf>,
@@ -130,12 +130,15 @@ fn record_history(
         sample_counters_during(monitor, &map, || load::run_load(clients, injector, options, &mut report))?;
 
     (options.print_progress)("reading all results and records");
-    load::read_all_results(clients)?;
+    if clients.lock_history().find_first_results(clients.workload).iter().all(Option::is_some) {
+        clients.set_timeout(options.timeout);
+        load::read_all_results(clients)?;
+    }
+    clients.set_timeout(options.timeout);
     let final_records = clients.export_records()?;
     clients.lock_history().final_records = final_records;
     if let Some(cluster) = cluster {
-        let remaining_time = clients.deadline.wait().saturating_duration_since(Instant::now());
-        report.problems.extend(cluster.wait_until_healthy(remaining_time).err().map(|error| format!("{error:#}")));
+        report.problems.extend(cluster.wait_until_healthy(options.timeout).err().map(|error| format!("{error:#}")));
     }
     Ok(report)
 }

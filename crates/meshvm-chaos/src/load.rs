@@ -42,7 +42,7 @@ pub(crate) fn run_load(
         let started_at = Instant::now();
         let jobs = Rounds { clients, options, launch_flags: &launch_flags, injector, rng, report }.run(scope);
         let rounds_ended_at = Instant::now();
-        clients.deadline.get_or_init(|| rounds_ended_at + options.timeout);
+        clients.set_timeout(options.timeout);
         let outcome = join_threads(jobs);
         report.load_seconds = started_at.elapsed().as_secs_f64();
         report.drain_seconds = rounds_ended_at.elapsed().as_secs_f64();

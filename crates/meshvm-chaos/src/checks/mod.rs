@@ -87,17 +87,19 @@ impl<'a> Evidence<'a> {
 pub(crate) fn check_history(workload: &Workload, history: &History) -> Result<Vec<Verdict>> {
     let evidence = Evidence::new(workload, history);
     let mut verdicts = vec![launches::check_launches(&evidence)];
-    let Some(records) = &history.final_records else {
-        let promises =
-            [Promise::WritesAppliedOnce, Promise::OneCorrectResult, Promise::FreshReads, Promise::BudgetsEnforced];
-        verdicts.extend(promises.map(|promise| {
-            let mut verdict = Verdict::new(promise);
-            verdict.report("cannot be checked, because the jobs or the export did not finish".into());
-            verdict
-        }));
-        return Ok(verdicts);
-    };
+    let records = history.final_records.as_deref().unwrap_or_default();
     let journal = Journal::build(workload, records);
+    // While programs still run, an export is no snapshot. It can show a repeated stop, but not a missing one.
+    if history.final_records.is_none() || evidence.first_results.iter().any(Option::is_none) {
+        let mut writes = Verdict::new(Promise::WritesAppliedOnce);
+        writes::check_repeated_stops(&journal, &mut writes);
+        let others = [Promise::OneCorrectResult, Promise::FreshReads, Promise::BudgetsEnforced].map(Verdict::new);
+        for mut verdict in [writes].into_iter().chain(others) {
+            verdict.report("not fully checked, because some programs or the export did not finish".into());
+            verdicts.push(verdict);
+        }
+        return Ok(verdicts);
+    }
     let data = DataEvidence { replay: Replay::run(&evidence, &journal)?, journal };
     verdicts.extend([
         writes::check_writes(&data, records),

@@ -114,11 +114,14 @@ fn lost_programs_are_detected() {
 #[test]
 fn repeated_and_lost_writes_are_detected() {
     let promise = Promise::WritesAppliedOnce;
-    assert_detected(promise, "second execution", |history| {
-        let mut copy = find_record(history, "stop/").clone();
-        copy.key.push_str("00000");
-        get_records(history).push(copy);
-    });
+    for is_stalled in [false, true] {
+        assert_detected(promise, "second execution", |history| {
+            history.commands.retain(|_| !is_stalled);
+            let mut copy = find_record(history, "stop/").clone();
+            copy.key.push_str("00000");
+            get_records(history).push(copy);
+        });
+    }
     assert_detected(promise, "is missing before", |history| {
         get_records(history).retain(|record| !(record.key.starts_with("stop/7/") && record.value[0] == 1));
     });

@@ -2,19 +2,17 @@
 
 use std::collections::HashMap;
 
+use super::journal::Journal;
 use super::{DataEvidence, Promise, Verdict};
 use crate::history::Record;
 
 pub(super) fn check_writes(DataEvidence { journal, replay }: &DataEvidence, records: &[Record]) -> Verdict {
     let mut verdict = Verdict::new(Promise::WritesAppliedOnce);
+    check_repeated_stops(journal, &mut verdict);
     for list in &journal.program_stops {
-        let mut stops = journal.get_stops(list).enumerate();
-        match stops.find(|(expected_index, stop)| stop.stop_index != *expected_index) {
-            Some((expected_index, stop)) if stop.stop_index < expected_index => {
-                verdict.report(format!("{stop} is a second execution of that stop"));
-            }
-            Some((expected_index, stop)) => verdict.report(format!("stop {expected_index} is missing before {stop}")),
-            None => {}
+        if let Some((index, stop)) = journal.get_stops(list).enumerate().find(|(index, stop)| stop.stop_index > *index)
+        {
+            verdict.report(format!("stop {index} is missing before {stop}"));
         }
     }
 
@@ -32,4 +30,13 @@ pub(super) fn check_writes(DataEvidence { journal, replay }: &DataEvidence, reco
     }
     verdict.evidence = format!("{} stops, {} exported records", journal.stops.len(), records.len());
     verdict
+}
+
+pub(super) fn check_repeated_stops(journal: &Journal, verdict: &mut Verdict) {
+    for pair in journal.program_stops.iter().flat_map(|list| list.windows(2)) {
+        let (first, second) = (&journal.stops[pair[0]], &journal.stops[pair[1]]);
+        if first.stop_index == second.stop_index {
+            verdict.report(format!("{second} is a second execution of {first}"));
+        }
+    }
 }
