@@ -19,6 +19,8 @@ mod requests;
 mod results;
 mod stop_record;
 
+use std::time::Duration;
+
 use meshvm_protocol::{Epoch, NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
@@ -35,10 +37,14 @@ pub(crate) use self::requests::create_busy_error;
 use self::results::ResultReaders;
 use crate::context::Context;
 use crate::error::Result;
+use crate::io::Timestamp;
 use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
 use crate::replication::Group;
 use crate::state::{Applied, Command, JobFlags, Shard};
+use crate::store::Memtable;
 use crate::token::{FencingToken, hash_state};
+
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Leader {
     shard: ShardId,
@@ -54,6 +60,7 @@ pub(crate) struct Leader {
     /// Includes the uncommitted tail.
     job_flags: JobFlags,
     sweep: Sweep,
+    next_disk_probe: Timestamp,
     /// Reused for encoding each command's writes.
     write_buffer: Vec<u8>,
 }
@@ -76,6 +83,7 @@ impl Leader {
             result_readers: ResultReaders::default(),
             job_flags: shard.ledger.job_flags.clone(),
             sweep: Sweep::new(shard),
+            next_disk_probe: context.now,
             write_buffer: Vec::new(),
         }
     }
@@ -268,6 +276,11 @@ impl Leader {
         self.outbox.tick(context);
         self.rebuilder.tick(context);
         self.sweep_links(shard, context)?;
+        // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
+        if context.memory.are_memtables_full() && self.proposals.is_empty() && context.now >= self.next_disk_probe {
+            self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;
+            self.proposals.add_writes(Memtable::default(), Completion::Nothing);
+        }
         self.result_readers.answer_due(shard, context)
     }
 }
