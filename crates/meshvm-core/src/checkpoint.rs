@@ -16,7 +16,7 @@ use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timest
 use crate::replica::{Durability, Replica};
 use crate::replication::{EntryId, Vote};
 use crate::state::Ledger;
-use crate::store::{Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
+use crate::store::{FrozenTable, Key, LoggedValue, TableId, UnpackedCommands, ValueRef, keys};
 
 pub(crate) const MANIFEST_KEY: &[u8] = b"manifest";
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
@@ -53,7 +53,7 @@ pub(crate) struct SavedReplica {
 /// The changes that bring the store up to one point of the log. It is written on any thread.
 pub struct Checkpoint {
     dropped_tables: Vec<TableId>,
-    memtables: Vec<(TableId, Arc<Memtable>)>,
+    tables: Vec<Arc<FrozenTable>>,
     manifest: Manifest,
 }
 
@@ -69,17 +69,20 @@ impl Checkpoint {
             sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
         }
         let mut cache = UnpackedCommands::default();
-        for (table, memtable) in &self.memtables {
-            for (key, value) in memtable.iter_from(&[]) {
-                let key = &table.build_store_key(key);
-                match value {
-                    Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
-                    Some(ValueRef::Logged(value)) => {
-                        sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
+        for table in &self.tables {
+            table.visit_memtables(|memtable| {
+                for (key, value) in memtable.iter_from(&[]) {
+                    let key = &table.id.build_store_key(key);
+                    match value {
+                        Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
+                        Some(ValueRef::Logged(value)) => {
+                            sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
+                        }
+                        None => sink(StoreWrite::Delete { key })?,
                     }
-                    None => sink(StoreWrite::Delete { key })?,
                 }
-            }
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -130,7 +133,7 @@ impl Checkpointer {
         context: &mut Context,
     ) -> Option<Checkpoint> {
         let tables = replicas.values_mut().flat_map(Replica::iter_tables);
-        context.memory.memtable_bytes = tables.map(|table| table.active.memory_bytes()).sum();
+        context.memory.memtable_bytes = tables.map(|table| table.active_bytes()).sum();
         if context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR {
             self.current_requests.append(&mut self.next_requests);
         }
@@ -213,15 +216,15 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         next_table: context.tables.next_id,
         ..Manifest::default()
     };
-    let mut memtables = Vec::new();
+    let mut tables = Vec::new();
     let mut keep_count = context.memory.memtable_limit / MEMTABLE_BYTES_PER_KEPT_VALUE;
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
         let logged_values = shard.table.active.take_logged(keys::short_lived(), keep_position, keep_count);
         keep_count -= logged_values.len();
-        memtables.push(shard.table.begin_checkpoint(&logged_values));
+        tables.push(shard.table.begin_checkpoint(&logged_values));
         if let Some(table) = replica.snapshots.get_download_table() {
-            memtables.push(table.begin_checkpoint(&[]));
+            tables.push(table.begin_checkpoint(&[]));
             manifest.orphan_tables.push(table.id);
         }
         if replica.durability == Durability::NeedsCheckpoint {
@@ -232,5 +235,5 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
             .replicas
             .insert(id, SavedReplica { table: shard.table.id, applied: shard.applied, vote, ledger, logged_values });
     }
-    Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), memtables, manifest }
+    Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), tables, manifest }
 }

@@ -19,9 +19,8 @@ use crate::leader::{CopyVersion, FetchedStop};
 use crate::memory::{Pool, Reservation};
 use crate::message::{CustodyMessage, FetchMessage};
 use crate::planner::FetchOutcome;
-use crate::state::{decode_writes, encode_writes};
 use crate::stop::{PreparedStop, RunningStop};
-use crate::store::TableReader;
+use crate::store::{TableReader, decode_writes, encode_writes};
 use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
 
 /// After this, the custodian is on its own, unless the state only waits for room at its destination.

@@ -82,6 +82,8 @@ pub(crate) struct Memory {
     pub memtable_limit: usize,
     /// The size of the active memtables, as of the last step.
     pub memtable_bytes: usize,
+    /// The links of all replicas, as of the last heartbeat.
+    pub link_count: u64,
     /// The unsynced log bytes beyond which appends from leaders are dropped.
     pub log_backlog_limit: u64,
 }
@@ -103,8 +105,9 @@ impl Memory {
             rebuilds: Pool::new(share(32)),
             launch_inputs: Pool::new(share(16)),
             start_limit: share(8),
-            memtable_limit: share(6),
+            memtable_limit: share(5),
             memtable_bytes: 0,
+            link_count: 0,
             log_backlog_limit: share(4) as u64,
         }
     }
@@ -120,6 +123,11 @@ impl Memory {
 
     pub(crate) fn can_run_stop(&self) -> bool {
         self.uncommitted_stops.has_room() && !self.are_memtables_full()
+    }
+
+    /// Whether links take about a third of the memtables.
+    pub(crate) fn has_many_links(&self) -> bool {
+        self.link_count * 360 >= self.memtable_limit as u64
     }
 
     /// Whether writes must wait for a checkpoint.

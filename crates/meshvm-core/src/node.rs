@@ -121,7 +121,7 @@ impl Node {
             ("memtable_bytes", memory.memtable_bytes as u64),
             ("unsynced_log_bytes", context.log.end() - context.synced_position),
             ("outbox_length", sum(|replica| replica.shard.ledger.count_unacknowledged())),
-            ("stored_links", sum(|replica| replica.shard.ledger.link_counts.values().sum())),
+            ("stored_links", sum(|replica| replica.shard.ledger.count_links())),
             (
                 "waiting_tokens",
                 sum(|replica| replica.leader.as_ref().map_or(0, |leader| leader.count_waiting_tokens() as u64)),
@@ -285,6 +285,7 @@ impl Node {
             self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
             self.delegate.expire(context);
             context.routes.age_hop_latency();
+            context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         }
         for shard in context.routes.poll_watches(&context.map, now) {
             for node in context.map.get_replicas(shard).to_vec() {

@@ -42,6 +42,7 @@ impl Replica {
         if let Some(leader) =
             self.leader.take_if(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
         {
+            self.shard.table.defer_records();
             leader.resign(self.group.get_leader(context), context);
         }
     }
@@ -162,6 +163,7 @@ impl Replica {
             match &mut self.leader {
                 Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
                 None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
+                    self.shard.table.index_records()?;
                     self.leader = Some(Leader::new(&self.shard, self.group.epoch(), context));
                 }
                 None => {}

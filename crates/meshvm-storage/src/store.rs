@@ -1,4 +1,4 @@
-//! The key-value store: LMDB, with a CRC-32 of the key and the value behind each value.
+//! The key-value store: LMDB, with a checksum of the key and the value behind each value.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use heed::types::Bytes;
 use heed::{CommitOrAbort, Database, Env, EnvFlags, EnvOpenOptions, MdbError, RoTxn, RwTxn, WithoutTls};
+use twox_hash::XxHash3_64;
 
 use crate::files::{IoContext, create_directory, report_corruption, sync_directory};
 use crate::store_verification::verify_snapshot;
@@ -126,10 +127,8 @@ fn convert_result<T>(result: heed::Result<T>, directory: &Path) -> io::Result<T>
 }
 
 fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(key);
-    hasher.update(value);
-    hasher.finalize().to_le_bytes()
+    // On records of 200 bytes this is several times faster than a CRC.
+    ((XxHash3_64::oneshot(key).rotate_left(16) ^ XxHash3_64::oneshot(value)) as u32).to_le_bytes()
 }
 
 /// An immutable view. It may move between threads.

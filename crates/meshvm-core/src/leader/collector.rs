@@ -19,6 +19,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// A sweep examines this many links, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
 const SWEEP_LINK_COUNT_MIN: u64 = 4096;
 const SWEEP_LINKS_PER_STOP: u64 = 2;
+/// A shard with this many stops per interval is busy.
+const BUSY_STOP_COUNT: u64 = 128;
 
 /// A cursor that goes round the shard's links, the oldest first.
 pub(super) struct Sweep {
@@ -40,9 +42,14 @@ impl Leader {
         if context.now < sweep.next_time || shard.ledger.link_counts.is_empty() {
             return Ok(());
         }
-        let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * (shard.stop_count - sweep.stop_count);
-        let first_key = std::mem::take(&mut sweep.next_key);
+        let new_stop_count = shard.stop_count - sweep.stop_count;
         (sweep.next_time, sweep.stop_count) = (context.now + SWEEP_INTERVAL, shard.stop_count);
+        // Under load, a later sweep finds more garbage for the same work.
+        if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
+            return Ok(());
+        }
+        let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
+        let first_key = std::mem::take(&mut sweep.next_key);
         let mut links = Vec::new();
         self.proposals.read(shard).scan(&keys::all_links(), &first_key, |key, _| {
             if budget == 0 {

@@ -18,9 +18,9 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
 use crate::message::{Body, FetchMessage};
-use crate::state::{Shard, decode_writes, encode_write};
+use crate::state::Shard;
 use crate::stop::PreparedStop;
-use crate::store::keys;
+use crate::store::{decode_writes, encode_write, keys};
 use crate::token::{FencingToken, QueueKey};
 
 /// For this long, a fetch keeps other fetches away from its partition. It never delays a stop that has moved here.

@@ -207,7 +207,7 @@ impl Leader {
     }
 
     pub(crate) fn handle_route_changes(&mut self, destinations: &[ShardId], context: &mut Context) {
-        destinations.iter().for_each(|&destination| self.outbox.probe_destination(destination, context));
+        self.outbox.probe_destinations(destinations, context);
         self.outbox.tick(context);
     }
 

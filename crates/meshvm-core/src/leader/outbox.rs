@@ -3,12 +3,12 @@
 //! The replicated outbox is the truth. This is the leader's volatile view of it, with the ghosts, which are only a
 //! cache of what the custody chain can rebuild. So finishing a stop never waits for room, here or downstream.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId, ShardId};
 use meshvm_vm::State;
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::delegate::{FetchPlan, plan_fetch};
@@ -62,7 +62,7 @@ pub(super) struct Outbox {
     shard: ShardId,
     epoch: Epoch,
     node: NodeId,
-    unacknowledged: BTreeMap<OutboxKey, Outbound>,
+    unacknowledged: FxHashMap<OutboxKey, Outbound>,
     next_scan: Timestamp,
     unlogged_acknowledgements: Vec<OutboxKey>,
     log_deadline: Timestamp,
@@ -71,7 +71,7 @@ pub(super) struct Outbox {
 impl Outbox {
     /// Revives the transfers of earlier leaders. Their destinations get tokens, and request the states they lack.
     pub(super) fn revive(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
-        let mut unacknowledged = BTreeMap::new();
+        let mut unacknowledged = FxHashMap::default();
         for (&destination, queue) in &shard.ledger.outbox {
             for (&sequence, &transfer) in &queue.unacknowledged {
                 let outbound =
@@ -184,10 +184,10 @@ impl Outbox {
         })
     }
 
-    /// Probes every transfer to `destination` at once, because its new leader has none of them.
-    pub(super) fn probe_destination(&mut self, destination: ShardId, context: &mut Context) {
+    /// Probes every transfer to `destinations` at once, because their new leaders have none of them.
+    pub(super) fn probe_destinations(&mut self, destinations: &[ShardId], context: &mut Context) {
         let mut has_transfers = false;
-        for (_, outbound) in self.unacknowledged.range_mut((destination, 0)..=(destination, u64::MAX)) {
+        for (_, outbound) in self.unacknowledged.iter_mut().filter(|(key, _)| destinations.contains(&key.0)) {
             (outbound.probe_factor, outbound.timed_since) = (0, None);
             has_transfers = true;
         }
@@ -216,6 +216,7 @@ impl Outbox {
             overdue.push((key, outbound.transfer));
         }
         context.counters.tokens_probed += overdue.len() as u64;
+        overdue.sort_unstable_by_key(|(key, _)| *key);
         let by_destination = overdue.chunk_by(|(first, _), (second, _)| first.0 == second.0);
         for chunk in by_destination.flat_map(|transfers| transfers.chunks(TOKENS_PER_PROBE_MAX)) {
             let tokens = chunk.iter().map(|&((_, sequence), transfer)| self.create_token(sequence, transfer));

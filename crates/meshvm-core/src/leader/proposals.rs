@@ -10,8 +10,8 @@ use meshvm_vm::State;
 
 use crate::io::RequestId;
 use crate::memory::Reservation;
-use crate::state::{Command, EntryBuilder, Shard, encode_writes};
-use crate::store::{Memtable, TableReader};
+use crate::state::{Command, EntryBuilder, Shard};
+use crate::store::{Memtable, TableReader, encode_writes};
 use crate::token::{LinkLocation, Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.

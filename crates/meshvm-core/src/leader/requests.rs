@@ -17,9 +17,9 @@ use super::{Leader, catalog};
 use crate::context::Context;
 use crate::error::{FatalError, decode, encode};
 use crate::io::RequestId;
-use crate::state::{Command, LaunchRecord, Shard, encode_writes};
+use crate::state::{Command, LaunchRecord, Shard};
 use crate::stop::scan_partition;
-use crate::store::{Memtable, keys};
+use crate::store::{Memtable, encode_writes, keys};
 
 /// Keeps every log entry well below the size limit of a message.
 const REQUEST_BYTES_MAX: usize = 24 << 20;

@@ -8,9 +8,9 @@ use super::inbox::{Arrival, Origin};
 use super::proposals::{Completion, Inbound, StopCompletion, Successor};
 use crate::context::Context;
 use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage};
-use crate::state::{Command, StopRecord, encode_writes};
+use crate::state::{Command, StopRecord};
 use crate::stop::{Ending, PreparedStop};
-use crate::store::{LinkId, Memtable};
+use crate::store::{LinkId, Memtable, encode_writes};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
 
 impl Leader {

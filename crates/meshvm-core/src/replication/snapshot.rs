@@ -103,6 +103,7 @@ impl Snapshots {
             return Ok(());
         };
         upload.last_request = context.now;
+        upload.snapshot.table.index_records()?;
         let (mut pairs, mut bytes) = (Vec::new(), 0);
         let mut cache = UnpackedCommands::default();
         upload.snapshot.table.read().scan(&[], &keys::get_successor(&start_after), |key, value| {

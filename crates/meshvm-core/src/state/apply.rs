@@ -3,7 +3,7 @@
 use meshvm_protocol::{JobNumber, ShardId, Status};
 
 use super::Shard;
-use super::command::{Command, EntryReader, LaunchRecord, StopRecord, apply_writes};
+use super::command::{Command, EntryReader, LaunchRecord, StopRecord};
 use crate::error::{FatalError, Result, decode_next};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
@@ -50,10 +50,10 @@ impl Shard {
                 return self.apply_result(inbound, program, status, entry.resolve_payload(outcome)?);
             }
             Command::Launch { job, launches, writes } => {
-                apply_writes(writes, &mut self.table.active)?;
+                self.table.apply_writes(writes)?;
                 return self.apply_launches(job, launches, entry);
             }
-            Command::Write(writes) => apply_writes(writes, &mut self.table.active)?,
+            Command::Write(writes) => self.table.apply_writes(writes)?,
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
@@ -72,7 +72,7 @@ impl Shard {
             return Ok(Applied::Fenced);
         }
         self.stop_count += u64::from(stop.inbound.is_some());
-        apply_writes(stop.writes, &mut self.table.active)?;
+        self.table.apply_writes(stop.writes)?;
 
         let link = LinkId { index: self.applied.index, home: program.home, serial: program.serial };
         self.table.active.insert_new(keys::link(link), entry.resolve_payload(stop.link)?);

@@ -11,21 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{FatalError, Result, decode_next, encode_into};
 use crate::io::LogPosition;
-use crate::store::{LinkId, LogSlice, LoggedValue, Memtable, Value, ValueRef, unpack_commands};
+use crate::store::{LinkId, LogSlice, LoggedValue, Slice, Value, unpack_commands};
 use crate::token::{ProgramKey, Transfer, TransferId};
 
 /// From this length on, a payload is an attachment.
 const ATTACHMENT_BYTES_MIN: usize = 1024;
-
-/// A borrowed byte string that serializes with one copy, not byte by byte.
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub(crate) struct Slice<'a>(pub &'a [u8]);
-
-impl Serialize for Slice<'_> {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
-    }
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload<'a> {
@@ -77,35 +67,6 @@ pub(crate) struct StopRecord<'a> {
 pub(crate) struct LaunchRecord<'a> {
     pub program_id: &'a str,
     pub input: Payload<'a>,
-}
-
-/// Replaces the content of `buffer` with the encoding of `writes`.
-pub(crate) fn encode_writes<'a>(writes: &Memtable, buffer: &'a mut Vec<u8>) -> Slice<'a> {
-    buffer.clear();
-    for (key, value) in writes.iter_from(&[]) {
-        encode_write(key, value.map(ValueRef::expect_inline), buffer);
-    }
-    Slice(buffer)
-}
-
-pub(crate) fn encode_write(key: &[u8], value: Option<&[u8]>, buffer: &mut Vec<u8>) {
-    encode_into(&(Slice(key), value.map(Slice)), buffer);
-}
-
-pub(crate) fn decode_writes(writes: &[u8]) -> Result<Memtable> {
-    let mut memtable = Memtable::default();
-    apply_writes(Slice(writes), &mut memtable)?;
-    Ok(memtable)
-}
-
-pub(super) fn apply_writes(Slice(mut writes): Slice<'_>, memtable: &mut Memtable) -> Result<()> {
-    while !writes.is_empty() {
-        match decode_next::<(&[u8], Option<&[u8]>)>(&mut writes)? {
-            (key, Some(value)) => memtable.put(key.into(), value.into()),
-            (key, None) => memtable.delete(key.into()),
-        }
-    }
-    Ok(())
 }
 
 #[derive(Default)]

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::Applied;
-pub(crate) use command::{Command, EntryBuilder, LaunchRecord, StopRecord, decode_writes, encode_write, encode_writes};
+pub(crate) use command::{Command, EntryBuilder, LaunchRecord, StopRecord};
 
 use crate::replication::EntryId;
 use crate::store::Table;
@@ -100,6 +100,10 @@ impl Ledger {
 
     pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
         self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn count_links(&self) -> u64 {
+        self.link_counts.values().sum()
     }
 
     pub(crate) fn count_unacknowledged(&self) -> u64 {

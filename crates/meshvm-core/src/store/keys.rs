@@ -34,10 +34,15 @@ enum Space {
     JobCounter,
 }
 
+#[inline(always)]
 fn join(space: Space, parts: &[&[u8]]) -> Key {
-    let mut key = Key::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
-    key.push(space as u8);
-    parts.iter().for_each(|part| key.extend_from_slice(part));
+    let mut key = Key::from_elem(space as u8, 1 + parts.iter().map(|part| part.len()).sum::<usize>());
+    let mut rest = &mut key[1..];
+    for part in parts {
+        let (target, after) = rest.split_at_mut(part.len());
+        target.copy_from_slice(part);
+        rest = after;
+    }
     key
 }
 
@@ -56,6 +61,10 @@ pub(crate) fn get_successor(key: &[u8]) -> Key {
 
 pub(crate) fn all_records() -> Key {
     join(Space::Record, &[])
+}
+
+pub(crate) fn is_record(key: &[u8]) -> bool {
+    key.first() == Some(&(Space::Record as u8))
 }
 
 pub(crate) fn record(partition: &str, key: &str) -> Key {

@@ -65,6 +65,11 @@ impl Memtable {
         self.set_slot(key, Slot { value: None, is_new: false });
     }
 
+    /// Puts `value`, or deletes the key if there is none.
+    pub(crate) fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.set_slot(Key::from_slice(key), Slot { value: value.map(Value::from), is_new: false });
+    }
+
     /// Moves the writes of `newer` into this memtable.
     pub(crate) fn absorb(&mut self, newer: Self) {
         newer.slots.into_iter().for_each(|(key, slot)| self.set_slot(key, slot));

@@ -7,8 +7,10 @@ pub(crate) mod keys;
 mod memtable;
 mod table;
 mod value;
+mod writes;
 
 pub(crate) use keys::{Key, LinkId};
 pub(crate) use memtable::Memtable;
-pub(crate) use table::{Table, TableId, TableReader};
+pub(crate) use table::{FrozenTable, Table, TableId, TableReader};
 pub(crate) use value::{LogSlice, LoggedValue, UnpackedCommands, Value, ValueRef, unpack_commands};
+pub(crate) use writes::{Slice, decode_writes, encode_write, encode_writes};

@@ -8,7 +8,8 @@ use std::{io, iter, mem};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Key, LoggedValue, Memtable, Value, ValueRef};
+use super::writes::visit_writes;
+use super::{Key, LoggedValue, Memtable, Slice, Value, ValueRef, decode_writes, encode_write, keys};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreCursor, StoreView};
 
@@ -27,27 +28,83 @@ impl TableId {
     }
 }
 
+/// What one checkpoint writes of one table.
+pub(crate) struct FrozenTable {
+    pub id: TableId,
+    memtable: Memtable,
+    /// Newer than `memtable`.
+    deferred_writes: Vec<u8>,
+}
+
+impl FrozenTable {
+    /// Passes the writes to `visit`, as sorted runs of which the later ones win.
+    pub(crate) fn visit_memtables(&self, mut visit: impl FnMut(&Memtable) -> Result<()>) -> Result<()> {
+        visit(&self.memtable)?;
+        visit(&decode_writes(&self.deferred_writes)?)
+    }
+}
+
 /// A clone is a consistent snapshot, provided that the log from `first_log_position` is kept.
 #[derive(Clone)]
 pub(crate) struct Table {
     pub id: TableId,
     pub active: Memtable,
-    /// The memtable that the checkpoint in progress is writing.
-    frozen: Option<Arc<Memtable>>,
+    /// Only a leader reads records. Other replicas just append their writes here, which is several times cheaper,
+    /// and sort them in the checkpoint's thread, or in `index_records`.
+    deferred_writes: Option<Vec<u8>>,
+    /// What the checkpoint in progress is writing.
+    frozen: Option<Arc<FrozenTable>>,
+    /// The deferred writes of `frozen` are in `active` too.
+    is_frozen_indexed: bool,
     store: Rc<dyn StoreView>,
 }
 
 impl Table {
+    /// The records cannot be read until `index_records`.
     pub(crate) fn new(id: TableId, store: Rc<dyn StoreView>) -> Self {
-        Self { id, active: Memtable::default(), frozen: None, store }
+        Self {
+            id,
+            active: Memtable::default(),
+            deferred_writes: Some(Vec::new()),
+            frozen: None,
+            is_frozen_indexed: false,
+            store,
+        }
     }
 
-    /// Freezes the active memtable, except for `logged_values`, which were taken from it and stay in the log.
-    pub(crate) fn begin_checkpoint(&mut self, logged_values: &[(Key, LoggedValue)]) -> (TableId, Arc<Memtable>) {
+    pub(crate) fn apply_writes(&mut self, Slice(writes): Slice<'_>) -> Result<()> {
+        visit_writes(writes, |key, value| match &mut self.deferred_writes {
+            Some(deferred_writes) if keys::is_record(key) => encode_write(key, value, deferred_writes),
+            _ => self.active.write(key, value),
+        })
+    }
+
+    /// Makes the records readable until `defer_records`.
+    pub(crate) fn index_records(&mut self) -> Result<()> {
+        let was_indexed = mem::replace(&mut self.is_frozen_indexed, true);
+        if let Some(frozen) = self.frozen.as_ref().filter(|_| !was_indexed) {
+            visit_writes(&frozen.deferred_writes, |key, value| self.active.write(key, value))?;
+        }
+        visit_writes(&self.deferred_writes.take().unwrap_or_default(), |key, value| self.active.write(key, value))
+    }
+
+    pub(crate) fn defer_records(&mut self) {
+        self.deferred_writes.get_or_insert_default();
+    }
+
+    /// The memory that the next checkpoint would free.
+    pub(crate) fn active_bytes(&self) -> usize {
+        self.active.memory_bytes() + self.deferred_writes.as_ref().map_or(0, Vec::len)
+    }
+
+    /// Freezes the writes so far, except for `logged_values`, which were taken from `active` and stay in the log.
+    pub(crate) fn begin_checkpoint(&mut self, logged_values: &[(Key, LoggedValue)]) -> Arc<FrozenTable> {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
-        let frozen = self.frozen.insert(Arc::new(mem::take(&mut self.active))).clone();
+        let deferred_writes = self.deferred_writes.as_mut().map(mem::take).unwrap_or_default();
+        let frozen = FrozenTable { id: self.id, memtable: mem::take(&mut self.active), deferred_writes };
+        self.is_frozen_indexed = false;
         self.restore_logged(logged_values);
-        (self.id, frozen)
+        self.frozen.insert(Arc::new(frozen)).clone()
     }
 
     pub(crate) fn restore_logged(&mut self, logged_values: &[(Key, LoggedValue)]) {
@@ -64,8 +121,9 @@ impl Table {
     }
 
     pub(crate) fn read(&self) -> TableReader<'_> {
-        let reader = TableReader { id: self.id, layers: SmallVec::new(), store: &*self.store };
-        reader.overlay(self.frozen.as_deref().into_iter().chain([&self.active]))
+        let has_records = self.deferred_writes.is_none();
+        let reader = TableReader { id: self.id, layers: SmallVec::new(), store: &*self.store, has_records };
+        reader.overlay(self.frozen.iter().map(|frozen| &frozen.memtable).chain([&self.active]))
     }
 
     pub(crate) fn delete_prefix(&mut self, prefix: &[u8]) -> Result<()> {
@@ -84,6 +142,7 @@ pub(crate) struct TableReader<'a> {
     /// The oldest first.
     layers: SmallVec<[&'a Memtable; 8]>,
     store: &'a dyn StoreView,
+    has_records: bool,
 }
 
 struct EmptyStore;
@@ -100,7 +159,12 @@ impl StoreView for EmptyStore {
 
 impl<'a> TableReader<'a> {
     pub(crate) fn from_memtable(memtable: &'a Memtable) -> Self {
-        Self { id: TableId::default(), layers: SmallVec::from_slice(&[memtable]), store: &EmptyStore }
+        Self {
+            id: TableId::default(),
+            layers: SmallVec::from_slice(&[memtable]),
+            store: &EmptyStore,
+            has_records: true,
+        }
     }
 
     /// Adds newer layers, the oldest first.
@@ -108,12 +172,18 @@ impl<'a> TableReader<'a> {
     where
         'a: 'b,
     {
-        let mut reader = TableReader { id: self.id, layers: SmallVec::from_slice(&self.layers[..]), store: self.store };
+        let mut reader = TableReader {
+            id: self.id,
+            layers: SmallVec::from_slice(&self.layers[..]),
+            store: self.store,
+            has_records: self.has_records,
+        };
         reader.layers.extend(layers.into_iter().filter(|layer| !layer.is_empty()));
         reader
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'a>>> {
+        assert!(self.has_records || !keys::is_record(key), "the records of {:?} are not indexed", self.id);
         match self.layers.iter().rev().find_map(|layer| layer.get(key)) {
             Some(value) => Ok(value),
             None => Ok(self.store.get(&self.id.build_store_key(key))?.map(ValueRef::Inline)),
@@ -131,6 +201,8 @@ impl<'a> TableReader<'a> {
         first_key: &[u8],
         mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
+        let needs_records = prefix.is_empty() || keys::is_record(prefix);
+        assert!(self.has_records || !needs_records, "the records of {:?} are not indexed", self.id);
         let first_key = first_key.max(prefix);
         // Each cursor is a layer's next slot and the rest. Newer layers come first, so they win ties.
         let mut cursors: SmallVec<[_; 4]> = SmallVec::new();

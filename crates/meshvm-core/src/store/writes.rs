@@ -1,0 +1,44 @@
+//! The encoding of a sequence of writes, as log entries and fetched partitions carry it.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Memtable, ValueRef};
+use crate::error::{Result, decode_next, encode_into};
+
+/// A borrowed byte string that serializes with one copy, not byte by byte.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub(crate) struct Slice<'a>(pub &'a [u8]);
+
+impl Serialize for Slice<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+/// Replaces the content of `buffer` with the encoding of `writes`.
+pub(crate) fn encode_writes<'a>(writes: &Memtable, buffer: &'a mut Vec<u8>) -> Slice<'a> {
+    buffer.clear();
+    for (key, value) in writes.iter_from(&[]) {
+        encode_write(key, value.map(ValueRef::expect_inline), buffer);
+    }
+    Slice(buffer)
+}
+
+/// Appends one write. `None` deletes the key.
+pub(crate) fn encode_write(key: &[u8], value: Option<&[u8]>, buffer: &mut Vec<u8>) {
+    encode_into(&(Slice(key), value.map(Slice)), buffer);
+}
+
+pub(super) fn visit_writes(mut writes: &[u8], mut visit: impl FnMut(&[u8], Option<&[u8]>)) -> Result<()> {
+    while !writes.is_empty() {
+        let (key, value) = decode_next(&mut writes)?;
+        visit(key, value);
+    }
+    Ok(())
+}
+
+pub(crate) fn decode_writes(writes: &[u8]) -> Result<Memtable> {
+    let mut memtable = Memtable::default();
+    visit_writes(writes, |key, value| memtable.write(key, value))?;
+    Ok(memtable)
+}
