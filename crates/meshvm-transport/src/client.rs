@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use meshvm_protocol::{Request, RequestError, Response};
+use meshvm_protocol::{ClusterId, Request, RequestError, Response};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError, connect};
+use crate::handshake::connect_to_cluster;
+use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError};
 
 /// Matches a response to its request on one connection.
 pub type CallId = u64;
@@ -44,7 +45,16 @@ impl Drop for CallGuard {
 impl Connection {
     /// Connects to the node at `address` (`HOST:PORT`), or times out. The connection's tasks run on the current runtime.
     pub async fn connect(address: &str, credentials: Option<&Credentials>) -> Result<Self, TransportError> {
-        let (reader, writer) = connect(address, Role::Client, credentials).await?;
+        Self::connect_to_cluster(address, None, credentials).await
+    }
+
+    /// Like [`Self::connect`], but refused if `address` now belongs to a cluster other than `cluster_id`.
+    pub async fn connect_to_cluster(
+        address: &str,
+        cluster_id: Option<ClusterId>,
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, TransportError> {
+        let (reader, writer) = connect_to_cluster(address, Role::Client, cluster_id, credentials).await?;
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Mutex<Calls>>::default();
         tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone()));

@@ -46,7 +46,7 @@ pub enum Role {
 
 #[derive(Serialize, Deserialize)]
 enum Hello {
-    Client { token: Option<String> },
+    Client { token: Option<String>, cluster_id: Option<ClusterId> },
     Peer(PeerHello),
 }
 
@@ -72,18 +72,34 @@ pub async fn connect(
     role: Role,
     credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
+    connect_to_cluster(address, role, None, credentials).await
+}
+
+/// A client's connection is refused unless the node belongs to `cluster_id`, if that is given.
+pub(crate) async fn connect_to_cluster(
+    address: &str,
+    role: Role,
+    cluster_id: Option<ClusterId>,
+    credentials: Option<&Credentials>,
+) -> Result<(FrameReader, FrameWriter), TransportError> {
+    let hello = match role {
+        Role::Client => {
+            Hello::Client { token: credentials.map(|credentials| credentials.token().to_owned()), cluster_id }
+        }
+        Role::Peer(hello) => Hello::Peer(hello),
+    };
     let socket = run_with_timeout(TCP_CONNECT_TIMEOUT, "connecting", TcpStream::connect(address)).await??;
     configure_socket(&socket)?;
     #[cfg(target_os = "linux")]
     if role != Role::Client {
         SockRef::from(&socket).set_tcp_user_timeout(Some(PEER_ACKNOWLEDGEMENT_TIMEOUT))?;
     }
-    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", send_hello(socket, role, credentials)).await?
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", send_hello(socket, hello, credentials)).await?
 }
 
 async fn send_hello(
     socket: TcpStream,
-    role: Role,
+    hello: Hello,
     credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
     let (read_half, write_half) = match credentials {
@@ -92,10 +108,6 @@ async fn send_hello(
         None => split_socket(socket),
     };
     let (mut reader, mut writer) = (FrameReader::new(read_half), FrameWriter::new(write_half));
-    let hello = match role {
-        Role::Client => Hello::Client { token: credentials.map(|credentials| credentials.token().to_owned()) },
-        Role::Peer(hello) => Hello::Peer(hello),
-    };
     writer.push_unframed(&[MAGIC, WIRE_VERSION.to_le_bytes()].concat());
     writer.send(&hello).await?;
     match reader.read::<Result<(), String>>().await {
@@ -163,23 +175,27 @@ async fn receive_hello(socket: TcpStream, identity: &ServerIdentity) -> Result<A
 fn check_hello(hello: Hello, identity: &ServerIdentity, has_node_certificate: bool) -> Result<Role, String> {
     let ServerIdentity { cluster_id, node, credentials } = identity;
     match hello {
-        Hello::Client { token } => match credentials {
-            Some(credentials) if !token.is_some_and(|token| credentials.is_token_valid(&token)) => {
-                Err("the token is not this cluster's token".to_owned())
-            }
-            _ => Ok(Role::Client),
-        },
+        Hello::Client { token, .. } if !is_token_valid(token.as_deref(), credentials.as_ref()) => {
+            Err("the token is not this cluster's token".to_owned())
+        }
         Hello::Peer(_) if credentials.is_some() && !has_node_certificate => {
             Err("a peer must present the cluster's node certificate".to_owned())
         }
-        Hello::Peer(peer) if peer.cluster_id != *cluster_id => {
-            Err(format!("node {node} belongs to cluster {cluster_id}, not to cluster {}", peer.cluster_id))
+        Hello::Client { cluster_id: Some(expected), .. } | Hello::Peer(PeerHello { cluster_id: expected, .. })
+            if expected != *cluster_id =>
+        {
+            Err(format!("node {node} belongs to cluster {cluster_id}, not to cluster {expected}"))
         }
+        Hello::Client { .. } => Ok(Role::Client),
         Hello::Peer(peer) if peer.destination != *node => {
             Err(format!("this address belongs to node {node}, not to node {}", peer.destination))
         }
         Hello::Peer(peer) => Ok(Role::Peer(peer)),
     }
+}
+
+fn is_token_valid(token: Option<&str>, credentials: Option<&Credentials>) -> bool {
+    credentials.is_none_or(|credentials| token.is_some_and(|token| credentials.is_token_valid(token)))
 }
 
 async fn refuse_plaintext(socket: TcpStream, first_byte: u8) -> TransportError {

@@ -67,11 +67,14 @@ async fn responses_reach_their_calls_with_and_without_tls() {
 }
 
 #[tokio::test]
-async fn foreign_peers_and_versions_are_refused() {
+async fn foreign_peers_clients_and_versions_are_refused() {
     let address = start_server(None).await;
     assert!(connect(&address, Role::Peer(PEER), None).await.is_ok());
     assert_refused(&address, Role::Peer(PeerHello { cluster_id: ClusterId(8), ..PEER }), None, "cluster 8").await;
     assert_refused(&address, Role::Peer(PeerHello { destination: NodeId(3), ..PEER }), None, "node 3").await;
+    assert!(Connection::connect_to_cluster(&address, Some(ClusterId(9)), None).await.is_ok());
+    let foreign = Connection::connect_to_cluster(&address, Some(ClusterId(8)), None).await;
+    assert!(matches!(foreign, Err(TransportError::Refused(reason)) if reason.contains("cluster 8")));
 
     let mut socket = TcpStream::connect(&address).await.unwrap();
     socket.write_all(b"\x89MVM\xe7\x03\0\0").await.unwrap();
