@@ -59,7 +59,7 @@ impl Client {
         Ok(self.list_matching_jobs(None).await?.into_iter().map(describe_job).collect())
     }
 
-    async fn list_matching_jobs(&self, fingerprint: Option<u128>) -> Result<Vec<JobRecord>> {
+    pub(crate) async fn list_matching_jobs(&self, fingerprint: Option<u128>) -> Result<Vec<JobRecord>> {
         let mut jobs: Vec<JobRecord> = Vec::new();
         loop {
             let request = ShardRequest::ListJobs { start_after: jobs.last().map(|job| job.name.clone()), fingerprint };

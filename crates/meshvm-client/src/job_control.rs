@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use meshvm_protocol::{
-    JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, RequestError, Response, ShardId, ShardRequest, Status,
+    JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait, RequestError, Response,
+    ShardId, ShardRequest, Status,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -23,6 +24,21 @@ pub struct JobStatus {
     pub running_count: u64,
     pub finished_count: u64,
     pub status_counts: BTreeMap<Status, u64>,
+    /// The attempts of atomic programs that were rolled back and started again.
+    pub retry_count: u64,
+    /// The locks for which most of the job's programs are waiting.
+    pub lock_waits: Vec<LockWaitStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LockWaitStatus {
+    pub partition: String,
+    pub key: String,
+    /// Whether `key` is the prefix of a `scan`.
+    pub is_prefix: bool,
+    pub waiting_count: u64,
+    /// The ids of the jobs whose programs hold the lock.
+    pub holder_jobs: Vec<String>,
 }
 
 impl JobStatus {
@@ -45,6 +61,8 @@ impl JobStatus {
             running_count: launched_count.saturating_sub(queued_count + finished_count),
             finished_count,
             status_counts,
+            retry_count: sum(|shard| shard.retry_count),
+            lock_waits: Vec::new(),
         }
     }
 }
@@ -56,7 +74,26 @@ impl Client {
             return Err(RequestError::JobDeleted.into());
         }
         let shards = self.get_progress_by_shard(job.number).await?;
-        Ok(JobStatus::new(job, &shards))
+        Ok(JobStatus { lock_waits: self.describe_lock_waits(&job, &shards).await?, ..JobStatus::new(job, &shards) })
+    }
+
+    async fn describe_lock_waits(
+        &self,
+        job: &JobRecord,
+        shards: &[(ShardId, JobProgress)],
+    ) -> Result<Vec<LockWaitStatus>> {
+        let mut waits: Vec<_> = shards.iter().flat_map(|(_, shard)| shard.lock_waits.clone()).collect();
+        waits.sort_by_key(|wait| std::cmp::Reverse(wait.waiting_count));
+        waits.truncate(LOCK_WAIT_COUNT_MAX);
+        let mut job_ids = BTreeMap::from([(job.number, job.name.clone())]);
+        if waits.iter().flat_map(|wait| &wait.holder_jobs).any(|&holder| holder != job.number) {
+            job_ids.extend(self.list_matching_jobs(None).await?.into_iter().map(|job| (job.number, job.name)));
+        }
+        let describe_wait = |LockWait { partition, key, is_prefix, waiting_count, holder_jobs }| {
+            let holder_jobs = holder_jobs.iter().filter_map(|number| job_ids.get(number).cloned()).collect();
+            LockWaitStatus { partition, key, is_prefix, waiting_count, holder_jobs }
+        };
+        Ok(waits.into_iter().map(describe_wait).collect())
     }
 
     /// Ends each unfinished program of the job at its next stop. Returns without waiting for their results.

@@ -37,7 +37,7 @@ pub use export::write_record_line;
 pub use files::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, Source, parse_column_type};
 pub use import::{ImportProgress, ImportSummary};
 pub use inputs::Inputs;
-pub use job_control::JobStatus;
+pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_results::JobResults;
 pub use meshvm_transport::Credentials;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};

@@ -36,6 +36,10 @@ pub struct ResultCounts {
     pub status_counts: BTreeMap<Status, u64>,
     /// The programs that did not complete but whose writes up to that point are applied.
     pub partial_write_count: u64,
+    /// The atomic programs that did not complete, and so have written nothing.
+    pub aborted_count: u64,
+    /// The attempts of atomic programs that were rolled back and started again.
+    pub retry_count: u64,
     pub hop_count: u64,
     pub write_count: u64,
     pub gas_used: u64,
@@ -47,10 +51,13 @@ impl ResultCounts {
     }
 
     pub(crate) fn add_batch(&mut self, batch: &ResultBatch) {
-        for FinishedProgram { outcome: Outcome { status, usage, .. }, .. } in &batch.programs {
+        for FinishedProgram { outcome: outcome @ Outcome { status, usage, .. }, .. } in &batch.programs {
             self.result_count += 1;
             *self.status_counts.entry(*status).or_default() += 1;
-            self.partial_write_count += u64::from(*status != Status::Completed && usage.write_count > 0);
+            let has_written = usage.write_count > 0 && !outcome.is_aborted();
+            self.partial_write_count += u64::from(*status != Status::Completed && has_written);
+            self.aborted_count += u64::from(outcome.is_aborted());
+            self.retry_count += outcome.attempts.map_or(0, |attempts| attempts.attempt_count.saturating_sub(1).into());
             self.hop_count += u64::from(usage.hop_count);
             self.write_count += usage.write_count;
             self.gas_used = self.gas_used.saturating_add(usage.gas_used);
@@ -74,12 +81,17 @@ impl ResultBatch {
         let line = &mut self.json_lines;
         write_member(br#"{"id":"#, &result.program_id, line);
         write_member(br#","status":"#, &outcome.status, line);
-        line.extend_from_slice(br#","aborted":false,"value":"#);
+        write_member(br#","aborted":"#, &outcome.is_aborted(), line);
+        line.extend_from_slice(br#","value":"#);
         write_document(outcome.value.as_deref().unwrap_or(meshvm_document::NIL), line)?;
         write_member(br#","error":"#, &outcome.error, line);
         write_member(br#","gas_used":"#, &outcome.usage.gas_used, line);
         write_member(br#","hop_count":"#, &outcome.usage.hop_count, line);
         write_member(br#","write_count":"#, &outcome.usage.write_count, line);
+        if let Some(attempts) = &outcome.attempts {
+            write_member(br#","attempt_count":"#, &attempts.attempt_count, line);
+            write_member(br#","total_gas_used":"#, &attempts.total_gas_used, line);
+        }
         if !outcome.output.is_empty() {
             write_member(br#","output":"#, &outcome.output, line);
         }

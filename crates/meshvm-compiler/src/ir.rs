@@ -25,6 +25,8 @@ pub(crate) struct Module {
     pub(crate) variables: Vec<Variable>,
     /// The prelude functions that replace native functions, by the name of the native function.
     pub(crate) fallbacks: Vec<(String, FunctionId)>,
+    /// Whether `main` is decorated with `@atomic`.
+    pub(crate) is_atomic: bool,
 }
 
 #[derive(Default)]

@@ -96,6 +96,8 @@ pub(crate) struct Context {
     consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
     effects: Effects,
     random_count: u64,
+    /// A Lamport clock, so that priorities follow the order in which programs started, on any node.
+    last_priority: u64,
 }
 
 impl Context {
@@ -124,6 +126,7 @@ impl Context {
             consensus_batches: BTreeMap::new(),
             effects: Effects::default(),
             random_count: 0,
+            last_priority: 0,
             config,
         }
     }
@@ -159,6 +162,16 @@ impl Context {
         self.random_count += 1;
         let random = XxHash3_64::oneshot_with_seed(self.boot_id, &self.random_count.to_le_bytes());
         bound * (random % 1024) as u32 / 1024
+    }
+
+    /// Returns a priority that is younger than all that this node has seen.
+    pub(crate) fn draw_priority(&mut self) -> u64 {
+        self.last_priority += 1;
+        self.last_priority
+    }
+
+    pub(crate) fn observe_priority(&mut self, priority: u64) {
+        self.last_priority = self.last_priority.max(priority);
     }
 
     pub(crate) fn send(&mut self, node: NodeId, body: Body) {

@@ -62,7 +62,8 @@ pub(crate) struct Delegate {
 pub(crate) fn plan_fetch(destination: ShardId, token: &FencingToken, context: &mut Context) -> Option<usize> {
     let transfer = &token.transfer;
     let is_remote = context.routes.get(destination, &context.map).leader != context.node;
-    if !is_remote || !matches!(transfer.kind, TransferKind::Hop { .. }) || !context.memory.delegated_states.has_room() {
+    let is_plain_hop = matches!(transfer.kind, TransferKind::Hop { .. }) && !transfer.get_attempt_id().is_atomic();
+    if !is_remote || !is_plain_hop || !context.memory.delegated_states.has_room() {
         return None;
     }
     let is_congested = context.congested_queues.contains_key(&transfer.queue);
@@ -200,13 +201,13 @@ impl Holding {
             return Ok(false);
         };
         let Ok(mut running) = RunningStop::resume(&job, &self.state, context) else { return Ok(false) };
-        let Some(ending) = running.run_slice(TableReader::from_memtable(&partition), context)? else {
+        let Some(ending) = running.run_slice(TableReader::from_memtable(&partition), None, context)? else {
             return Ok(false);
         };
         let mut writes = Vec::new();
         encode_writes(&running.into_writes(context), &mut writes);
         let (stop, next_state) =
-            PreparedStop::new(program, Some((&self.token, &self.state.image)), ending, &context.map);
+            PreparedStop::new(program, Some((&self.token, &self.state.image)), ending, None, &context.map);
         self.reservation.grow(next_state.image.len());
         self.phase = Phase::Proposed { next_state, partition_bytes: records.len() + stop.link.len() + writes.len() };
         let fetched = FetchedStop { token: self.token, version, stop, writes: writes.into() };

@@ -11,6 +11,7 @@
 //! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild. |
 //! | `replica` | Joins the four for one shard. |
 //! | `stop` | Runs one stop and builds its record. |
+//! | `locks` | The locks and provisional writes of atomic programs. |
 //! | `planner`, `delegate` | Choose between moving a state and fetching a partition, and carry out a fetch. |
 //! | `node` | Dispatches inputs to replicas and schedules their work. |
 
@@ -23,6 +24,7 @@ mod finished_programs;
 mod io;
 mod leader;
 mod liveness;
+mod locks;
 mod memory;
 mod message;
 mod metrics;

@@ -76,6 +76,10 @@ pub(crate) struct Memory {
     pub rebuilds: Pool,
     /// Inputs of queued launches, which would otherwise be read back from the log.
     pub launch_inputs: Pool,
+    /// The locks and provisional writes of atomic programs, and the stops that wait for them.
+    pub locks: Pool,
+    /// The states of those stops.
+    pub blocked_states: Pool,
     /// New programs start only while the programs in motion take less than this.
     start_limit: usize,
     /// The size of the active memtables that triggers a checkpoint.
@@ -104,6 +108,8 @@ impl Memory {
             delegated_states: Pool::new(share(6)),
             rebuilds: Pool::new(share(32)),
             launch_inputs: Pool::new(share(16)),
+            locks: Pool::new(share(8)),
+            blocked_states: Pool::new(share(32)),
             start_limit: share(8),
             memtable_limit: share(5),
             memtable_bytes: 0,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::leader::{CopyVersion, FetchedStop};
 use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::store::LinkId;
-use crate::token::{FencingToken, QueueKey, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, QueueKey, TransferId, measure_state};
 
 /// A generous size for the fixed fields of one item of a message.
 const ITEM_BYTES: usize = 64;
@@ -112,6 +112,14 @@ pub(crate) enum CustodyMessage {
     },
     /// A later checkpoint is committed, so this link and its predecessors are garbage.
     DropLink(LinkId),
+    /// To a home: `reply_to` is waiting for `attempt`, or has it waiting. With `wounds`, the attempt must not commit.
+    AttemptQuery {
+        attempt: AttemptId,
+        wounds: bool,
+        reply_to: ShardId,
+    },
+    /// The home has committed that the attempt will abort.
+    AttemptDoomed(AttemptId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,6 +195,8 @@ impl PeerMessage {
             Body::PayloadRequest { .. } => "payload_request",
             Body::Custody(_, CustodyMessage::PayloadResponse { .. }) => "payload_response",
             Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",
+            Body::Custody(_, CustodyMessage::AttemptQuery { .. }) => "attempt_query",
+            Body::Custody(_, CustodyMessage::AttemptDoomed(_)) => "attempt_doomed",
             Body::Receipts { .. } => "receipts",
             Body::FindFinished(_) => "find_finished",
             Body::Finished(..) => "finished",

@@ -52,6 +52,10 @@ define_counters! {
     fenced_commands,
     /// States whose hash differed from their token's.
     fenced_states,
+    /// Stops that met a lock, and were discarded to run again later.
+    lock_waits,
+    attempts_wounded,
+    attempts_repeated,
     links_collected,
     elections_started,
     leaderships_gained,

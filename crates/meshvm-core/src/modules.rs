@@ -1,5 +1,6 @@
 //! A bounded cache of verified modules, by job. The home shards hold the durable copies.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use meshvm_protocol::{Budget, JobDefinition, JobNumber};
@@ -15,6 +16,7 @@ const ENCODED_BYTES_MAX: usize = 4 << 20;
 pub(crate) struct LoadedJob {
     pub module: Arc<Module>,
     pub budget: Budget,
+    pub max_attempts: Option<NonZeroU32>,
 }
 
 struct CachedJob {
@@ -44,7 +46,11 @@ impl ModuleCache {
     }
 
     pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
-        let job = LoadedJob { module: Arc::new(Module::load(&definition.module)?), budget: definition.budget };
+        let job = LoadedJob {
+            module: Arc::new(Module::load(&definition.module)?),
+            budget: definition.budget,
+            max_attempts: definition.max_attempts,
+        };
         self.remove(number);
         while (self.jobs.len() >= JOB_COUNT_MAX || self.encoded_bytes > ENCODED_BYTES_MAX)
             && let Some((&least_recent, _)) = self.jobs.iter().min_by_key(|(_, cached)| cached.last_use)

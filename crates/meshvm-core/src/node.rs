@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::error::FatalError;
 use crate::io::{Effects, Input, RequestId, Timestamp};
+use crate::leader::Leader;
 use crate::message::{Body, GroupMessage, Lane};
 use crate::replica::Replica;
 
@@ -126,6 +127,9 @@ impl Node {
                 "waiting_tokens",
                 sum(|replica| replica.leader.as_ref().map_or(0, |leader| leader.count_waiting_tokens() as u64)),
             ),
+            ("stored_footprints", sum(|replica| replica.shard.ledger.footprint_count)),
+            ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
+            ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
             ("led_shards", sum(|replica| replica.leader.is_some().into())),
         ];
         NodeStatus {

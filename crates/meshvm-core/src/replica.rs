@@ -159,12 +159,12 @@ impl Replica {
         while self.shard.applied.index < applicable_index {
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
             context.counters.fenced_commands +=
-                outcomes.iter().filter(|&&outcome| outcome == Applied::Fenced).count() as u64;
+                outcomes.iter().filter(|&outcome| *outcome == Applied::Fenced).count() as u64;
             match &mut self.leader {
                 Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
                 None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
                     self.shard.table.index_records()?;
-                    self.leader = Some(Leader::new(&self.shard, self.group.epoch(), context));
+                    self.leader = Some(Leader::new(&self.shard, self.group.epoch(), context)?);
                 }
                 None => {}
             }

@@ -18,6 +18,25 @@ impl ProgramKey {
     pub(crate) fn get_queue_key(self) -> QueueKey {
         QueueKey::hash(&self.serial.to_le_bytes())
     }
+
+    pub(crate) fn get_attempt_id(self, number: u32) -> AttemptId {
+        AttemptId { home: self.home, serial: self.serial, number }
+    }
+}
+
+/// Names one attempt of an atomic program, or a plain program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct AttemptId {
+    pub home: ShardId,
+    pub serial: u64,
+    /// Counts from 1; 0 for a plain program.
+    pub number: u32,
+}
+
+impl AttemptId {
+    pub(crate) fn is_atomic(self) -> bool {
+        self.number > 0
+    }
 }
 
 /// A hash of a partition name. Stops with one key run serially; a collision only costs concurrency.
@@ -44,6 +63,8 @@ pub(crate) enum TransferKind {
     Hop { has_input: bool },
     /// The state's image is the packed outcome, and the destination is the home shard.
     Result(Status),
+    /// From the home of an attempt to a shard on which it has locks. It has no state.
+    Decision { commits: bool },
 }
 
 /// The deltas between a state and its last checkpoint.
@@ -57,6 +78,8 @@ pub(crate) struct ChainSize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub program: ProgramKey,
+    /// See [`AttemptId`].
+    pub attempt: u32,
     /// The index of the stop that produced the state. Stop 0 runs at the home shard, up to the first `hop()`.
     pub stop_index: u32,
     pub kind: TransferKind,
@@ -67,6 +90,16 @@ pub(crate) struct Transfer {
     pub chain: ChainSize,
     /// The log entry that committed the stop and its link. It is set when that entry is applied.
     pub link_index: u64,
+}
+
+impl Transfer {
+    pub(crate) fn get_attempt_id(&self) -> AttemptId {
+        self.program.get_attempt_id(self.attempt)
+    }
+
+    pub(crate) fn get_next_stop_index(&self) -> u32 {
+        self.stop_index.saturating_add(1)
+    }
 }
 
 /// The right to commit one transfer at its destination.

@@ -34,6 +34,7 @@ struct LaunchRequest<'a> {
     job_id: Option<String>,
     gas: Option<u64>,
     max_hops: Option<u32>,
+    max_attempts: Option<NonZeroU32>,
     #[serde(default)]
     placement: Placement,
     rate: Option<NonZeroU32>,
@@ -82,11 +83,12 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
 }
 
 fn prepare_run(body: &[u8]) -> Result<(JobDefinition, Inputs, RunOptions), ApiError> {
-    let LaunchRequest { source, inputs, job_id, gas, max_hops, placement, rate } =
+    let LaunchRequest { source, inputs, job_id, gas, max_hops, max_attempts, placement, rate } =
         serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let defaults = Budget::default();
     let budget = Budget { gas: gas.unwrap_or(defaults.gas), hops: max_hops.unwrap_or(defaults.hops) };
-    let definition = JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement };
+    let definition =
+        JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement, max_attempts };
     let inputs = Inputs::from_json(inputs.into_iter().map(|row| (row.id, row.input.get())))?;
     Ok((definition, inputs, RunOptions { job_id, is_detached: true, rate }))
 }

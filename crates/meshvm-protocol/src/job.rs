@@ -1,6 +1,7 @@
 //! Jobs, launches and results.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use meshvm_vm::{Budget, Outcome, Status};
@@ -23,6 +24,8 @@ pub struct JobDefinition {
     pub module: Bytes,
     pub budget: Budget,
     pub placement: Placement,
+    /// After this many lost conflicts, an atomic program ends with `Status::Conflict`.
+    pub max_attempts: Option<NonZeroU32>,
 }
 
 /// Where a stop runs. Results, gas and hop counts are the same for each choice.
@@ -89,6 +92,25 @@ pub struct JobProgress {
     /// Acknowledged launches that wait on disk for room to start.
     pub queued_count: u64,
     pub finished_counts: BTreeMap<Status, u64>,
+    /// The attempts of atomic programs that were rolled back and started again.
+    pub retry_count: u64,
+    /// The locks of this shard for which most of the job's programs, of any home, are waiting.
+    pub lock_waits: Vec<LockWait>,
+}
+
+/// The number of locks that a report lists.
+pub const LOCK_WAIT_COUNT_MAX: usize = 10;
+
+/// A record, or a range of records, for which programs wait.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockWait {
+    pub partition: String,
+    pub key: String,
+    /// Whether `key` is the prefix of a `scan`.
+    pub is_prefix: bool,
+    pub waiting_count: u64,
+    /// Empty if the programs wait only for older waiting programs.
+    pub holder_jobs: BTreeSet<JobNumber>,
 }
 
 impl JobProgress {

@@ -10,11 +10,12 @@ mod status;
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, REPLICA_COUNT};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
-    INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, Launch, NAME_BYTES_MAX, Placement,
-    ProgramResult,
+    INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, Launch, LockWait,
+    NAME_BYTES_MAX, Placement, ProgramResult,
 };
 pub use meshvm_vm::{
-    Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
+    AttemptSummary, Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status,
+    TracebackFrame, Usage,
 };
 pub use packing::{UnpackError, pack, unpack};
 pub use request::{

@@ -60,7 +60,7 @@ pub struct ProgramInput {
 
 impl JobPlan {
     pub(crate) fn build_definition(&self) -> JobDefinition {
-        JobDefinition { module: MODULE.clone(), budget: self.budget, placement: self.placement }
+        JobDefinition { module: MODULE.clone(), budget: self.budget, placement: self.placement, max_attempts: None }
     }
 
     pub(crate) fn list_programs(&self) -> impl Iterator<Item = &ProgramInput> {

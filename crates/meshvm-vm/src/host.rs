@@ -28,6 +28,16 @@ pub trait Host {
     fn put(&mut self, key: &str, value: &[u8]);
 
     fn delete(&mut self, key: &str);
+
+    /// The `get` with which `add(key, field, amount)` begins. A host with locks may take a weaker one for it.
+    fn begin_add(&mut self, key: &str, _field: &str, _amount: i64, visit: &mut dyn FnMut(&[u8])) {
+        self.get(key, visit);
+    }
+
+    /// The `put` with which that `add` ends, unless it fails.
+    fn finish_add(&mut self, key: &str, _field: &str, _amount: i64, value: &[u8]) {
+        self.put(key, value);
+    }
 }
 
 /// A partition in memory.

@@ -51,6 +51,8 @@ pub enum Status {
     HopsExhausted,
     Failed,
     Cancelled,
+    /// An atomic program has lost a lock conflict in its last allowed attempt.
+    Conflict,
 }
 
 /// The end of a program.
@@ -63,6 +65,26 @@ pub struct Outcome {
     pub usage: Usage,
     /// What the program passed to `print`.
     pub output: String,
+    /// Present for an atomic program. `usage` is then that of the last attempt.
+    pub attempts: Option<AttemptSummary>,
+}
+
+impl Outcome {
+    pub fn new(status: Status, usage: Usage) -> Self {
+        Self { status, value: None, error: None, usage, output: String::new(), attempts: None }
+    }
+
+    /// Whether none of the program's writes is applied.
+    pub fn is_aborted(&self) -> bool {
+        self.attempts.is_some() && self.status != Status::Completed
+    }
+}
+
+/// What all attempts of an atomic program have consumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptSummary {
+    pub attempt_count: u32,
+    pub total_gas_used: u64,
 }
 
 /// An uncaught exception or an exhausted budget.

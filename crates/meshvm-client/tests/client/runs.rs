@@ -11,7 +11,12 @@ use meshvm_protocol::{Budget, JobDefinition, JobEvent, JobPhase, RequestError};
 use crate::mock_cluster::MockCluster;
 
 pub(crate) fn create_definition() -> JobDefinition {
-    JobDefinition { module: "module".into(), budget: Budget::default(), placement: Default::default() }
+    JobDefinition {
+        module: "module".into(),
+        budget: Budget::default(),
+        placement: Default::default(),
+        max_attempts: None,
+    }
 }
 
 fn create_inputs(ids: Range<u32>) -> Inputs {

@@ -33,7 +33,7 @@ pub(crate) fn generate_program(module: &Module) -> Result<Vec<u8>> {
         global_names: pool.globals.iter().map(|variable| module.variables[variable.0].name.clone()).collect(),
         functions,
         fallbacks: module.fallbacks.iter().map(|(name, function)| (name.clone(), function.0 as u16)).collect(),
-        is_atomic: false,
+        is_atomic: module.is_atomic,
     };
     let bytes = program.encode();
     check_limit("bytes of bytecode", bytes.len(), PROGRAM_BYTES_MAX)?;

@@ -138,7 +138,10 @@ impl<'a> Lowerer<'a> {
             Symbol::Module(_) => ("a module as a value", "refer to its members, as in `math.sqrt`"),
             Symbol::Annotation => ("this name outside an annotation", "test types with `isinstance(value, dict)`"),
             Symbol::Cast => ("`cast` as a value", "call it as `cast(type, value)`"),
-            Symbol::Atomic => ("`@atomic`", "remove it: the writes of each stop are applied together"),
+            Symbol::Atomic => (
+                "`atomic` in this position",
+                "write `@atomic`, without parentheses, above the only definition of `main`; it covers the whole program",
+            ),
         };
         Err(Refusal::unsupported(range, feature, alternative))
     }

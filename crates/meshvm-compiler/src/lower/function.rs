@@ -33,9 +33,23 @@ impl<'a> Lowerer<'a> {
         self.scopes.pop();
     }
 
+    /// Returns the decorators of `definition`, without the `@atomic` of the program's `main`.
+    pub(super) fn select_runtime_decorators(&mut self, definition: &'a StmtFunctionDef) -> Result<Vec<&'a Expr>> {
+        let mut decorators = Vec::new();
+        for decorator in definition.decorator_list.iter().map(|entry| &entry.expression) {
+            if self.main_range == Some(definition.range) && self.resolve_path(decorator)? == Some(Symbol::Atomic) {
+                self.module.is_atomic = true;
+            } else {
+                decorators.push(decorator);
+            }
+        }
+        Ok(decorators)
+    }
+
     /// Returns the value that `def` binds: the function, passed through its decorators.
     pub(super) fn lower_decorated_definition(&mut self, definition: &'a StmtFunctionDef) -> Result<Expression> {
-        let decorators = self.lower_expressions(definition.decorator_list.iter().map(|entry| &entry.expression))?;
+        let decorators = self.select_runtime_decorators(definition)?;
+        let decorators = self.lower_expressions(decorators)?;
         let id = self.reserve_function();
         let function = self.lower_definition(id, definition)?;
         Ok(decorators.into_iter().rfold(function, |function, decorator| decorator.call_with(vec![function])))

@@ -14,7 +14,7 @@ mod scope;
 mod statement;
 
 use ruff_python_ast::Stmt;
-use ruff_text_size::Ranged;
+use ruff_text_size::{Ranged, TextRange};
 
 use crate::ir::{FunctionId, LoopId, Module, VariableId};
 use crate::source::{Result, Source};
@@ -29,6 +29,7 @@ pub(crate) fn lower_module(source: &Source, statements: &[Stmt]) -> Result<Modul
         scopes: Vec::new(),
         contexts: Vec::new(),
         loop_count: 0,
+        main_range: None,
         may_raise_stop_iteration: false,
         evaluates_annotations: true,
         linker: Linker::default(),
@@ -47,6 +48,8 @@ struct Lowerer<'a> {
     /// The functions that enclose the current node, the outermost first.
     contexts: Vec<FunctionContext>,
     loop_count: usize,
+    /// The top-level definition of `main`, if nothing else assigns that name.
+    main_range: Option<TextRange>,
     /// Whether the program mentions `next` or `StopIteration`.
     may_raise_stop_iteration: bool,
     /// False after `from __future__ import annotations`.

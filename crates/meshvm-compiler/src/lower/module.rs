@@ -2,7 +2,7 @@
 
 use indexmap::IndexMap;
 use ruff_python_ast::helpers::any_over_expr;
-use ruff_python_ast::{CmpOp, Expr, Stmt, StmtClassDef};
+use ruff_python_ast::{CmpOp, Expr, Stmt, StmtClassDef, StmtFunctionDef};
 use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::FxHashSet;
 
@@ -66,6 +66,9 @@ impl<'a> Lowerer<'a> {
         self.module.functions[entry_point.0].locals.push(request);
 
         let binding_counts = self.declare_globals(&statements)?;
+        let mut functions = statements.iter().filter_map(|statement| statement.as_function_def_stmt());
+        let main = functions.rfind(|function| function.name.as_str() == "main");
+        self.main_range = main.filter(|_| binding_counts["main"] == 1).map(Ranged::range);
         let first_reads = find_first_reads(&statements);
         let mut definitions = Vec::new();
         for (index, statement) in statements.iter().enumerate() {
@@ -92,7 +95,7 @@ impl<'a> Lowerer<'a> {
         }
 
         // Line 0 keeps this frame out of the tracebacks of `main`.
-        let main = self.resolve_main(&statements)?;
+        let main = self.resolve_main(main)?;
         let main = Self::convert_symbol(main, TextRange::default())?.at_line(0);
         body.push(StatementKind::Return(main.call_with(vec![request.read_at(0)])).at_line(0));
         self.leave_function(body);
@@ -134,7 +137,7 @@ impl<'a> Lowerer<'a> {
             return Ok(None);
         }
         let symbol = match (statement, value) {
-            (Stmt::FunctionDef(function), _) => (function.decorator_list.is_empty()
+            (Stmt::FunctionDef(function), _) => (self.select_runtime_decorators(function)?.is_empty()
                 && get_defaults(function).all(|default| self.evaluate_constant(default).is_some()))
             .then(|| Symbol::Constant(Constant::Function(self.reserve_function()))),
             (Stmt::ClassDef(class), _) => Some(Symbol::Constant(self.lower_exception_class(class)?)),
@@ -181,10 +184,9 @@ impl<'a> Lowerer<'a> {
         Err(hints::refuse_class(class.name.range()))
     }
 
-    fn resolve_main(&mut self, statements: &[&'a Stmt]) -> Result<Symbol> {
-        let mut functions = statements.iter().filter_map(|statement| statement.as_function_def_stmt());
-        if let Some(main) = functions.rfind(|function| function.name.as_str() == "main")
-            && main.decorator_list.is_empty()
+    fn resolve_main(&mut self, definition: Option<&'a StmtFunctionDef>) -> Result<Symbol> {
+        if let Some(main) = definition
+            && self.select_runtime_decorators(main)?.is_empty()
         {
             let parameters = &main.parameters;
             let mut positional = parameters.posonlyargs.iter().chain(&parameters.args);

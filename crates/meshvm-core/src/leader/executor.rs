@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, Usage};
-use meshvm_vm::read_summary;
+use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status};
+use meshvm_vm::{State, read_summary};
 use rustc_hash::FxHashMap;
 
 use super::Leader;
@@ -16,12 +16,13 @@ use super::proposals::Inbound;
 use crate::context::Context;
 use crate::error::{Result, decode};
 use crate::io::Timestamp;
+use crate::locks::{Footprint, Owner};
 use crate::memory::Reservation;
 use crate::message::PayloadId;
 use crate::modules::LoadedJob;
 use crate::state::Shard;
-use crate::stop::{Ending, RunningStop};
-use crate::store::{Memtable, keys};
+use crate::stop::{AccessTracker, Attempt, Ending, RunningStop};
+use crate::store::keys;
 use crate::token::{QueueKey, TransferKind};
 
 /// The work of a stop outside the interpreter, in gas.
@@ -32,6 +33,9 @@ const MODULE_RETRY_COUNT_MAX: u32 = 10;
 struct Execution {
     arrival: Arrival,
     stop: RunningStop,
+    attempt: Option<Attempt>,
+    /// Absent for a plain stop on a partition without locks.
+    tracker: Option<AccessTracker>,
     /// Held while the execution is suspended.
     reservation: Option<Reservation>,
 }
@@ -62,12 +66,9 @@ impl Executor {
     }
 }
 
-fn get_usage(arrival: &Arrival) -> Usage {
-    read_summary(&arrival.state.image).map(|summary| summary.usage).unwrap_or_default()
-}
-
-fn create_ending(status: Status, error: Option<ProgramError>, arrival: &Arrival) -> Ending {
-    Ending::Finished(Outcome { status, value: None, error, usage: get_usage(arrival), output: String::new() })
+fn create_ending(status: Status, error: Option<ProgramError>, state: &State) -> Ending {
+    let usage = read_summary(&state.image).map(|summary| summary.usage).unwrap_or_default();
+    Ending::Finished(Outcome { error, ..Outcome::new(status, usage) })
 }
 
 impl Leader {
@@ -78,23 +79,38 @@ impl Leader {
         if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind
         {
-            self.propose_result(Inbound { id: token.id, holder }, program, status, &arrival.state.image, context);
-        } else if self.job_flags.is_cancelled(program.job) {
-            let ending = create_ending(Status::Cancelled, None, &arrival);
-            self.propose_ending(arrival, Memtable::default(), ending, context);
+            let (inbound, image) = (Inbound { id: token.id, holder }, &arrival.state.image);
+            if token.transfer.get_attempt_id().is_atomic() {
+                self.propose_decision(inbound, program, status, image, shard, context)?;
+            } else {
+                self.propose_result(inbound, program, status, image, context);
+            }
+            self.inbox.release(queue);
+            return Ok(STOP_OVERHEAD_GAS);
+        }
+        let (atomic_state, attempt) = self.open_attempt(&arrival, shard, context)?.unzip();
+        let state = atomic_state.as_ref().unwrap_or(&arrival.state);
+        let is_cancelled = self.job_flags.is_cancelled(program.job);
+        if is_cancelled || self.waiters.is_doomed(arrival.get_attempt_id()) {
+            let ending = create_ending(if is_cancelled { Status::Cancelled } else { Status::Conflict }, None, state);
+            self.propose_ending(arrival, attempt, Footprint::default(), ending, context);
         } else if let Some(job) = self.find_job(program.job, shard, context)? {
             let stop = match arrival.origin {
-                Origin::Launch(_) => RunningStop::start(&job, &arrival.state.input, context),
-                Origin::Transfer { .. } => RunningStop::resume(&job, &arrival.state, context),
+                Origin::Launch(_) => RunningStop::start(&job, &state.input, context),
+                Origin::Transfer { .. } => RunningStop::resume(&job, state, context),
             };
             match stop {
-                Ok(stop) => return self.run_slice(Execution { arrival, stop, reservation: None }, shard, context),
+                Ok(stop) => {
+                    let tracker = self.create_tracker(&arrival, attempt.as_ref(), context);
+                    let execution = Execution { arrival, stop, attempt, tracker, reservation: None };
+                    return self.run_slice(execution, shard, context);
+                }
                 Err(message) => {
                     let type_name = "InvalidState".to_owned();
                     let error =
                         ProgramError { type_name, message, traceback: Vec::new(), limit: None, partition: None };
-                    let ending = create_ending(Status::Failed, Some(error), &arrival);
-                    self.propose_ending(arrival, Memtable::default(), ending, context);
+                    let ending = create_ending(Status::Failed, Some(error), state);
+                    self.propose_ending(arrival, attempt, Footprint::default(), ending, context);
                 }
             }
         } else {
@@ -104,6 +120,42 @@ impl Leader {
         }
         self.inbox.release(queue);
         Ok(STOP_OVERHEAD_GAS)
+    }
+
+    /// For an atomic program, returns the state without its trailer, and the attempt.
+    fn open_attempt(
+        &self,
+        arrival: &Arrival,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<(State, Attempt)>> {
+        let (image, attempt) = match arrival.origin {
+            Origin::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
+                (arrival.state.image.clone(), self.begin_attempt(program, shard, context)?)
+            }
+            Origin::Transfer { .. } if arrival.get_attempt_id().is_atomic() => Attempt::split(&arrival.state.image)?,
+            _ => return Ok(None),
+        };
+        context.observe_priority(attempt.priority);
+        Ok(Some((State { image, input: arrival.state.input.clone() }, attempt)))
+    }
+
+    fn create_tracker(
+        &self,
+        arrival: &Arrival,
+        attempt: Option<&Attempt>,
+        context: &mut Context,
+    ) -> Option<AccessTracker> {
+        let (id, is_contended) = (arrival.get_attempt_id(), self.locks.is_in_use(arrival.get_queue_key()));
+        if matches!(arrival.origin, Origin::Launch(_)) || !(is_contended || id.is_atomic()) {
+            return None;
+        }
+        let priority =
+            attempt.map(|attempt| attempt.priority).or(self.waiters.get_owner(id).map(|owner| owner.priority));
+        Some(AccessTracker::new(
+            Owner { priority: priority.unwrap_or_else(|| context.draw_priority()), id },
+            is_contended,
+        ))
     }
 
     /// Gives one slice to the long stop whose turn it is, and returns whether there was one.
@@ -118,20 +170,40 @@ impl Leader {
     }
 
     fn run_slice(&mut self, mut execution: Execution, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let Some(ending) = execution.stop.run_slice(self.proposals.read(shard), context)? else {
+        let locking = execution.tracker.as_mut().map(|tracker| (&self.locks, tracker));
+        let ending = execution.stop.run_slice(self.proposals.read(shard), locking, context)?;
+        let gas = ending.as_ref().map_or(context.config.slice_gas, |ending| {
+            ending.get_usage().gas_used.saturating_sub(execution.stop.initial_gas)
+        });
+        if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
+            let Execution { arrival, stop, attempt, .. } = execution;
+            drop(stop.into_writes(context));
+            self.inbox.release(arrival.get_queue_key());
+            let has_locks = attempt.is_some_and(|attempt| !attempt.participants.is_empty());
+            self.block_stop(arrival, tracker.owner, has_locks, tracker.conflicts, context);
+            return Ok(STOP_OVERHEAD_GAS + gas);
+        }
+        let Some(ending) = ending else {
             self.suspend(execution, context);
-            return Ok(STOP_OVERHEAD_GAS + context.config.slice_gas);
+            return Ok(STOP_OVERHEAD_GAS + gas);
         };
-        let Execution { arrival, stop, .. } = execution;
-        let gas = ending.get_gas_used().saturating_sub(stop.initial_gas);
+        let Execution { arrival, stop, attempt, tracker, .. } = execution;
+        let mut footprint = tracker.map(|tracker| tracker.footprint).unwrap_or_default();
+        footprint.writes = stop.into_writes(context);
+        if attempt.is_none() && !footprint.adds.is_empty() {
+            footprint =
+                Footprint { writes: footprint.into_writes(&self.proposals.read(shard))?, ..Footprint::default() };
+        }
         self.inbox.release(arrival.get_queue_key());
-        let image_bytes = self.propose_ending(arrival, stop.into_writes(context), ending, context);
+        let image_bytes = self.propose_ending(arrival, attempt, footprint, ending, context);
         Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)
     }
 
     fn suspend(&mut self, mut execution: Execution, context: &Context) {
         execution.reservation = None;
-        execution.reservation = context.memory.suspended_stops.try_reserve(execution.stop.memory_bytes());
+        let tracked_bytes = execution.tracker.as_ref().map_or(0, |tracker| tracker.footprint.memory_bytes());
+        execution.reservation =
+            context.memory.suspended_stops.try_reserve(execution.stop.memory_bytes() + tracked_bytes);
         if execution.reservation.is_some() {
             self.executor.suspended.push_back(execution);
         } else {
@@ -157,7 +229,12 @@ impl Leader {
         }
     }
 
-    fn find_job(&self, number: JobNumber, shard: &Shard, context: &mut Context) -> Result<Option<LoadedJob>> {
+    pub(super) fn find_job(
+        &self,
+        number: JobNumber,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<LoadedJob>> {
         if let Some(job) = context.modules.get(number) {
             return Ok(Some(job));
         }

@@ -52,11 +52,12 @@ impl Fetches {
 }
 
 impl Leader {
-    /// Whether the transfer is new and no other stop is queued or running at its partition.
+    /// Whether the transfer is new and its partition has no locks and no other stop.
     fn is_uncontended(&self, token: &FencingToken, shard: &Shard) -> bool {
         !shard.ledger.is_consumed(token.id)
             && !self.inbox.is_admitted(token.id)
             && !self.inbox.is_active(token.transfer.queue)
+            && !self.locks.is_in_use(token.transfer.queue)
             && !self.job_flags.is_cancelled(token.transfer.program.job)
     }
 
@@ -111,7 +112,7 @@ impl Leader {
         let Some(writes) = decode_writes(&writes).ok().filter(|_| is_acceptable) else { return false };
         let inbound = Inbound { id: token.id, holder: delegate };
         self.inbox.admit_without_state(token, delegate);
-        self.propose_stop(Some(inbound), stop, writes, Successor::Delegate(inbound), context);
+        self.propose_stop(Some(inbound), stop, writes, None, Successor::Delegate(inbound), context);
         true
     }
 }

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::Body;
-use crate::token::{FencingToken, ProgramKey, QueueKey, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, ProgramKey, QueueKey, TransferId, measure_state};
 
 /// After this many routing timeouts, the room for a requested state is released. The custodian will probe again.
 const REQUEST_TIMEOUT_FACTOR: u32 = 4;
@@ -48,6 +48,14 @@ impl Arrival {
         match self.origin {
             Origin::Launch(program) => program,
             Origin::Transfer { token, .. } => token.transfer.program,
+        }
+    }
+
+    /// The id under which the stop can wait for a lock. Stop 0 cannot.
+    pub(super) fn get_attempt_id(&self) -> AttemptId {
+        match self.origin {
+            Origin::Launch(program) => program.get_attempt_id(0),
+            Origin::Transfer { token, .. } => token.transfer.get_attempt_id(),
         }
     }
 
@@ -172,7 +180,18 @@ impl Inbox {
         );
     }
 
-    /// Admits a transfer whose stop has already run, at a delegate.
+    /// Requests the state of an admitted transfer again, because it was dropped.
+    pub(super) fn request_again(&mut self, id: TransferId, context: &Context) {
+        let Some(admission) = self.admissions.get_mut(&id) else { return };
+        admission.progress = Progress::Waiting { _reservation: context.memory.waiting_tokens.reserve(ITEM_BYTES) };
+        let queue = self.queues.entry(admission.queue).or_default();
+        if queue.waiting.is_empty() {
+            self.starved.push_back(admission.queue);
+        }
+        queue.waiting.push_front(id);
+    }
+
+    /// Admits a decision, or a transfer whose stop has already run, at a delegate.
     pub(super) fn admit_without_state(&mut self, token: FencingToken, holder: NodeId) {
         self.forget(token.id);
         let (source_epoch, queue) = (token.source_epoch, token.transfer.queue);

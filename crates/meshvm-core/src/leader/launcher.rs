@@ -13,7 +13,7 @@ use super::inbox::{Arrival, Inbox, Origin};
 use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::memory::Reservation;
-use crate::state::Shard;
+use crate::state::{HomeJob, Shard};
 use crate::store::{UnpackedCommands, keys};
 use crate::token::ProgramKey;
 
@@ -22,6 +22,11 @@ const RUNNABLE_COUNT_MAX: usize = 32;
 /// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
 const ATTEMPTS_PER_STEP: usize = 16;
+/// The number of programs of an atomic job that a home runs at first.
+const INITIAL_WINDOW: u64 = 4;
+/// A window grows by one for each attempt that met no lock, and shrinks by this for each other one. So it settles
+/// where a third of the attempts wait, beyond which two-phase locking thrashes (see `journal/atomic.md`).
+const WINDOW_DECREMENT: u64 = 2;
 
 #[derive(Default)]
 struct Backlog {
@@ -33,6 +38,8 @@ struct Backlog {
 pub(super) struct Launcher {
     backlogs: BTreeMap<JobNumber, Backlog>,
     queued_count: u64,
+    /// By atomic job, the limit on its running programs, if it differs from `INITIAL_WINDOW`.
+    windows: FxHashMap<JobNumber, u64>,
     cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
     last_read: UnpackedCommands,
     /// Jobs take turns.
@@ -57,13 +64,32 @@ impl Launcher {
     /// Adds committed launches, whose serials are consecutive.
     pub(super) fn enqueue(&mut self, job: JobNumber, first_serial: u64, packed_inputs: Vec<Bytes>, context: &Context) {
         for (serial, input) in (first_serial..).zip(packed_inputs) {
-            let backlog = self.backlogs.entry(job).or_default();
-            backlog.serials.insert(serial..serial + 1);
-            backlog.count += 1;
-            self.queued_count += 1;
+            self.enqueue_serial(job, serial);
             if let Some(reservation) = context.memory.launch_inputs.try_reserve(size_of::<Arrival>() + input.len()) {
                 self.cached_inputs.insert(serial, (input, reservation));
             }
+        }
+    }
+
+    /// The lowest serial starts first, so a repeated attempt goes ahead of new programs.
+    pub(super) fn enqueue_serial(&mut self, job: JobNumber, serial: u64) {
+        let backlog = self.backlogs.entry(job).or_default();
+        backlog.serials.insert(serial..serial + 1);
+        backlog.count += 1;
+        self.queued_count += 1;
+    }
+
+    /// Call when an attempt of `job` has ended.
+    pub(super) fn adjust_window(&mut self, job: JobNumber, was_contended: bool, shard: &Shard) {
+        let window = self.windows.entry(job).or_insert(INITIAL_WINDOW);
+        if was_contended {
+            *window = window.saturating_sub(WINDOW_DECREMENT).max(1);
+        } else if self.backlogs.contains_key(&job) {
+            *window += 1;
+        }
+        let progress = shard.ledger.jobs.get(&job).map(|job| &job.progress);
+        if progress.is_none_or(|progress| progress.finished_count() == progress.launched_count) {
+            self.windows.remove(&job);
         }
     }
 
@@ -74,10 +100,17 @@ impl Launcher {
             let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
             let Some((&job, backlog)) = later_jobs.next().or(self.backlogs.first_key_value()) else { break };
             self.last_job = job;
-            let progress = &shard.ledger.jobs[&job].progress;
+            let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
             let running_count = progress.launched_count - progress.finished_count() - backlog.count;
             let has_room = context.memory.can_start_program() && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
-            if has_room || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.has_room()) {
+            let is_admitted = !is_atomic
+                || running_count == 0
+                || shard.ledger.job_flags.is_cancelled(job)
+                || (running_count < *self.windows.get(&job).unwrap_or(&INITIAL_WINDOW)
+                    && context.memory.locks.has_room());
+            if is_admitted
+                && (has_room || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.has_room()))
+            {
                 let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
                 let state = State { image: Bytes::new(), input: self.take_input(program, shard, context)? };
                 inbox.enqueue(Arrival::new(Origin::Launch(program), state, context));

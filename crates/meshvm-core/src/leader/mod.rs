@@ -4,45 +4,53 @@
 //! all entries of earlier epochs, until that epoch ends. Dropping it discards all uncommitted work; nothing in it
 //! is needed for correctness.
 //!
-//! A hop passes through `inbox`, `executor`, `stop_record`, `proposals` and, once committed, `outbox`.
+//! A hop passes through `inbox`, `executor`, `stop_record`, `proposals` and, once committed, `outbox`. Atomic
+//! programs add `participant` and `waiters` at the data, and `coordinator` at the home.
 
 mod catalog;
 mod collector;
+mod coordinator;
 mod executor;
 mod fetch;
 mod inbox;
 mod launcher;
 mod outbox;
+mod participant;
 mod proposals;
 mod rebuild;
 mod requests;
 mod results;
 mod stop_record;
+mod waiters;
 
 use std::time::Duration;
 
-use meshvm_protocol::{Epoch, NodeId, RequestError, Response, ShardId};
+use meshvm_protocol::{Epoch, JobProgress, NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
 use self::collector::Sweep;
+use self::coordinator::Coordinator;
 use self::executor::Executor;
 use self::fetch::Fetches;
 pub(crate) use self::fetch::{CopyVersion, FetchedStop};
 use self::inbox::Inbox;
 use self::launcher::Launcher;
 use self::outbox::Outbox;
+use self::participant::{Participant, Release, load_locks};
 use self::proposals::{Completion, Inbound, Proposals};
 use self::rebuild::Rebuilder;
 pub(crate) use self::requests::create_busy_error;
 use self::results::ResultReaders;
+use self::waiters::Waiters;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
+use crate::locks::LockTable;
 use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
 use crate::replication::Group;
 use crate::state::{Applied, Command, JobFlags, Shard};
 use crate::store::Memtable;
-use crate::token::{FencingToken, hash_state};
+use crate::token::{FencingToken, TransferKind, hash_state};
 
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -57,6 +65,10 @@ pub(crate) struct Leader {
     rebuilder: Rebuilder,
     launcher: Launcher,
     result_readers: ResultReaders,
+    locks: LockTable,
+    waiters: Waiters,
+    participant: Participant,
+    coordinator: Coordinator,
     /// Includes the uncommitted tail.
     job_flags: JobFlags,
     sweep: Sweep,
@@ -66,11 +78,11 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
+    pub(crate) fn new(shard: &Shard, epoch: Epoch, context: &mut Context) -> Result<Self> {
         tracing::info!(shard = %shard.id, %epoch, "leading");
         context.counters.leaderships_gained += 1;
         context.routes.learn_leader(shard.id, epoch, context.node, &context.map);
-        Self {
+        Ok(Self {
             shard: shard.id,
             epoch,
             inbox: Inbox::default(),
@@ -81,24 +93,31 @@ impl Leader {
             rebuilder: Rebuilder::new(shard.id),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
+            locks: load_locks(shard, context)?,
+            waiters: Waiters::default(),
+            participant: Participant::default(),
+            coordinator: Coordinator::default(),
             job_flags: shard.ledger.job_flags.clone(),
             sweep: Sweep::new(shard),
             next_disk_probe: context.now,
             write_buffer: Vec::new(),
-        }
+        })
     }
 
     /// Tells the clients and custodians that wait for this leader to look for its successor.
     pub(crate) fn resign(self, successor: Option<NodeId>, context: &mut Context) {
         tracing::info!(shard = %self.shard, epoch = %self.epoch, "no longer leading");
-        let mut requests: Vec<_> = self.result_readers.into_requests().collect();
+        let mut requests: Vec<_> =
+            self.result_readers.into_requests().chain(self.participant.into_requests()).collect();
         for completion in self.proposals.into_completions() {
             match completion {
                 Completion::Respond(request, _)
                 | Completion::RespondWithProgress(request, _)
                 | Completion::Launch { request, .. } => requests.push(request),
-                Completion::Stop(_) | Completion::Result(_) => context.counters.fenced_stops += 1,
-                Completion::Nothing => {}
+                Completion::Stop(_) | Completion::Result(_) | Completion::Decision(_) => {
+                    context.counters.fenced_stops += 1
+                }
+                Completion::Nothing | Completion::Wound(_) | Completion::Release(_) => {}
             }
         }
         for request in requests {
@@ -121,11 +140,16 @@ impl Leader {
         self.inbox.count_waiting_tokens()
     }
 
+    pub(crate) fn count_blocked_stops(&self) -> u64 {
+        self.waiters.len() as u64
+    }
+
     pub(crate) fn needs_tick(&self) -> bool {
         self.outbox.needs_tick()
             || self.inbox.needs_tick()
             || self.executor.needs_tick()
             || self.rebuilder.needs_tick()
+            || self.waiters.needs_tick()
             || self.launcher.queued_count() > 0
             || !self.result_readers.is_empty()
     }
@@ -170,6 +194,10 @@ impl Leader {
                 }
             }
             CustodyMessage::DropLink(link) => self.collect_superseded(link, shard, context)?,
+            CustodyMessage::AttemptQuery { attempt, wounds, reply_to } => {
+                self.handle_attempt_query(attempt, wounds, reply_to, shard, context)?;
+            }
+            CustodyMessage::AttemptDoomed(attempt) => self.handle_doomed_attempt(attempt, context),
         }
         Ok(())
     }
@@ -185,6 +213,12 @@ impl Leader {
         if shard.ledger.is_consumed(token.id) {
             context.counters.duplicate_offers += 1;
             self.acknowledge_inbound(Inbound { id: token.id, holder }, context);
+        } else if let TransferKind::Decision { commits } = token.transfer.kind {
+            if !self.inbox.is_admitted(token.id) {
+                self.inbox.admit_without_state(token, holder);
+                let (attempt, inbound) = (token.transfer.get_attempt_id(), Some(Inbound { id: token.id, holder }));
+                self.participant.releases.push_back(Release { attempt, commits, inbound });
+            }
         } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
             context.counters.fenced_states += 1;
         } else {
@@ -211,8 +245,9 @@ impl Leader {
         self.outbox.tick(context);
     }
 
-    /// Starts queued launches, and returns whether it started any.
-    pub(crate) fn start_programs(&mut self, shard: &Shard, context: &Context) -> Result<bool> {
+    /// Wakes the stops whose locks are released and starts queued launches. Returns whether it started any.
+    pub(crate) fn start_programs(&mut self, shard: &Shard, context: &mut Context) -> Result<bool> {
+        self.release_locks(shard, context)?;
         self.launcher.start_programs(shard, &mut self.inbox, context)
     }
 
@@ -247,7 +282,9 @@ impl Leader {
                 (Completion::Nothing, _) => {}
                 (Completion::Respond(request, response), _) => context.respond(request, response),
                 (Completion::RespondWithProgress(request, job), _) => {
-                    context.respond(request, Response::JobProgress(shard.ledger.get_progress(job)));
+                    let progress =
+                        JobProgress { lock_waits: self.list_lock_waits(job), ..shard.ledger.get_progress(job) };
+                    context.respond(request, Response::JobProgress(progress));
                 }
                 (Completion::Launch { request, job, packed_inputs }, Applied::Launch { first_serial }) => {
                     let new_count = packed_inputs.len() as u64;
@@ -262,6 +299,11 @@ impl Leader {
                     context.counters.results_committed += u64::from(outcome != Applied::Fenced);
                     self.acknowledge_inbound(inbound, context);
                 }
+                (Completion::Wound(attempt), Applied::Other) => self.complete_wound(attempt, context),
+                (Completion::Decision(decision), Applied::Decision { sequences }) => {
+                    self.complete_decision(decision, sequences, shard, context);
+                }
+                (Completion::Release(inbound), Applied::Other) => self.acknowledge_inbound(inbound, context),
                 // Later stops may have read this command's writes, so the leader cannot continue.
                 (_, outcome) => panic!("entry {:?} of shard {} has the outcome {outcome:?}", shard.applied, shard.id),
             }
@@ -273,6 +315,7 @@ impl Leader {
         self.inbox.expire_requests(context.now);
         self.fetches.expire(context.now);
         self.tick_executor(shard.id, context);
+        self.tick_waiters(context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
         self.sweep_links(shard, context)?;

@@ -132,6 +132,14 @@ impl Outbox {
         );
     }
 
+    /// Hands on a transfer that has no state.
+    pub(super) fn offer_token(&mut self, key: OutboxKey, transfer: Transfer, context: &mut Context) {
+        context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
+        let (last_offer, probe_factor) = (context.now, FIRST_PROBE_FACTOR);
+        self.unacknowledged
+            .insert(key, Outbound { transfer, ghost: None, last_offer, probe_factor, timed_since: None });
+    }
+
     /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
     pub(super) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
         let outbound = Outbound {

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, NodeId, Response, ShardId};
 use meshvm_vm::State;
 
+use super::coordinator::DecisionCompletion;
 use crate::io::RequestId;
 use crate::memory::Reservation;
 use crate::state::{Command, EntryBuilder, Shard};
 use crate::store::{Memtable, TableReader, encode_writes};
-use crate::token::{LinkLocation, Transfer, TransferId};
+use crate::token::{AttemptId, LinkLocation, Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
@@ -48,6 +49,9 @@ pub(super) enum Completion {
     Launch { request: RequestId, job: JobNumber, packed_inputs: Vec<Bytes> },
     Stop(StopCompletion),
     Result(Inbound),
+    Wound(AttemptId),
+    Decision(DecisionCompletion),
+    Release(Inbound),
 }
 
 #[derive(Default)]

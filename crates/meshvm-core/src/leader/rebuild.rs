@@ -78,7 +78,7 @@ impl Rebuilder {
 
     pub(super) fn cancel(&mut self, transfer: &Transfer) {
         let program = (transfer.program.home, transfer.program.serial);
-        if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.stop_index <= transfer.stop_index) {
+        if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.link_index <= transfer.link_index) {
             self.running.remove(&program);
         }
     }
@@ -90,7 +90,7 @@ impl Rebuilder {
             self.queued_keys.remove(&key);
             let Some(transfer) = outbox.get_transfer(key) else { continue };
             let program = (transfer.program.home, transfer.program.serial);
-            if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.stop_index >= transfer.stop_index) {
+            if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.link_index >= transfer.link_index) {
                 continue;
             }
             let bytes = size_of::<Rebuild>() + transfer.state_bytes as usize + transfer.chain.delta_bytes as usize;

@@ -133,8 +133,10 @@ impl Leader {
                 self.respond_after(writes, id, Response::Done, 0, context);
             }
             ShardRequest::ReadRecords(query) => {
-                let (response, bytes) = self.read_records(&query, shard)?;
-                self.respond_after(Memtable::default(), id, response, bytes, context);
+                check_query(&query)?;
+                if let Some(query) = self.defer_read(id, query, context) {
+                    self.answer_read(id, &query, shard, context)?;
+                }
             }
             _ => return Err(create_invalid_failure(format!("shard {} does not hold the job catalog", shard.id))),
         }
@@ -159,14 +161,15 @@ impl Leader {
         let reader = self.proposals.read(shard);
         let mut writes = Memtable::default();
         let (definition_key, encoded_definition) = (keys::job_definition(job), encode(&definition));
-        match reader.get_inline(&definition_key)? {
-            Some(stored) if stored == encoded_definition => {}
+        let is_atomic = match reader.get_inline(&definition_key)? {
+            Some(stored) if stored == encoded_definition => None,
             Some(_) => return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}")))),
             None => {
-                context.modules.load(job, &definition).map_err(|error| create_invalid_failure(error.to_string()))?;
+                let loaded = context.modules.load(job, &definition);
                 writes.put(definition_key, encoded_definition[..].into());
+                Some(loaded.map_err(|error| create_invalid_failure(error.to_string()))?.module.is_atomic())
             }
-        }
+        };
         let mut new_launches = Vec::new();
         for launch in launches {
             check_length("a program id", launch.program_id.len(), NAME_BYTES_MAX)?;
@@ -203,8 +206,12 @@ impl Leader {
             })
             .collect();
         let packed_inputs = new_launches.iter().map(|launch| launch.packed_input.clone()).collect();
-        let command =
-            Command::Launch { job, launches: records, writes: encode_writes(&writes, &mut self.write_buffer) };
+        let command = Command::Launch {
+            job,
+            is_atomic,
+            launches: records,
+            writes: encode_writes(&writes, &mut self.write_buffer),
+        };
         batch.add(&command, Completion::Launch { request, job, packed_inputs });
         batch.overlay.absorb(writes);
         Ok(())
@@ -254,15 +261,26 @@ impl Leader {
             check_length("a record key", key.len(), KEY_BYTES_MAX)?;
             check_length("a record value", value.len(), RECORD_BYTES_MAX)?;
             check_shard(partition, context.map.locate_partition(partition), shard.id)?;
-            writes.put(keys::record(partition, key), value[..].into());
+            let table_key = keys::record(partition, key);
+            if self.is_locked(partition, &table_key) {
+                let reason = format!("an atomic program has locked key {key:?} of partition {partition:?}");
+                return Err(Failure::Immediate(create_busy_error(reason)));
+            }
+            writes.put(table_key, value[..].into());
         }
         records.iter().for_each(|record| self.interrupt_partition(&record.partition));
         writes.put(counter_key, encode(&(next_index + 1))[..].into());
         Ok(writes)
     }
 
-    /// Returns a page of records and its size.
-    fn read_records(&self, query: &RecordQuery, shard: &Shard) -> Result<(Response, usize), Failure> {
+    /// Answers with a page of records.
+    pub(super) fn answer_read(
+        &mut self,
+        id: RequestId,
+        query: &RecordQuery,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<(), FatalError> {
         let (mut records, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let mut add_record = |partition: &str, key: &str, value: &[u8]| {
             has_more = bytes >= BATCH_BYTES || query.limit.is_some_and(|limit| records.len() as u64 >= limit);
@@ -277,7 +295,6 @@ impl Leader {
         };
         let reader = self.proposals.read(shard);
         if let Some(partition) = &query.partition {
-            check_length("the partition name", partition.len(), PARTITION_BYTES_MAX)?;
             let start_after = query.start_after.as_ref().map(|cursor| cursor.key.as_str());
             scan_partition(&reader, &keys::record(partition, ""), &query.key_prefix, start_after, |key, value| {
                 add_record(partition, &String::from_utf8_lossy(key), value)
@@ -285,8 +302,6 @@ impl Leader {
         } else {
             let mut first_key = keys::all_records();
             if let Some(cursor) = &query.start_after {
-                check_length("the cursor's partition name", cursor.partition.len(), PARTITION_BYTES_MAX)?;
-                check_length("the cursor's key", cursor.key.len(), KEY_BYTES_MAX)?;
                 first_key = keys::get_successor(&keys::record(&cursor.partition, &cursor.key));
             }
             reader.scan(&keys::all_records(), &first_key, |key, value| {
@@ -295,8 +310,20 @@ impl Leader {
                 Ok(add_record(names.0, names.1, value.expect_inline()))
             })?;
         }
-        Ok((Response::Records { records, has_more }, bytes))
+        drop(reader);
+        self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);
+        Ok(())
     }
+}
+
+fn check_query(query: &RecordQuery) -> Result<(), Failure> {
+    if let Some(partition) = &query.partition {
+        check_length("the partition name", partition.len(), PARTITION_BYTES_MAX)?;
+    } else if let Some(cursor) = &query.start_after {
+        check_length("the cursor's partition name", cursor.partition.len(), PARTITION_BYTES_MAX)?;
+        check_length("the cursor's key", cursor.key.len(), KEY_BYTES_MAX)?;
+    }
+    Ok(())
 }
 
 fn measure_record(record: &Record) -> usize {

@@ -7,33 +7,45 @@ use super::Leader;
 use super::inbox::{Arrival, Origin};
 use super::proposals::{Completion, Inbound, StopCompletion, Successor};
 use crate::context::Context;
+use crate::locks::Footprint;
 use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage};
 use crate::state::{Command, StopRecord};
-use crate::stop::{Ending, PreparedStop};
+use crate::stop::{Attempt, Ending, PreparedStop};
 use crate::store::{LinkId, Memtable, encode_writes};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
 
 impl Leader {
-    /// Proposes a stop that ran here, and returns the size of its new image.
+    /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only writes.
     pub(super) fn propose_ending(
         &mut self,
         arrival: Arrival,
-        writes: Memtable,
-        ending: Ending,
+        mut attempt: Option<Attempt>,
+        mut footprint: Footprint,
+        mut ending: Ending,
         context: &mut Context,
     ) -> usize {
+        let (writes, footprint) = match &mut attempt {
+            Some(attempt) => {
+                (Memtable::default(), self.grant_locks(&arrival, attempt, footprint, &mut ending, context))
+            }
+            None => (std::mem::take(&mut footprint.writes), None),
+        };
+        let has_waited = self.remove_waiter(arrival.get_attempt_id(), context);
+        if let Some(attempt) = &mut attempt {
+            attempt.has_waited |= has_waited;
+        }
         let (predecessor, inbound) = match &arrival.origin {
             Origin::Launch(_) => (None, None),
             Origin::Transfer { token, holder } => {
                 (Some((token, &arrival.state.image[..])), Some(Inbound { id: token.id, holder: *holder }))
             }
         };
-        let (stop, state) = PreparedStop::new(arrival.get_program(), predecessor, ending, &context.map);
+        let (stop, state) = PreparedStop::new(arrival.get_program(), predecessor, ending, attempt, &context.map);
         let image_bytes = state.image.len();
         if !writes.is_empty() {
             self.fetches.invalidate(arrival.get_queue_key());
         }
-        self.propose_stop(inbound, stop, writes, Successor::Local(state), context);
+        self.propose_stop(inbound, stop, writes, footprint, Successor::Local(state), context);
         image_bytes
     }
 
@@ -42,13 +54,15 @@ impl Leader {
         inbound: Option<Inbound>,
         stop: PreparedStop,
         writes: Memtable,
+        footprint: Option<Bytes>,
         successor: Successor,
         context: &mut Context,
     ) {
         let PreparedStop { destination, outbound, link, superseded_link } = stop;
         context.counters.link_bytes_proposed += link.len() as u64;
         let state_bytes = if let Successor::Local(state) = &successor { measure_state(state) } else { 0 };
-        let held_bytes = size_of::<Completion>() + state_bytes + link.len() + 2 * writes.memory_bytes();
+        let write_bytes = 2 * writes.memory_bytes() + footprint.as_ref().map_or(0, Bytes::len);
+        let held_bytes = size_of::<Completion>() + state_bytes + link.len() + write_bytes;
         let batch = self.proposals.open_batch();
         batch.reservations.push(context.memory.uncommitted_stops.reserve(held_bytes));
         let record = StopRecord {
@@ -57,6 +71,7 @@ impl Leader {
             outbound,
             writes: encode_writes(&writes, &mut self.write_buffer),
             link: batch.entry.add_payload(&link),
+            footprint: footprint.as_ref().map(|footprint| batch.entry.add_payload(footprint)),
         };
         let completion = StopCompletion { inbound, destination, outbound, successor, superseded_link };
         batch.add(&Command::Stop(record), Completion::Stop(completion));

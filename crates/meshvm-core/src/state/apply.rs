@@ -3,7 +3,7 @@
 use meshvm_protocol::{JobNumber, ShardId, Status};
 
 use super::Shard;
-use super::command::{Command, EntryReader, LaunchRecord, StopRecord};
+use super::command::{Command, Decision, EntryReader, LaunchRecord, Payload, StopRecord};
 use crate::error::{FatalError, Result, decode_next};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
@@ -11,7 +11,7 @@ use crate::store::{LinkId, Value, keys};
 use crate::token::{ProgramKey, Transfer, TransferId};
 
 /// What the proposer of a command needs to know about its application.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Applied {
     /// The command had no effect, because its epoch was over or its inbound transfer was already consumed.
     Fenced,
@@ -20,6 +20,10 @@ pub(crate) enum Applied {
     },
     Launch {
         first_serial: u64,
+    },
+    /// The sequence numbers of the transfers to the participants.
+    Decision {
+        sequences: Vec<u64>,
     },
     Other,
 }
@@ -47,9 +51,28 @@ impl Shard {
         match command {
             Command::Stop(stop) => return self.apply_stop(stop, entry),
             Command::Result { inbound, program, status, outcome } => {
-                return self.apply_result(inbound, program, status, entry.resolve_payload(outcome)?);
+                if !self.consume_outcome(inbound, program) {
+                    return Ok(Applied::Fenced);
+                }
+                self.store_result(program, status, entry.resolve_payload(outcome)?)?;
             }
-            Command::Launch { job, launches, writes } => {
+            Command::Decide { inbound, decision, result, writes } => {
+                if !self.consume_outcome(inbound, decision.program) {
+                    return Ok(Applied::Fenced);
+                }
+                self.table.apply_writes(writes)?;
+                return self.apply_decision(decision, result, entry);
+            }
+            Command::Release { inbound, attempt, stop_indexes, writes } => {
+                if inbound.is_some_and(|inbound| !self.ledger.consume(inbound)) {
+                    return Ok(Applied::Fenced);
+                }
+                self.ledger.footprint_count -= stop_indexes.len() as u64;
+                stop_indexes.into_iter().for_each(|index| self.table.active.delete(keys::footprint(attempt, index)));
+                self.table.apply_writes(writes)?;
+            }
+            Command::Launch { job, is_atomic, launches, writes } => {
+                self.ledger.jobs.entry(job).or_default().is_atomic |= is_atomic == Some(true);
                 self.table.apply_writes(writes)?;
                 return self.apply_launches(job, launches, entry);
             }
@@ -74,14 +97,18 @@ impl Shard {
         self.stop_count += u64::from(stop.inbound.is_some());
         self.table.apply_writes(stop.writes)?;
 
+        if let Some(footprint) = stop.footprint {
+            let key = keys::footprint(stop.outbound.get_attempt_id(), stop.outbound.stop_index);
+            self.table.active.insert_new(key, entry.resolve_payload(footprint)?);
+            self.ledger.footprint_count += 1;
+        }
+
         let link = LinkId { index: self.applied.index, home: program.home, serial: program.serial };
         self.table.active.insert_new(keys::link(link), entry.resolve_payload(stop.link)?);
         *self.ledger.link_counts.entry(program.home).or_default() += 1;
 
-        let queue = self.ledger.outbox.entry(stop.destination).or_default();
-        let sequence = queue.next_sequence;
-        queue.next_sequence += 1;
-        queue.unacknowledged.insert(sequence, Transfer { link_index: link.index, ..stop.outbound });
+        let sequence =
+            self.ledger.add_to_outbox(stop.destination, Transfer { link_index: link.index, ..stop.outbound });
         Ok(Applied::Stop { sequence })
     }
 
@@ -93,17 +120,31 @@ impl Shard {
         is_queued
     }
 
-    fn apply_result(
+    fn consume_outcome(&mut self, inbound: TransferId, program: ProgramKey) -> bool {
+        self.ledger.consume(inbound) && !self.ledger.finished_serials.contains(&program.serial)
+    }
+
+    fn apply_decision(
         &mut self,
-        inbound: TransferId,
-        program: ProgramKey,
-        status: Status,
-        outcome: Value,
+        decision: Decision,
+        result: Option<(Status, Payload<'_>)>,
+        entry: &EntryReader<'_>,
     ) -> Result<Applied> {
-        let ProgramKey { job, serial, .. } = program;
-        if !self.ledger.consume(inbound) || self.ledger.finished_serials.contains(&serial) {
-            return Ok(Applied::Fenced);
+        let (program, transfer) = (decision.program, decision.to_transfer());
+        if let Some((status, outcome)) = result {
+            self.store_result(program, status, entry.resolve_payload(outcome)?)?;
+        } else {
+            let home_job = self.ledger.jobs.entry(program.job).or_default();
+            home_job.queued_serials.insert(program.serial..program.serial + 1);
+            home_job.progress.queued_count += 1;
+            home_job.progress.retry_count += 1;
         }
+        let sequences = decision.participants.into_iter().map(|shard| self.ledger.add_to_outbox(shard, transfer));
+        Ok(Applied::Decision { sequences: sequences.collect() })
+    }
+
+    fn store_result(&mut self, program: ProgramKey, status: Status, outcome: Value) -> Result<()> {
+        let ProgramKey { job, serial, .. } = program;
         let program_id = self.table.read().get_inline(&keys::program_id(serial))?;
         let (Some(program_id), Some(home_job)) = (program_id, self.ledger.jobs.get_mut(&job)) else {
             return Err(FatalError::Corrupt(format!("shard {} has no launch record of {program:?}", self.id)));
@@ -114,7 +155,7 @@ impl Shard {
         self.table.active.insert_new(result_key, outcome);
         self.table.active.delete(keys::program_id(serial));
         self.table.active.delete(keys::launch_input(serial));
-        Ok(Applied::Other)
+        Ok(())
     }
 
     fn apply_launches(

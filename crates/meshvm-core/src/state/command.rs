@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{FatalError, Result, decode_next, encode_into};
 use crate::io::LogPosition;
 use crate::store::{LinkId, LogSlice, LoggedValue, Slice, Value, unpack_commands};
-use crate::token::{ProgramKey, Transfer, TransferId};
+use crate::token::{AttemptId, ChainSize, ProgramKey, Transfer, TransferId, TransferKind};
 
 /// From this length on, a payload is an attachment.
 const ATTACHMENT_BYTES_MIN: usize = 1024;
@@ -36,6 +36,8 @@ pub(crate) enum Command<'a> {
     /// `writes` holds the input hashes and, with a job's first launch on the shard, its definition.
     Launch {
         job: JobNumber,
+        /// Present together with the definition.
+        is_atomic: Option<bool>,
         launches: Vec<LaunchRecord<'a>>,
         writes: Slice<'a>,
     },
@@ -49,6 +51,45 @@ pub(crate) enum Command<'a> {
         closes: bool,
     },
     PurgeJob(JobNumber),
+    /// At the home shard: consumes the outcome of an attempt. Without `result`, the program is queued again.
+    Decide {
+        inbound: TransferId,
+        decision: Decision,
+        result: Option<(Status, Payload<'a>)>,
+        writes: Slice<'a>,
+    },
+    /// At a participant: deletes the footprints of an attempt. `writes` commits them.
+    Release {
+        inbound: Option<TransferId>,
+        attempt: AttemptId,
+        stop_indexes: Vec<u32>,
+        writes: Slice<'a>,
+    },
+}
+
+/// The end of an attempt, which its home sends to each participant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    pub program: ProgramKey,
+    pub attempt: u32,
+    pub commits: bool,
+    pub participants: Vec<ShardId>,
+}
+
+impl Decision {
+    pub(crate) fn to_transfer(&self) -> Transfer {
+        Transfer {
+            program: self.program,
+            attempt: self.attempt,
+            stop_index: 0,
+            kind: TransferKind::Decision { commits: self.commits },
+            queue: self.program.get_queue_key(),
+            state_hash: 0,
+            state_bytes: 0,
+            chain: ChainSize::default(),
+            link_index: 0,
+        }
+    }
 }
 
 /// Taking custody, writing and naming the successor, as one atomic command.
@@ -61,6 +102,8 @@ pub(crate) struct StopRecord<'a> {
     #[serde(borrow)]
     pub writes: Slice<'a>,
     pub link: Payload<'a>,
+    /// An atomic stop has this instead of `writes`.
+    pub footprint: Option<Payload<'a>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

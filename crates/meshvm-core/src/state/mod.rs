@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::Applied;
-pub(crate) use command::{Command, EntryBuilder, LaunchRecord, StopRecord};
+pub(crate) use command::{Command, Decision, EntryBuilder, LaunchRecord, StopRecord};
 
 use crate::replication::EntryId;
 use crate::store::Table;
@@ -42,6 +42,8 @@ pub(crate) struct Ledger {
     pub outbox: FxHashMap<ShardId, OutboxQueue>,
     /// By home shard, the number of links stored here.
     pub link_counts: FxHashMap<ShardId, u64>,
+    /// The number of atomic stops whose locks are stored here.
+    pub footprint_count: u64,
     next_serial: u64,
     pub finished_serials: RangeSet<u64>,
     /// The jobs that have programs with this home.
@@ -58,6 +60,7 @@ pub(crate) struct OutboxQueue {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HomeJob {
     pub progress: JobProgress,
+    pub is_atomic: bool,
     /// The programs whose first stop is not committed.
     pub queued_serials: RangeSet<u64>,
 }
@@ -96,6 +99,14 @@ impl Ledger {
         let is_new = !sequences.contains(&id.sequence);
         sequences.insert(id.sequence..id.sequence + 1);
         is_new
+    }
+
+    /// Returns the sequence number.
+    fn add_to_outbox(&mut self, destination: ShardId, transfer: Transfer) -> u64 {
+        let queue = self.outbox.entry(destination).or_default();
+        queue.unacknowledged.insert(queue.next_sequence, transfer);
+        queue.next_sequence += 1;
+        queue.next_sequence - 1
     }
 
     pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {

@@ -1,17 +1,23 @@
 //! The execution of one stop, wherever it runs: at the leader of its partition, or at a delegate that has fetched
 //! the partition. Both use this code, so results, gas and log records do not depend on the placement.
 
+mod attempt;
 mod host;
+mod locking_host;
 mod prepared;
 
 use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
 use meshvm_vm::{Machine, State, Step, read_summary};
 
+pub(crate) use self::attempt::Attempt;
 use self::host::StopHost;
 pub(crate) use self::host::scan_partition;
+pub(crate) use self::locking_host::AccessTracker;
+use self::locking_host::LockingHost;
 pub(crate) use self::prepared::{Ending, PreparedStop};
 use crate::context::Context;
 use crate::error::Result;
+use crate::locks::LockTable;
 use crate::modules::LoadedJob;
 use crate::store::{Key, Memtable, TableReader, keys};
 
@@ -50,10 +56,25 @@ impl RunningStop {
     }
 
     /// Runs against the records of `reader` for one slice. Returns `None` if the stop has not ended yet.
-    pub(crate) fn run_slice(&mut self, reader: TableReader<'_>, context: &Context) -> Result<Option<Ending>> {
+    pub(crate) fn run_slice(
+        &mut self,
+        reader: TableReader<'_>,
+        locking: Option<(&LockTable, &mut AccessTracker)>,
+        context: &Context,
+    ) -> Result<Option<Ending>> {
+        let holder = locking.as_ref().and_then(|(locks, tracker)| locks.get_holder(tracker.owner.id));
+        let earlier = holder.map(|holder| &holder.footprint);
+        let reader = reader.overlay(earlier.map(|footprint| &footprint.writes));
         let mut host =
             StopHost { reader, partition_prefix: &self.partition_prefix, writes: &mut self.writes, failure: None };
-        let step = self.machine.run(&mut host, context.config.slice_gas);
+        let step = if let Some((locks, tracker)) = locking {
+            let mut locking_host = LockingHost { records: host, locks, earlier, tracker };
+            let step = self.machine.run(&mut locking_host, context.config.slice_gas);
+            host = locking_host.records;
+            step
+        } else {
+            self.machine.run(&mut host, context.config.slice_gas)
+        };
         host.failure.map_or(Ok(()), Err)?;
         Ok(match step {
             Step::Yielded => None,

@@ -1,10 +1,11 @@
 //! Turns the end of a stop into its link and its outbound transfer.
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, Outcome, ProgramResult, ShardId};
+use meshvm_protocol::{AttemptSummary, ClusterMap, Outcome, ProgramResult, ShardId, Usage};
 use meshvm_vm::{State, Summary, read_summary};
 use serde::{Deserialize, Serialize};
 
+use super::Attempt;
 use crate::state::link::{Predecessor, build_link};
 use crate::token::{
     FencingToken, LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state,
@@ -25,10 +26,10 @@ fn summarize(state: &State) -> Summary<'_> {
 }
 
 impl Ending {
-    pub(crate) fn get_gas_used(&self) -> u64 {
+    pub(crate) fn get_usage(&self) -> Usage {
         match self {
-            Self::Hopped(state) => summarize(state).usage.gas_used,
-            Self::Finished(outcome) => outcome.usage.gas_used,
+            Self::Hopped(state) => summarize(state).usage,
+            Self::Finished(outcome) => outcome.usage,
         }
     }
 }
@@ -49,21 +50,30 @@ impl PreparedStop {
         program: ProgramKey,
         inbound: Option<(&FencingToken, &[u8])>,
         ending: Ending,
+        mut attempt: Option<Attempt>,
         map: &ClusterMap,
     ) -> (Self, State) {
-        let stop_index = inbound.map_or(0, |(token, _)| token.transfer.stop_index.saturating_add(1));
-        let (state, destination, queue, kind, inbound) = match ending {
+        let stop_index = inbound.map_or(0, |(token, _)| token.transfer.get_next_stop_index());
+        let (mut state, destination, queue, kind, inbound) = match ending {
             Ending::Hopped(state) => {
                 let partition = summarize(&state).partition;
                 let (destination, queue) = (map.locate_partition(partition), QueueKey::hash(partition.as_bytes()));
                 let kind = TransferKind::Hop { has_input: !state.input.is_empty() };
                 (state, destination, queue, kind, inbound)
             }
-            Ending::Finished(outcome) => {
+            Ending::Finished(mut outcome) => {
+                if let Some(attempt) = &mut attempt {
+                    attempt.total_gas = attempt.total_gas.saturating_add(outcome.usage.gas_used);
+                    outcome.attempts =
+                        Some(AttemptSummary { attempt_count: attempt.number, total_gas_used: attempt.total_gas });
+                }
                 let state = State { image: ProgramResult::pack_outcome(&outcome), input: Bytes::new() };
                 (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), None)
             }
         };
+        if let Some(attempt) = &attempt {
+            state.image = attempt.append_to(&state.image);
+        }
         let state_bytes = measure_state(&state);
         let predecessor =
             inbound.map(|(token, image)| Predecessor { link: token.get_link(), image, chain: token.transfer.chain });
@@ -77,6 +87,7 @@ impl PreparedStop {
         let state_hash = hash_state(&state);
         let outbound = Transfer {
             program,
+            attempt: attempt.map_or(0, |attempt| attempt.number),
             stop_index,
             kind,
             queue,

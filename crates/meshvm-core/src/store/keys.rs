@@ -6,6 +6,8 @@ use meshvm_protocol::{JobNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::token::AttemptId;
+
 pub(crate) type Key = SmallVec<[u8; 32]>;
 
 #[repr(u8)]
@@ -14,6 +16,8 @@ enum Space {
     Record = 1,
     /// Entry index, home, serial: a link of a custody chain.
     Link,
+    /// Home, serial, attempt number, stop index: the locks and provisional writes of an atomic stop.
+    Footprint,
     /// Serial: the packed input of an unfinished program.
     LaunchInput,
     /// Serial: the id of an unfinished program.
@@ -32,6 +36,8 @@ enum Space {
     Fingerprint,
     /// The last job number.
     JobCounter,
+    /// Serial: what the home knows about the doomed attempts of an unfinished program.
+    Attempt,
 }
 
 #[inline(always)]
@@ -87,7 +93,7 @@ pub(crate) struct LinkId {
     pub serial: u64,
 }
 
-/// The keys of the links and launch inputs, which live only as long as their programs run.
+/// The keys of the links, footprints and launch inputs, which live only as long as their programs run.
 pub(crate) fn short_lived() -> Range<Key> {
     join(Space::Link, &[])..join(Space::ProgramId, &[])
 }
@@ -109,6 +115,19 @@ pub(crate) fn split_link(key: &[u8]) -> Option<LinkId> {
         home: ShardId(u32::from_be_bytes(*home)),
         serial: u64::from_be_bytes(serial.try_into().ok()?),
     })
+}
+
+pub(crate) fn all_footprints() -> Key {
+    join(Space::Footprint, &[])
+}
+
+pub(crate) fn footprint(AttemptId { home, serial, number }: AttemptId, stop_index: u32) -> Key {
+    let (home, serial) = (home.0.to_be_bytes(), serial.to_be_bytes());
+    join(Space::Footprint, &[&home, &serial, &number.to_be_bytes(), &stop_index.to_be_bytes()])
+}
+
+pub(crate) fn attempt(serial: u64) -> Key {
+    join(Space::Attempt, &[&serial.to_be_bytes()])
 }
 
 pub(crate) fn launch_input(serial: u64) -> Key {

@@ -45,6 +45,7 @@ pub(crate) struct Stop {
     /// The length of what all stops printed, before truncation.
     pub output_bytes: usize,
     key_buffer: String,
+    field_buffer: String,
     document_buffer: Vec<u8>,
     record_buffer: Vec<Value>,
 }
@@ -93,10 +94,20 @@ fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
 }
 
 fn read_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value) -> Result<Option<Value>> {
+    decode_record(heap, stop, key, |stop, visit| host.get(&stop.key_buffer, visit))
+}
+
+/// Puts `key` into the key buffer, and decodes the document that `read` then finds.
+fn decode_record(
+    heap: &mut Heap,
+    stop: &mut Stop,
+    key: Value,
+    read: impl FnOnce(&Stop, &mut dyn FnMut(&[u8])),
+) -> Result<Option<Value>> {
     stop.begin_access(heap)?;
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
     let mut record = None;
-    host.get(&stop.key_buffer, &mut |document| {
+    read(stop, &mut |document| {
         record = Some(heap.new_span(document).and_then(|span| heap.decode_document(span)));
     });
     record.transpose()
@@ -157,14 +168,19 @@ fn new_scanned_record(heap: &mut Heap, key: &[u8], document: &[u8]) -> Result<Va
 }
 
 fn write_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value, value: Value) -> Result<Value> {
+    encode_record(heap, stop, key, value)?;
+    host.put(&stop.key_buffer, &stop.document_buffer);
+    Ok(Value::NONE)
+}
+
+/// Fills the key buffer and the document buffer for one write, and counts it.
+fn encode_record(heap: &mut Heap, stop: &mut Stop, key: Value, value: Value) -> Result<()> {
     stop.begin_access(heap)?;
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
     stop.document_buffer.clear();
     heap.encode_document(value, RECORD_BYTES_MAX, &mut stop.document_buffer)?;
     heap.charge(stop.document_buffer.len() / 2)?;
-    stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())?;
-    host.put(&stop.key_buffer, &stop.document_buffer);
-    Ok(Value::NONE)
+    stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())
 }
 
 fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[records, ..]: &Arguments) -> Result<Value> {
@@ -202,7 +218,16 @@ fn add_to_field(
     host: &mut dyn Host,
     &[key, field, amount, ..]: &Arguments,
 ) -> Result<Value> {
-    let record = read_record(heap, stop, host, key)?.filter(|record| *record != Value::NONE);
+    let record = if field.kind() == Kind::Str && amount.kind() == Kind::Int {
+        heap.get_str(field)?.clone_into(&mut stop.field_buffer);
+        let amount = heap.get_int(amount)?;
+        decode_record(heap, stop, key, |stop, visit| {
+            host.begin_add(&stop.key_buffer, &stop.field_buffer, amount, visit)
+        })
+    } else {
+        read_record(heap, stop, host, key)
+    };
+    let record = record?.filter(|record| *record != Value::NONE);
     let record = record.map_or_else(|| heap.new_table(Kind::Dict, 1), Ok)?;
     let check_kind = |heap: &Heap, value: Value, kind: Kind, subject: &str| {
         let (expected, actual) = (crate::objects::get_kind_name(kind), heap.get_type_name(value));
@@ -220,7 +245,9 @@ fn add_to_field(
     let sum =
         heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
     heap.set_dict_item(record, field, sum)?;
-    write_record(heap, stop, host, key, record)
+    encode_record(heap, stop, key, record)?;
+    host.finish_add(&stop.key_buffer, &stop.field_buffer, heap.get_int(amount)?, &stop.document_buffer);
+    Ok(Value::NONE)
 }
 
 fn print_values(

@@ -134,7 +134,7 @@ impl Interpreter {
             parts.push(part);
         }
         let output = parts.into_iter().rev().map(String::from_utf8_lossy).collect();
-        Outcome { status, value: None, error: None, usage: self.get_usage(), output }
+        Outcome { output, ..Outcome::new(status, self.get_usage()) }
     }
 }
 

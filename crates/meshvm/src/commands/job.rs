@@ -43,11 +43,11 @@ enum Command {
         /// [default: standard output]
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
-        /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled
+        /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled, conflict
         #[arg(long, value_delimiter = ',', value_parser = meshvm_client::parse_variant::<Status>)]
         status: Vec<Status>,
     },
-    /// Ends each unfinished program of a job at its next stop; writes already made stay
+    /// Ends each unfinished program of a job at its next stop; plain programs keep the writes already made
     Cancel { id: String },
     /// Cancels a job and removes its inputs and results; its id cannot be used again
     Delete {
@@ -106,8 +106,13 @@ fn confirm_deletion(job_id: &str) -> Result<()> {
 
 pub(super) fn describe_results(counts: &ResultCounts) -> String {
     let mut text = describe_statuses(&counts.status_counts);
-    if !counts.is_all_completed() {
+    if counts.aborted_count > 0 {
+        text += &format!("; {} aborted without writing", counts.aborted_count);
+    } else if !counts.is_all_completed() {
         text += &format!("; {} ended early after writing", counts.partial_write_count);
+    }
+    if counts.retry_count > 0 {
+        text += &format!("; {} attempts were repeated after a conflict", counts.retry_count);
     }
     text
 }
@@ -156,7 +161,18 @@ impl fmt::Display for StatusReport {
         writeln!(formatter, "launched  {}{launch_note}", status.launched_count)?;
         writeln!(formatter, "queued    {}", status.queued_count)?;
         writeln!(formatter, "running   {}", status.running_count)?;
-        writeln!(formatter, "finished  {} ({})", status.finished_count, describe_statuses(&status.status_counts))
+        writeln!(formatter, "finished  {} ({})", status.finished_count, describe_statuses(&status.status_counts))?;
+        if status.retry_count > 0 {
+            writeln!(formatter, "retries   {}", status.retry_count)?;
+        }
+        status.lock_waits.iter().try_for_each(|wait| {
+            let (count, kind) = (wait.waiting_count, if wait.is_prefix { "prefix" } else { "key" });
+            write!(formatter, "waiting   {count} for {kind} {:?} of partition {:?}", wait.key, wait.partition)?;
+            match &wait.holder_jobs[..] {
+                [] => writeln!(formatter, ", behind older programs"),
+                jobs => writeln!(formatter, ", locked by job {}", jobs.join(", ").escape_debug()),
+            }
+        })
     }
 }
 

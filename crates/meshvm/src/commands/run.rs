@@ -56,6 +56,9 @@ pub(crate) struct Arguments {
     /// The hop budget of each program
     #[arg(long, value_name = "N", default_value_t = Budget::default().hops)]
     max_hops: u32,
+    /// End an @atomic program with the status `conflict` once it has lost N attempts [default: unlimited]
+    #[arg(long, value_name = "N")]
+    max_attempts: Option<NonZeroU32>,
     /// Where stops run: move the state to the data, fetch the data to the state, or auto; results are the same
     #[arg(long, default_value = "auto", value_name = "auto|move|fetch", value_parser = parse_variant::<Placement>)]
     placement: Placement,
@@ -78,6 +81,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         module,
         budget: Budget { gas: arguments.gas, hops: arguments.max_hops },
         placement: arguments.placement,
+        max_attempts: arguments.max_attempts,
     };
     let run_options = RunOptions { job_id: arguments.job_id, is_detached: arguments.detach, rate: arguments.rate };
     let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };

@@ -1,0 +1,193 @@
+//! A home shard's part in atomic programs: its log decides each attempt once.
+//!
+//! Only one attempt of a program travels at a time. A wound only marks it as doomed; it still comes home as a result,
+//! which names its participants. The home then commits or aborts it, and sends each participant the decision.
+
+use bytes::Bytes;
+use meshvm_protocol::{AttemptSummary, Outcome, ProgramError, ProgramResult, ShardId, Status};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Leader;
+use super::proposals::{Completion, Inbound};
+use crate::context::Context;
+use crate::error::{FatalError, Result, decode, encode};
+use crate::message::CustodyMessage;
+use crate::state::{Command, Decision, Shard};
+use crate::stop::Attempt;
+use crate::store::{Memtable, TableReader, encode_writes, keys};
+use crate::token::{AttemptId, ProgramKey};
+
+/// Stored for an unfinished program from its first wound on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct AttemptRecord {
+    /// The attempts up to this number will not commit.
+    doomed_number: u32,
+    /// These two are set when the doomed attempt comes home.
+    priority: u64,
+    total_gas: u64,
+}
+
+fn read_record(reader: &TableReader<'_>, serial: u64) -> Result<Option<AttemptRecord>> {
+    reader.get_inline(&keys::attempt(serial))?.map(decode).transpose()
+}
+
+fn is_doomed(reader: &TableReader<'_>, attempt: AttemptId) -> Result<bool> {
+    Ok(read_record(reader, attempt.serial)?.is_some_and(|record| record.doomed_number >= attempt.number))
+}
+
+#[derive(Default)]
+pub(super) struct Coordinator {
+    /// The shards that are told if a travelling attempt is doomed.
+    watchers: FxHashMap<AttemptId, SmallVec<[ShardId; 4]>>,
+}
+
+pub(super) struct DecisionCompletion {
+    pub inbound: Inbound,
+    decision: Decision,
+    is_final: bool,
+    has_waited: bool,
+}
+
+/// Returns the outcome of a doomed attempt that is not repeated. Its value and error may rest on inconsistent reads.
+fn create_final_outcome(status: Status, attempt: &Attempt, packed_outcome: Bytes) -> Result<Bytes> {
+    let outcome = ProgramResult { program_id: String::new(), packed_outcome }.unpack_outcome();
+    let usage = outcome.map_err(|error| FatalError::Corrupt(error.to_string()))?.usage;
+    let error = (status == Status::Conflict).then(|| ProgramError {
+        type_name: "Conflict".to_owned(),
+        message: format!("the program lost a lock conflict in each of its {} allowed attempts", attempt.number),
+        traceback: Vec::new(),
+        limit: Some(attempt.number.into()),
+        partition: None,
+    });
+    let attempts = Some(AttemptSummary { attempt_count: attempt.number, total_gas_used: attempt.total_gas });
+    Ok(ProgramResult::pack_outcome(&Outcome { error, attempts, ..Outcome::new(status, usage) }))
+}
+
+impl Leader {
+    /// Returns the next attempt of a queued atomic program.
+    pub(super) fn begin_attempt(&self, program: ProgramKey, shard: &Shard, context: &mut Context) -> Result<Attempt> {
+        Ok(match read_record(&self.proposals.read(shard), program.serial)? {
+            Some(AttemptRecord { doomed_number, priority, total_gas }) => {
+                Attempt { number: doomed_number.saturating_add(1), priority, total_gas, ..Attempt::default() }
+            }
+            None => Attempt { number: 1, priority: context.draw_priority(), ..Attempt::default() },
+        })
+    }
+
+    /// Answers only if the attempt is doomed, or when it becomes so. Any other end reaches `reply_to` as a decision.
+    pub(super) fn handle_attempt_query(
+        &mut self,
+        attempt: AttemptId,
+        wounds: bool,
+        reply_to: ShardId,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        if is_doomed(&shard.table.read(), attempt)? {
+            context.send_to_leader(reply_to, CustodyMessage::AttemptDoomed(attempt));
+            return Ok(());
+        }
+        let tail = self.proposals.read(shard);
+        let (is_finished, is_wounded) =
+            (tail.get(&keys::program_id(attempt.serial))?.is_none(), is_doomed(&tail, attempt)?);
+        drop(tail);
+        if is_finished {
+            return Ok(());
+        }
+        let watchers = self.coordinator.watchers.entry(attempt).or_default();
+        if !watchers.contains(&reply_to) {
+            watchers.push(reply_to);
+        }
+        if wounds && !is_wounded {
+            context.counters.attempts_wounded += 1;
+            let mut writes = Memtable::default();
+            let record = AttemptRecord { doomed_number: attempt.number, priority: 0, total_gas: 0 };
+            writes.put(keys::attempt(attempt.serial), encode(&record)[..].into());
+            self.proposals.add_writes(writes, Completion::Wound(attempt));
+        }
+        Ok(())
+    }
+
+    pub(super) fn complete_wound(&mut self, attempt: AttemptId, context: &mut Context) {
+        for watcher in self.coordinator.watchers.remove(&attempt).unwrap_or_default() {
+            context.send_to_leader(watcher, CustodyMessage::AttemptDoomed(attempt));
+        }
+    }
+
+    /// Decides the attempt whose result has arrived.
+    pub(super) fn propose_decision(
+        &mut self,
+        inbound: Inbound,
+        program: ProgramKey,
+        mut status: Status,
+        image: &Bytes,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let (mut packed_outcome, attempt) = Attempt::split(image)?;
+        context.observe_priority(attempt.priority);
+        let (id, mut writes) = (program.get_attempt_id(attempt.number), Memtable::default());
+        let is_doomed = is_doomed(&self.proposals.read(shard), id)?;
+        let mut is_final = true;
+        if is_doomed {
+            let is_cancelled = status == Status::Cancelled || self.job_flags.is_cancelled(program.job);
+            let max_attempts = self.find_job(program.job, shard, context)?.and_then(|job| job.max_attempts);
+            is_final = is_cancelled || max_attempts.is_some_and(|limit| attempt.number >= limit.get());
+            status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
+            if is_final {
+                packed_outcome = create_final_outcome(status, &attempt, packed_outcome)?;
+            }
+        }
+        if !is_final {
+            let Attempt { number, priority, total_gas, .. } = attempt;
+            let record = AttemptRecord { doomed_number: number, priority, total_gas };
+            writes.put(keys::attempt(program.serial), encode(&record)[..].into());
+        } else if is_doomed || attempt.number > 1 {
+            writes.delete(keys::attempt(program.serial));
+        }
+        let commits = status == Status::Completed;
+        let decision = Decision { program, attempt: attempt.number, commits, participants: attempt.participants };
+
+        let batch = self.proposals.open_batch();
+        batch.reservations.push(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + image.len()));
+        let command = Command::Decide {
+            inbound: inbound.id,
+            decision: decision.clone(),
+            result: is_final.then(|| (status, batch.entry.add_payload(&packed_outcome))),
+            writes: encode_writes(&writes, &mut self.write_buffer),
+        };
+        let completion = DecisionCompletion { inbound, decision, is_final, has_waited: attempt.has_waited };
+        batch.add(&command, Completion::Decision(completion));
+        batch.overlay.absorb(writes);
+        if is_final {
+            // So that no later wound is logged.
+            batch.overlay.delete(keys::program_id(program.serial));
+        }
+        Ok(())
+    }
+
+    /// `sequences` are those of the transfers to the participants.
+    pub(super) fn complete_decision(
+        &mut self,
+        completion: DecisionCompletion,
+        sequences: Vec<u64>,
+        shard: &Shard,
+        context: &mut Context,
+    ) {
+        let DecisionCompletion { inbound, decision, is_final, has_waited } = completion;
+        let program = decision.program;
+        self.acknowledge_inbound(inbound, context);
+        self.coordinator.watchers.remove(&program.get_attempt_id(decision.attempt));
+        for key in decision.participants.iter().copied().zip(sequences) {
+            self.outbox.offer_token(key, decision.to_transfer(), context);
+        }
+        context.counters.results_committed += u64::from(is_final);
+        context.counters.attempts_repeated += u64::from(!is_final);
+        if !is_final {
+            self.launcher.enqueue_serial(program.job, program.serial);
+        }
+        self.launcher.adjust_window(program.job, has_waited || !is_final, shard);
+    }
+}

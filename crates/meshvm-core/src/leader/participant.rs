@@ -1,0 +1,195 @@
+//! A shard's part in atomic programs: it turns their stops into locks, and applies or drops them when told to.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use meshvm_protocol::{Outcome, ProgramError, RecordQuery, Status};
+
+use super::Leader;
+use super::inbox::{Arrival, Origin};
+use super::proposals::{Completion, Inbound};
+use crate::context::Context;
+use crate::error::Result;
+use crate::io::RequestId;
+use crate::locks::{Access, Footprint, FootprintRecord, Holder, LockTable, Owner};
+use crate::memory::Reservation;
+use crate::state::{Command, Shard};
+use crate::stop::{Attempt, Ending};
+use crate::store::{Key, Memtable, UnpackedCommands, encode_writes, keys};
+use crate::token::{AttemptId, QueueKey};
+
+/// The limit on the footprints of one attempt. It bounds the leaders' memory and the log entry that commits them.
+const FOOTPRINT_BYTES_MAX: usize = 16 << 20;
+
+/// The end of an attempt, as a participant learns it.
+pub(super) struct Release {
+    pub attempt: AttemptId,
+    pub commits: bool,
+    /// The transfer that carried the decision. Without one, the home has answered that the attempt is doomed.
+    pub inbound: Option<Inbound>,
+}
+
+/// A client's read that must not miss the commit of an attempt that held locks when it arrived.
+struct BlockedRead {
+    request: RequestId,
+    query: RecordQuery,
+    attempts: Vec<AttemptId>,
+    _reservation: Reservation,
+}
+
+#[derive(Default)]
+pub(super) struct Participant {
+    pub releases: VecDeque<Release>,
+    blocked_reads: Vec<BlockedRead>,
+}
+
+impl Participant {
+    pub(super) fn into_requests(self) -> impl Iterator<Item = RequestId> {
+        self.blocked_reads.into_iter().map(|read| read.request)
+    }
+}
+
+/// Rebuilds the lock table from the committed footprints.
+pub(super) fn load_locks(shard: &Shard, context: &mut Context) -> Result<LockTable> {
+    let (mut locks, mut cache) = (LockTable::default(), UnpackedCommands::default());
+    if shard.ledger.footprint_count > 0 {
+        shard.table.read().scan(&keys::all_footprints(), &[], |_, value| {
+            let record = FootprintRecord::decode(&value.read_cached(&context.log, &mut cache)?)?;
+            context.observe_priority(record.owner.priority);
+            let footprint_bytes = record.footprint.memory_bytes();
+            locks.grant(record, footprint_bytes, &context.memory.locks);
+            Ok(ControlFlow::Continue(()))
+        })?;
+    }
+    Ok(locks)
+}
+
+fn create_size_failure(ending: &Ending, footprint_bytes: usize, partition: Option<String>) -> Ending {
+    let error = ProgramError {
+        type_name: "TransactionTooLarge".to_owned(),
+        message: format!(
+            "the locks and writes of the atomic program take {footprint_bytes} bytes, and the limit is \
+             {FOOTPRINT_BYTES_MAX}; split it into several programs, or remove @atomic"
+        ),
+        traceback: Vec::new(),
+        limit: Some(FOOTPRINT_BYTES_MAX as u64),
+        partition,
+    };
+    Ending::Finished(Outcome { error: Some(error), ..Outcome::new(Status::Failed, ending.get_usage()) })
+}
+
+impl Leader {
+    /// Grants the locks of an atomic stop, and returns the footprint to log, if any. `ending` becomes a failure if the
+    /// attempt has outgrown its limit.
+    pub(super) fn grant_locks(
+        &mut self,
+        arrival: &Arrival,
+        attempt: &mut Attempt,
+        footprint: Footprint,
+        ending: &mut Ending,
+        context: &Context,
+    ) -> Option<Bytes> {
+        let Origin::Transfer { token, .. } = arrival.origin else { return None };
+        if footprint.is_empty() || matches!(ending, Ending::Finished(outcome) if outcome.status != Status::Completed) {
+            return None;
+        }
+        let footprint_bytes = footprint.memory_bytes();
+        attempt.footprint_bytes += footprint_bytes;
+        if attempt.footprint_bytes > FOOTPRINT_BYTES_MAX {
+            let partition = footprint.iter_accesses().next().and_then(|access| describe_access(&access));
+            *ending = create_size_failure(ending, attempt.footprint_bytes, partition.map(|(partition, _)| partition));
+            return None;
+        }
+        if !attempt.participants.contains(&self.shard) {
+            attempt.participants.push(self.shard);
+        }
+        let record = FootprintRecord {
+            owner: Owner { priority: attempt.priority, id: token.transfer.get_attempt_id() },
+            job: token.transfer.program.job,
+            stop_index: token.transfer.get_next_stop_index(),
+            partition: token.transfer.queue,
+            footprint,
+        };
+        let encoded = record.encode(&mut self.write_buffer);
+        self.fetches.invalidate(record.partition);
+        self.locks.grant(record, footprint_bytes, &context.memory.locks);
+        Some(encoded)
+    }
+
+    /// Carries out the decisions that have arrived, and answers the reads that waited for them.
+    pub(super) fn release_locks(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        while context.memory.can_run_stop()
+            && let Some(release) = self.participant.releases.pop_front()
+        {
+            self.propose_release(release, shard, context)?;
+        }
+        let is_unblocked = |read: &mut BlockedRead| {
+            while read.attempts.pop_if(|id| self.locks.get_holder(*id).is_none()).is_some() {}
+            read.attempts.is_empty()
+        };
+        let reads: Vec<_> = self.participant.blocked_reads.extract_if(.., is_unblocked).collect();
+        reads.into_iter().try_for_each(|read| self.answer_read(read.request, &read.query, shard, context))
+    }
+
+    /// A long stop on the partition may go on: what it has accessed so far does not conflict with the released locks.
+    fn propose_release(&mut self, release: Release, shard: &Shard, context: &mut Context) -> Result<()> {
+        let Release { attempt, commits, inbound } = release;
+        let (mut writes, mut stop_indexes) = (Memtable::default(), Vec::new());
+        if let Some(Holder { stops, footprint, .. }) = self.locks.release(attempt) {
+            stop_indexes.extend(stops.iter().map(|&(stop_index, _)| stop_index));
+            if commits {
+                writes = footprint.into_writes(&self.proposals.read(shard))?;
+            }
+        } else if inbound.is_none() {
+            return Ok(());
+        }
+        let batch = self.proposals.open_batch();
+        let held_bytes = size_of::<Completion>() + 2 * writes.memory_bytes();
+        batch.reservations.push(context.memory.uncommitted_stops.reserve(held_bytes));
+        let command = Command::Release {
+            inbound: inbound.map(|inbound| inbound.id),
+            attempt,
+            stop_indexes,
+            writes: encode_writes(&writes, &mut self.write_buffer),
+        };
+        batch.add(&command, inbound.map_or(Completion::Nothing, Completion::Release));
+        batch.overlay.absorb(writes);
+        self.notify_dependents(attempt, context);
+        Ok(())
+    }
+
+    /// Defers `query` if an attempt may have committed a change to its records, and otherwise returns it.
+    pub(super) fn defer_read(
+        &mut self,
+        request: RequestId,
+        query: RecordQuery,
+        context: &Context,
+    ) -> Option<RecordQuery> {
+        let partition = query.partition.as_ref().map(|partition| QueueKey::hash(partition.as_bytes()));
+        if partition.is_some_and(|partition| !self.locks.is_in_use(partition)) {
+            return Some(query);
+        }
+        let prefix =
+            query.partition.as_ref().map_or_else(keys::all_records, |name| keys::record(name, &query.key_prefix));
+        let modifiers = self.locks.iter_holders().filter(|holder| holder.footprint.modifies_prefix(&prefix));
+        let attempts: Vec<_> = modifiers.map(|holder| holder.owner.id).collect();
+        if attempts.is_empty() {
+            return Some(query);
+        }
+        let bytes = size_of::<BlockedRead>() + prefix.len() + size_of_val(&attempts[..]);
+        let reservation = context.memory.uncommitted_requests.reserve(bytes);
+        self.participant.blocked_reads.push(BlockedRead { request, query, attempts, _reservation: reservation });
+        None
+    }
+
+    pub(super) fn is_locked(&self, partition: &str, key: &Key) -> bool {
+        self.locks.is_in_use(QueueKey::hash(partition.as_bytes()))
+            && self.locks.iter_conflicting_holders(&Access::Write(key.clone())).next().is_some()
+    }
+}
+
+/// Returns the partition, and the key or prefix.
+pub(super) fn describe_access(access: &Access) -> Option<(String, String)> {
+    keys::split_record(access.get_key()).map(|(partition, key)| (partition.to_owned(), key.to_owned()))
+}

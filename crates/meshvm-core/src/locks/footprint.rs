@@ -1,0 +1,119 @@
+//! What a stop of an atomic program logs instead of its writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use meshvm_document::{find_field, read_int, write_int};
+use meshvm_protocol::JobNumber;
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Owner};
+use crate::error::{FatalError, Result, decode, encode};
+use crate::store::{Key, Memtable, TableReader, decode_writes, encode_writes};
+use crate::token::QueueKey;
+
+/// Amounts that are still to be added to existing int fields of one record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PendingAdds {
+    amounts: BTreeMap<String, i64>,
+    /// The sum of the absolute amounts. The host keeps it below 2^63.
+    pub magnitude: u64,
+    /// The length of the record, which the commit will write.
+    pub record_bytes: usize,
+}
+
+impl PendingAdds {
+    pub(crate) fn add(&mut self, field: &str, amount: i64) {
+        *self.amounts.entry(field.to_owned()).or_default() += amount;
+        self.magnitude += amount.unsigned_abs();
+    }
+
+    /// Returns `None` if a field is no int or overflows, which the locks rule out for an attempt that can commit.
+    pub(crate) fn apply(&self, document: &[u8]) -> Option<Vec<u8>> {
+        let (mut document, mut sum) = (document.to_vec(), Vec::new());
+        for (field, &amount) in &self.amounts {
+            let value = find_field(&document, field).ok()??;
+            let offset = value.as_ptr().addr() - document.as_ptr().addr();
+            write_int(read_int(value).ok()?.checked_add(amount)?, &mut sum);
+            document.splice(offset..offset + value.len(), sum.drain(..));
+        }
+        Some(document)
+    }
+}
+
+/// The effects that are withheld until the commit. No key is in both `writes` and `adds`.
+#[derive(Default)]
+pub(crate) struct Footprint {
+    /// `Access::Read` and `Access::Scan`.
+    pub reads: BTreeSet<Access>,
+    pub writes: Memtable,
+    pub adds: BTreeMap<Key, PendingAdds>,
+}
+
+impl Footprint {
+    /// Whether the commit would change a key that starts with `prefix`.
+    pub(crate) fn modifies_prefix(&self, prefix: &Key) -> bool {
+        self.writes.iter_from(prefix).next().is_some_and(|(key, _)| key.starts_with(prefix))
+            || self.adds.range::<Key, _>(prefix..).next().is_some_and(|(key, _)| key.starts_with(prefix))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.reads.is_empty() && self.writes.is_empty() && self.adds.is_empty()
+    }
+
+    pub(crate) fn iter_accesses(&self) -> impl Iterator<Item = Access> {
+        let writes = self.writes.iter_from(&[]).map(|(key, _)| Access::Write(key.into()));
+        self.reads.iter().cloned().chain(writes).chain(self.adds.keys().cloned().map(Access::Add))
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let added_bytes: usize = self.adds.values().map(|adds| adds.record_bytes).sum();
+        let written_bytes = self.writes.iter_from(&[]).map(|(_, value)| value.map_or(0, |v| v.expect_inline().len()));
+        self.iter_accesses().map(|access| access.memory_bytes()).chain(written_bytes).sum::<usize>() + added_bytes
+    }
+
+    /// Adds the modifications of a later stop, and returns the pending adds that its writes supersede.
+    pub(super) fn absorb_modifications(&mut self, later: Self) -> Vec<(Key, PendingAdds)> {
+        let superseded = later.writes.iter_from(&[]).filter_map(|(key, _)| self.adds.remove_entry(key)).collect();
+        self.writes.absorb(later.writes);
+        for (key, adds) in later.adds {
+            let total = self.adds.entry(key).or_default();
+            let magnitude = total.magnitude + adds.magnitude;
+            adds.amounts.iter().for_each(|(field, &amount)| total.add(field, amount));
+            total.magnitude = magnitude;
+        }
+        superseded
+    }
+
+    /// Returns the writes that commit the footprint over the records of `reader`.
+    pub(crate) fn into_writes(mut self, reader: &TableReader<'_>) -> Result<Memtable> {
+        for (key, adds) in self.adds {
+            let sum = reader.get_inline(&key)?.and_then(|document| adds.apply(document));
+            let sum = sum.ok_or_else(|| FatalError::Corrupt(format!("{adds:?} do not apply to the record {key:?}")))?;
+            self.writes.put(key, sum[..].into());
+        }
+        Ok(self.writes)
+    }
+}
+
+/// The footprint of one stop.
+pub(crate) struct FootprintRecord {
+    pub owner: Owner,
+    pub job: JobNumber,
+    pub stop_index: u32,
+    pub partition: QueueKey,
+    pub footprint: Footprint,
+}
+
+impl FootprintRecord {
+    pub(crate) fn encode(&self, buffer: &mut Vec<u8>) -> Bytes {
+        let Self { owner, job, stop_index, partition, footprint: Footprint { reads, writes, adds } } = self;
+        encode(&(owner, job, stop_index, partition, reads, encode_writes(writes, buffer), adds)).into()
+    }
+
+    pub(crate) fn decode(encoded: &[u8]) -> Result<Self> {
+        let (owner, job, stop_index, partition, reads, writes, adds) = decode(encoded)?;
+        let footprint = Footprint { reads, writes: decode_writes(writes)?, adds };
+        Ok(Self { owner, job, stop_index, partition, footprint })
+    }
+}

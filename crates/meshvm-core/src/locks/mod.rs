@@ -1,0 +1,12 @@
+//! The locks of atomic programs on one shard: strict two-phase locking with wound-wait.
+//!
+//! What is replicated is one [`FootprintRecord`] per stop. Only the leader interprets those records, and a new leader
+//! rebuilds its [`LockTable`] from them.
+
+mod access;
+mod footprint;
+mod table;
+
+pub(crate) use access::{Access, AccessIndex, KeyRange, Owner};
+pub(crate) use footprint::{Footprint, FootprintRecord};
+pub(crate) use table::{Holder, LockTable};

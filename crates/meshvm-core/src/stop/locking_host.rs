@@ -1,0 +1,175 @@
+//! The host of a stop that is atomic or runs on a partition with locks: it records accesses and detects conflicts.
+//!
+//! A stop runs optimistically. While it has the partition, locks and claims there can only disappear, so an access
+//! that was not blocked stays so, and the locks are granted together when the stop ends.
+
+use std::collections::BTreeSet;
+
+use meshvm_document::{find_field, read_int};
+use meshvm_vm::{Host, RECORD_BYTES_MAX, RecordVisitor};
+
+use super::host::StopHost;
+use crate::locks::{Access, Footprint, KeyRange, LockTable, Owner};
+use crate::store::{Key, keys};
+
+/// A larger record takes the exclusive lock for `add`, because longer ints could push it past its limit.
+const SHARED_RECORD_BYTES_MAX: usize = RECORD_BYTES_MAX / 8;
+
+pub(crate) struct AccessTracker {
+    pub owner: Owner,
+    /// Whether the partition had locks or claims when the stop began.
+    is_contended: bool,
+    /// Without the writes, which are in the stop.
+    pub footprint: Footprint,
+    /// The accesses that were blocked. If there are any, the stop is void.
+    pub conflicts: BTreeSet<Access>,
+    /// Whether the `add` in progress is a pending add.
+    is_add_pending: bool,
+}
+
+impl AccessTracker {
+    pub(crate) fn new(owner: Owner, is_contended: bool) -> Self {
+        Self { owner, is_contended, footprint: Footprint::default(), conflicts: BTreeSet::new(), is_add_pending: false }
+    }
+}
+
+pub(super) struct LockingHost<'a, 'r> {
+    /// Its reader includes the writes of `earlier`.
+    pub records: StopHost<'a, 'r>,
+    pub locks: &'a LockTable,
+    /// The footprint of the attempt's earlier stops on this shard.
+    pub earlier: Option<&'a Footprint>,
+    pub tracker: &'a mut AccessTracker,
+}
+
+/// Applies the pending adds of `footprints` to the committed `document` of `key`.
+fn apply_adds(footprints: [Option<&Footprint>; 2], key: &[u8], document: &[u8]) -> Option<Vec<u8>> {
+    let mut pending = footprints.into_iter().flatten().filter_map(|footprint| footprint.adds.get(key));
+    let sum = pending.next()?.apply(document)?;
+    pending.try_fold(sum, |sum, adds| adds.apply(&sum))
+}
+
+impl LockingHost<'_, '_> {
+    fn create_key(&self, key: &[u8]) -> Key {
+        keys::extend(self.records.partition_prefix, key)
+    }
+
+    fn check_access(&mut self, access: &Access) {
+        if self.tracker.is_contended && self.locks.is_blocked(access, self.tracker.owner) {
+            self.tracker.conflicts.insert(access.clone());
+        }
+    }
+
+    fn record_read(&mut self, access: Access) {
+        self.check_access(&access);
+        // A plain stop holds no locks after its end.
+        if self.tracker.owner.id.is_atomic() {
+            self.tracker.footprint.reads.insert(access);
+        }
+    }
+
+    fn record_write(&mut self, key: &str) {
+        let key = self.create_key(key.as_bytes());
+        self.tracker.footprint.adds.remove(&key);
+        self.tracker.footprint.reads.remove(&Access::Read(key.clone()));
+        self.check_access(&Access::Write(key));
+    }
+
+    /// Reads a record as the attempt sees it, without a lock.
+    fn read_record(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        let table_key = self.create_key(key.as_bytes());
+        let earlier = self.earlier.filter(|_| self.records.writes.get(&table_key).is_none());
+        let footprints = [earlier, Some(&self.tracker.footprint)];
+        self.records.get(key, &mut |document| {
+            visit(apply_adds(footprints, &table_key, document).as_deref().unwrap_or(document));
+        });
+    }
+
+    /// Whether the add succeeds whichever of the other pending adds are committed before it.
+    fn is_commutative(&mut self, key: &str, field: &str, amount: i64) -> bool {
+        let table_key = self.create_key(key.as_bytes());
+        if self.records.writes.get(&table_key).is_some()
+            || self.earlier.is_some_and(|earlier| earlier.writes.get(&table_key).is_some())
+        {
+            return false;
+        }
+        let mut committed = None;
+        self.records.get(key, &mut |document| {
+            let value =
+                find_field(document, field).ok().flatten().filter(|_| document.len() <= SHARED_RECORD_BYTES_MAX);
+            committed = value.and_then(|value| read_int(value).ok());
+        });
+        let Some(committed) = committed else { return false };
+        let own_magnitude = self.tracker.footprint.adds.get(&table_key).map_or(0, |adds| adds.magnitude);
+        let magnitudes = [
+            committed.unsigned_abs(),
+            amount.unsigned_abs(),
+            own_magnitude,
+            self.locks.get_added_magnitude(&table_key),
+        ];
+        magnitudes.into_iter().fold(0, u64::saturating_add) <= i64::MAX.unsigned_abs()
+    }
+}
+
+impl Host for LockingHost<'_, '_> {
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        let table_key = self.create_key(key.as_bytes());
+        if self.records.writes.get(&table_key).is_none() {
+            self.record_read(Access::Read(table_key));
+        }
+        self.read_record(key, visit);
+    }
+
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+        let (footprints, partition_prefix) =
+            ([self.earlier, Some(&self.tracker.footprint)], self.records.partition_prefix);
+        let has_adds = footprints.iter().flatten().any(|footprint| !footprint.adds.is_empty());
+        let (writes, mut last) = (&*self.records.writes, None);
+        let reader = self.records.reader.overlay([writes]);
+        let result = super::scan_partition(&reader, partition_prefix, prefix, start_after, |key, document| {
+            let table_key = has_adds.then(|| keys::extend(partition_prefix, key));
+            let committed_key = table_key.filter(|table_key| writes.get(table_key).is_none());
+            let sum = committed_key.and_then(|table_key| apply_adds(footprints, &table_key, document));
+            let flow = visit(key, sum.as_deref().unwrap_or(document));
+            if flow.is_break() {
+                last = Some(keys::extend(partition_prefix, key));
+            }
+            flow
+        });
+        drop(reader);
+        if let Err(error) = result {
+            self.records.failure = Some(error);
+        }
+        let first = start_after.map(|key| keys::get_successor(&self.create_key(key.as_bytes()))).unwrap_or_default();
+        self.record_read(Access::Scan(Box::new(KeyRange { prefix: self.create_key(prefix.as_bytes()), first, last })));
+    }
+
+    fn put(&mut self, key: &str, value: &[u8]) {
+        self.record_write(key);
+        self.records.put(key, value);
+    }
+
+    fn delete(&mut self, key: &str) {
+        self.record_write(key);
+        self.records.delete(key);
+    }
+
+    fn begin_add(&mut self, key: &str, field: &str, amount: i64, visit: &mut dyn FnMut(&[u8])) {
+        self.tracker.is_add_pending = self.is_commutative(key, field, amount);
+        if !self.tracker.is_add_pending {
+            return self.get(key, visit);
+        }
+        self.check_access(&Access::Add(self.create_key(key.as_bytes())));
+        self.read_record(key, visit);
+    }
+
+    fn finish_add(&mut self, key: &str, field: &str, amount: i64, value: &[u8]) {
+        if !self.tracker.is_add_pending {
+            return self.put(key, value);
+        }
+        let table_key = self.create_key(key.as_bytes());
+        let adds = self.tracker.footprint.adds.entry(table_key).or_default();
+        adds.add(field, amount);
+        adds.record_bytes = value.len();
+    }
+}
