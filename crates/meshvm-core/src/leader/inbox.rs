@@ -19,6 +19,8 @@ use crate::token::{AttemptId, FencingToken, ProgramKey, QueueKey, TransferId, me
 
 /// After this many routing timeouts, the room for a requested state is released. The custodian will probe again.
 const REQUEST_TIMEOUT_FACTOR: u32 = 4;
+/// A queue may have this many times its share on request, because a state that must be rebuilt is slow to arrive.
+const REQUEST_WINDOW_FACTOR: usize = 3;
 /// The memory of a queued item beyond its state.
 const ITEM_BYTES: usize = 192;
 
@@ -267,7 +269,7 @@ impl Inbox {
             && let Some(key) = self.starved.pop_front()
         {
             let queue = self.queues.get_mut(&key).expect("starved queues exist");
-            if queue.ready_bytes + queue.requested_bytes >= context.memory.partition_limit {
+            if queue.ready_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR >= context.memory.partition_limit {
                 full_queue_count += 1;
             } else if let Some(id) = queue.waiting.pop_front() {
                 full_queue_count = 0;
