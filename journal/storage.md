@@ -24,7 +24,10 @@ the machine, and each cell is one run, so only large ratios count. `O_DIRECT` wr
 - `O_DIRECT` was the expected winner and was not. With 16 x 400 writes of 512 KB it gave 1,218 and 1,243 MB/s, against
   1,069 and 2,315 MB/s buffered. It uses less CPU (0.24 ms per write, against 2.4 and 0.36 ms), but the core reads
   recent records back, and those reads would block its thread on the disk.
-- The slow buffered run is the first one. The likely cause is that the VM had not touched those pages before.
+- The slow buffered run is the first one: this VM returns free pages to its host, and touching them again is slow.
+  Dropping each write from the page cache after its sync avoids that in the loop (2,386 and 2,549 MB/s against 1,507
+  and 1,608). In one noisy run of the main job it was slower (23.5 s against 17.7 s), probably because the core reads
+  launch inputs back, so it is not used. The log's thread is 4% of the job's CPU time.
 
 Chosen: buffered writes after `fallocate`, in steps that grow from 1 to 16 MiB with the bytes written. A whole
 64 MiB segment at once would reserve 25 GB for 400 idle nodes.

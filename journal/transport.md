@@ -34,3 +34,48 @@ TLS adds about 17 µs per hop, or 19 CPU-seconds per main job.
 
 Firewall rules need privileges, and a proxy per link changes the path under test. So a hidden option names a file of
 peers to which messages are dropped. It is off by default because it polls the file every 50 ms.
+
+## Which thread does the socket I/O
+
+The first version always used I/O threads, so each message woke three threads: the sender's I/O thread, the receiver's
+I/O thread and the receiver's core. In a VM those wake-ups cost more than the work. Now the core's thread runs the
+socket tasks itself, hands them to I/O threads when it uses over 70% of a core for 20 ms, and takes them back below 25%
+for 250 ms.
+
+Alternating runs on a 32-core machine that other jobs kept at a load of 45 to 65, so times are inflated:
+
+| | always I/O threads | adaptive |
+|---|---|---|
+| `lone`, 8 nodes: p50 per hop | 2.05, 1.92 ms | 1.32, 1.40 ms |
+| `lone`: CPU per stop | 3.9, 3.7 ms | 2.5, 2.7 ms |
+| idle node, new (12 nodes, one run) | 0.81% of a core | 0.47% |
+| idle node, just after a job | 1.29% | 1.01% |
+| `main`: wall time | 13.1, 11.1 s | 10.1, 12.6, 9.6 s |
+| `main`: CPU per stop | 122, 129 µs | 136, 140, 132 µs |
+| `main`: largest anonymous memory | 440, 525 MB | 599, 547, 470 MB |
+
+`main` was expected to gain from decoding on the thread that runs the stop. It did not: its nodes are busy and stay
+offloaded, and they used about 8% more CPU in these runs, with wall times that overlap. Repeat this on a quiet machine.
+
+## Where the CPU goes in `main`
+
+One profile of the first version: core thread 57%, I/O threads 34%, log 4%, checkpoints 4%. Of the total, `send` is 9%,
+`recv` 6%, the two user-space copies 4.5%, thread switches about 5%, page faults in I/O threads 3% and CRC-32 2%.
+
+- The machine's default congestion control, BBR, paces even loopback. With Reno a frame costs 13.4 and 14.1 µs instead
+  of 14.8 and 14.8 (8 per write: 9.0 and 9.2 instead of 9.8 and 10.8), so loopback sockets select Reno. In `main` and
+  `lone` no gain was visible above the noise.
+- Sending payloads without the copy could save about 2%, and was not built.
+
+## Allocator
+
+`main`, on the same loaded machine; wall times were 10 to 15 s for all three.
+
+| | CPU per stop, µs | largest anonymous memory, MB | idle node, anonymous MB |
+|---|---|---|---|
+| mimalloc | 122, 117, 123 | 453, 439, 455 | 17.6 |
+| mimalloc without huge pages | 121, 117, 117 | 373, 308, 389 | 2.0 |
+| jemalloc | 117 | 385 | not measured |
+
+Huge pages cost memory and saved no time. jemalloc needs `make` to build, for no clear gain. Never returning memory to
+the system raised the largest node to 565 MB, also for no clear gain.

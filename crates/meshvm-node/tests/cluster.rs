@@ -12,7 +12,7 @@ use meshvm_protocol::{
     ClusterId, ClusterMap, Member, NodeId, NodeStatus, Record, RecordQuery, ReplicaRole, Request, Response, ShardId,
     ShardRequest,
 };
-use meshvm_transport::{Connection, Credentials, PeerHello, Role, connect, create_credentials};
+use meshvm_transport::{CallId, Connection, Credentials, PeerHello, Role, connect, create_credentials};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -215,6 +215,26 @@ async fn malformed_input_closes_only_its_connection() {
     }
     cluster.import_record().await;
     cluster.stop_node(NodeId(1));
+}
+
+#[tokio::test]
+async fn a_client_that_does_not_read_gets_busy_and_delays_no_other() {
+    const CALL_COUNT: CallId = 1000;
+    let mut cluster = Cluster::start(false);
+    cluster.wait_until_caught_up().await;
+    let leader = cluster.import_record().await;
+    let (mut reader, mut writer) = connect(cluster.get_address(leader), Role::Client, None).await.unwrap();
+    for id in 0..CALL_COUNT {
+        writer.push(&(id, Request::Shard(SHARD, ShardRequest::ReadRecords(RecordQuery::default())))).unwrap();
+    }
+    writer.flush().await.unwrap();
+    cluster.assert_records_are_stored().await;
+    let mut page_count = 0;
+    for _ in 0..CALL_COUNT {
+        let (_, response): (CallId, _) = reader.read().await.unwrap();
+        page_count += u64::from(matches!(response, Response::Records { .. }));
+    }
+    assert!(page_count < CALL_COUNT, "the node queued {page_count} pages of 300 KB");
 }
 
 async fn assert_http_is_served(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
