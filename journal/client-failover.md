@@ -24,3 +24,10 @@ counted instead of time, because no heartbeat can commit while the metadata shar
 
 The remaining ambiguity is inherent: a client that is suspended for over a second looks dead, and one that is killed
 between releasing its job and exiting looks finished. `--job-id` has neither problem.
+
+## Another cluster at the same address
+
+In a fault run, another local cluster took the port of a stopped node. The client accepted its map and ran a job against
+its data. Now the given addresses are compared with the map: the client refuses if two of them answer for different
+clusters, or if most of them are not members. Every later connection carries the cluster id in its handshake. A single
+address gives nothing to compare, so its cluster is accepted.

@@ -60,7 +60,7 @@ async fn query_map<'a>(address: &'a str, index: u32, options: &ClientOptions) ->
     if index > 0 {
         sleep(SEED_STAGGER * index.min(10)).await;
     }
-    let link = Link::new(address, &options.credentials);
+    let link = Link::new(address, None, &options.credentials);
     let map = match link.send_within(&Request::GetClusterMap, options.connect_timeout).await {
         Ok(Response::ClusterMap(map)) => Ok(map),
         Ok(Response::Error(error)) => Err(error.to_string()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use meshvm_protocol::{NodeStatus, Request, Response};
+use meshvm_protocol::{ClusterId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials, TransportError};
 use tokio::time::{Instant, timeout};
 
@@ -18,15 +18,23 @@ type PendingConnection = Shared<BoxFuture<'static, Result<Connection, TransportE
 
 pub(super) struct Link {
     address: String,
+    /// Once it is known, a node of another cluster that has taken `address` refuses the connection.
+    cluster_id: Option<ClusterId>,
     credentials: Option<Credentials>,
     connection: Mutex<Option<PendingConnection>>,
     last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
 }
 
 impl Link {
-    pub(super) fn new(address: &str, credentials: &Option<Credentials>) -> Self {
+    pub(super) fn new(address: &str, cluster_id: Option<ClusterId>, credentials: &Option<Credentials>) -> Self {
         let (connection, last_probe) = Default::default();
-        Self { address: address.trim().to_owned(), credentials: credentials.clone(), connection, last_probe }
+        Self {
+            address: address.trim().to_owned(),
+            cluster_id,
+            credentials: credentials.clone(),
+            connection,
+            last_probe,
+        }
     }
 
     /// Waits for the response without a timeout. The error describes why the connection failed.
@@ -66,8 +74,10 @@ impl Link {
         let has_failed = |outcome: &Result<Connection, _>| outcome.as_ref().map_or(true, Connection::is_closed);
         slot.take_if(|pending| pending.peek().is_some_and(has_failed));
         let connect = || {
-            let (address, credentials) = (self.address.clone(), self.credentials.clone());
-            async move { Connection::connect(&address, credentials.as_ref()).await }.boxed().shared()
+            let (address, cluster_id, credentials) = (self.address.clone(), self.cluster_id, self.credentials.clone());
+            async move { Connection::connect_to_cluster(&address, cluster_id, credentials.as_ref()).await }
+                .boxed()
+                .shared()
         };
         slot.get_or_insert_with(connect).clone()
     }

@@ -97,7 +97,7 @@ struct Retry {
 
 /// Asks the node at `address` for its status, without retries and within `options.connect_timeout`.
 pub async fn query_node_status(address: &str, options: &ClientOptions) -> Result<NodeStatus> {
-    let link = Link::new(address, &options.credentials);
+    let link = Link::new(address, None, &options.credentials);
     match link.send_within(&Request::GetNodeStatus, options.connect_timeout).await {
         Ok(Response::NodeStatus(status)) => Ok(status),
         Ok(Response::Error(error)) => Err(error.into()),
@@ -111,7 +111,7 @@ impl Client {
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
         let map = discover_cluster(addresses, &options).await?;
         let nodes = map.members.iter().map(|(&node, member)| {
-            let create_link = || Link::new(&member.address, &options.credentials);
+            let create_link = || Link::new(&member.address, Some(map.cluster_id), &options.credentials);
             (node, NodeLinks { control: create_link(), data: create_link() })
         });
         Ok(Self(Arc::new(Shared {

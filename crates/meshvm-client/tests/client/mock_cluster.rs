@@ -23,6 +23,8 @@ pub(crate) struct State {
     pub(crate) paused_node: Option<NodeId>,
     /// This node claims to lead in epoch 0.
     pub(crate) stale_leader: Option<NodeId>,
+    /// New connections reach the nodes of this cluster, as if it had taken the addresses.
+    pub(crate) replacement_cluster_id: Option<ClusterId>,
     /// Delays the responses to launches and imports.
     pub(crate) commit_delay: Duration,
     /// This many further shard requests get `Busy`.
@@ -77,7 +79,8 @@ impl MockCluster {
     }
 
     async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
-        let identity = ServerIdentity { cluster_id: self.map.cluster_id, node, credentials: None };
+        let cluster_id = self.lock_state().replacement_cluster_id.unwrap_or(self.map.cluster_id);
+        let identity = ServerIdentity { cluster_id, node, credentials: None };
         let Accepted::Frames(_, mut reader, mut writer) = accept(socket, &identity).await? else { return Ok(()) };
         let (sender, mut responses) = mpsc::unbounded_channel();
         loop {

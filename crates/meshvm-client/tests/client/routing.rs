@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshvm_client::{Client, ClientError, ClientOptions};
-use meshvm_protocol::{JobNumber, Launch, NodeId};
+use meshvm_protocol::{ClusterId, JobNumber, Launch, NodeId};
 
 use crate::mock_cluster::MockCluster;
 use crate::runs::create_definition;
@@ -105,4 +105,13 @@ async fn addresses_of_different_clusters_are_refused() {
     let (minority, majority) = tokio::join!(connect(&minority), connect(&majority));
     assert_eq!(minority, Ok(()));
     assert!(majority.unwrap_err().contains("different clusters"));
+}
+
+#[tokio::test]
+async fn cluster_that_takes_over_the_addresses_gets_no_launch() {
+    let cluster = MockCluster::start().await;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(1)).await;
+    cluster.lock_state().replacement_cluster_id = Some(ClusterId(0));
+    assert!(matches!(launch_program(&client, "a").await, Err(ClientError::ShardUnavailable { .. })));
+    assert_eq!(cluster.lock_state().received_launch_count, 0);
 }
