@@ -84,8 +84,8 @@ BUGS = {
     "import-within-a-stop": plant("leader/requests.rs", "self.interrupt_partition(&record.partition)", "drop(record)"),
     "read-without-quorum": plant(
         "leader/requests.rs",
-        "self.respond_after(Memtable::default(), id, response, bytes, context);",
-        "context.respond(id, response);",
+        "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
+        "context.respond(id, Response::Records { records, has_more });",
     ),
     "uncommitted-tail-not-read": plant("leader/stop_record.rs", "batch.overlay.absorb(writes);", ""),
     "fetched-copy-not-invalidated": plant(
@@ -97,6 +97,33 @@ BUGS = {
     "snapshot-acknowledged-before-checkpoint": plant(
         "replica.rs", "self.durability != Durability::Durable || !self.group.has_peer", "!self.group.has_peer"
     ),
+    "atomic-reads-take-no-lock": plant("stop/locking_host.rs", "self.record_read(Access::Read(table_key));", ""),
+    "atomic-scans-allow-phantoms": plant("locks/access.rs", "self.find_scans(key, &mut sets);", ""),
+    "atomic-scan-lock-ends-early": plant("locks/access.rs", "|last| key <= last", "|last| key < last"),
+    "atomic-adds-overtake-readers": plant("locks/access.rs", "&[Access::Read, Access::Write],", "&[Access::Write],"),
+    "atomic-own-writes-unseen": plant(
+        "stop/mod.rs", "holder.map(|holder| &holder.footprint);", "None::<&crate::locks::Footprint>;"
+    ),
+    "atomic-doomed-attempt-commits": plant(
+        "leader/coordinator.rs", "if is_doomed {", "if status == Status::Conflict {"
+    ),
+    "atomic-failure-commits": plant(
+        "leader/coordinator.rs", "commits = status == Status::Completed;", "commits = is_final;"
+    ),
+    "atomic-wound-answered-before-commit": plant(
+        "leader/coordinator.rs",
+        "self.proposals.add_writes(writes, Completion::Wound(attempt));",
+        "self.proposals.add_writes(writes, Completion::Nothing); self.complete_wound(attempt, context);",
+    ),
+    "atomic-no-wounds": plant("leader/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
+    "atomic-locks-lost-in-failover": plant("leader/participant.rs", "shard.ledger.footprint_count > 0", "false"),
+    "atomic-plain-stops-ignore-locks": plant(
+        "leader/executor.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
+    ),
+    "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
+    "atomic-import-ignores-locks": plant("leader/requests.rs", "self.is_locked(partition, &table_key)", "false"),
+    "atomic-export-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
+    "atomic-claims-never-dropped": plant("locks/table.rs", "self.claimed.remove(access, owner);", ""),
 }
 
 

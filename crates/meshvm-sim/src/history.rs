@@ -18,6 +18,8 @@ pub(crate) struct History {
     pub(crate) deleted_jobs: BTreeSet<String>,
     /// Reads of whole partitions while programs ran.
     pub(crate) reads: Vec<PartitionRead>,
+    /// Reads of the transaction workload while programs ran.
+    pub(crate) log_reads: Vec<meshvm_serializability::LogRead>,
     /// By partition: the records after all jobs were deleted.
     pub(crate) final_records: BTreeMap<String, PartitionRecords>,
 }

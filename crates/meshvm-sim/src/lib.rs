@@ -22,4 +22,4 @@ pub use network::NetworkConditions;
 pub use scenario::{Mode, Scenario};
 pub use simulation::{Report, run_scenario};
 pub use violation::{Promise, Violation};
-pub use workload::{JobEnding, JobPlan, ProgramInput};
+pub use workload::{JobEnding, JobPlan, ProgramInput, ProgramKind};

@@ -1,15 +1,17 @@
 //! What a seed selects. Each seed enables its own subset of the faults and program shapes (swarm testing).
 
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use meshvm_core::Config;
 use meshvm_protocol::{Budget, NodeId, Placement};
+use meshvm_serializability::Workload;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, ProgramInput, Target};
+use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, ProgramInput, ProgramKind, Target};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -39,6 +41,8 @@ pub struct Scenario {
     /// Disks that report most syncs without doing them. No seed selects this: it tests the checkers.
     pub has_lying_disks: bool,
     pub jobs: Vec<JobPlan>,
+    /// The records of the jobs that run transactions. They are in other partitions.
+    pub transactions: Workload,
     pub faults: Vec<Fault>,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
@@ -55,8 +59,10 @@ impl Scenario {
         let outage = generator.draw_outage(node_count);
         let launch_period = if outage.is_some() { heal_time * 2 } else { heal_time };
         let job_count = generator.draw_number(1..=4);
-        let jobs: Vec<_> =
+        let mut jobs: Vec<_> =
             (0..job_count).map(|index| generator.draw_job(index, partition_count, launch_period)).collect();
+        let transactions =
+            if seed % 2 == 1 { generator.add_transactions(&mut jobs, launch_period) } else { Workload::default() };
         Self {
             seed,
             mode,
@@ -71,6 +77,7 @@ impl Scenario {
             has_lying_disks: false,
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),
             jobs,
+            transactions,
             heal_time,
             outage,
         }
@@ -146,7 +153,42 @@ impl Generator {
         client_crash_times.sort();
         let ending = ending.map(|&ending| (ending_time, ending));
         let placement = [Placement::Auto, Placement::Move, Placement::Fetch][self.0.random_range(0..3)];
-        JobPlan { name: format!("j{job_index}"), budget, placement, batches, client_crash_times, ending }
+        let (name, kind) = (format!("j{job_index}"), ProgramKind::Walk);
+        JobPlan { name, kind, max_attempts: None, budget, placement, batches, client_crash_times, ending }
+    }
+
+    /// Adds atomic jobs, and plain jobs on the same records.
+    fn add_transactions(&mut self, jobs: &mut Vec<JobPlan>, launch_period: Duration) -> Workload {
+        let mut workload = Workload {
+            partition_prefix: "t".to_owned(),
+            partition_count: self.draw_number(1..=8) as usize,
+            account_count: self.draw_number(1..=8) as usize,
+            program_count: 0,
+        };
+        let mut launch_times = Vec::new();
+        for index in 0..self.0.random_range(1..=4) {
+            let is_atomic = index == 0 || self.0.random();
+            let mut job = self.draw_job(jobs.len() as u32, 1, launch_period);
+            job.kind = ProgramKind::Transaction { is_atomic };
+            job.max_attempts = self.draw_optional(0.2, 1..=3).and_then(NonZeroU32::new);
+            // A plain stop that ran out of gas would have written without logging it.
+            job.budget.gas = if is_atomic { job.budget.gas } else { Budget::default().gas };
+            for (batch_index, (time, programs)) in job.batches.iter_mut().enumerate() {
+                // The jobs launch together, so that they conflict.
+                launch_times.push(*time);
+                *time = launch_times[batch_index];
+                for program in programs {
+                    let transaction = Some(workload.draw_input(workload.program_count, is_atomic, &mut self.0));
+                    *program = ProgramInput { id: program.id.clone(), transaction, ..ProgramInput::default() };
+                    workload.program_count += 1;
+                }
+            }
+            if let Some((time, _)) = &mut job.ending {
+                *time = launch_times[0] + self.draw_duration(1_000..=3_000_000);
+            }
+            jobs.push(job);
+        }
+        workload
     }
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {
@@ -166,6 +208,7 @@ impl Generator {
             spin_count: self.draw_number(100..=10_000),
             seed: self.0.random(),
             read_only_hops: (1..=stop_count).filter(|_| self.0.random_bool(0.15)).collect(),
+            transaction: None,
             padding: Alphanumeric.sample_string(&mut self.0, padding_length),
         }
     }

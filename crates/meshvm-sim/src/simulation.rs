@@ -29,7 +29,16 @@ const RUN_DURATION_MAX: Duration = Duration::from_secs(3600);
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
-const LEAK_GAUGES: [&str; 5] = ["ghost_bytes", "inbox_bytes", "outbox_length", "waiting_tokens", "stored_links"];
+const LEAK_GAUGES: &[&str] = &[
+    "stored_footprints",
+    "lock_bytes",
+    "blocked_stops",
+    "ghost_bytes",
+    "inbox_bytes",
+    "outbox_length",
+    "waiting_tokens",
+    "stored_links",
+];
 
 /// What happened in a run that upheld every promise.
 #[derive(Debug, PartialEq, Eq)]
@@ -174,7 +183,7 @@ impl<'a> Simulation<'a> {
     fn check_no_leak(&self) -> Result<(), Violation> {
         for (node, machine) in &self.machines {
             let status = machine.get_status().ok_or(violation!(NodesStayHealthy, "node {node} is down"))?;
-            for name in LEAK_GAUGES {
+            for &name in LEAK_GAUGES {
                 let value = status.gauges.get(name);
                 require!(value == Some(&0), NothingLeaks, "node {node} has {name} = {value:?}");
             }

@@ -1,6 +1,6 @@
 //! How a run fails.
 
-/// What a run must uphold: the five promises to users, and three requirements on the nodes.
+/// What a run must uphold: the promises to users, and three requirements on the nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// An acknowledged launch gets a result once the faults are healed.
@@ -11,6 +11,8 @@ pub enum Promise {
     /// Stops and reads see every write that was known to be committed when they began.
     ReadsAreFresh,
     BudgetsHold,
+    /// Atomic programs and plain stops are strictly serializable, and an aborted program leaves no trace.
+    TransactionsAreSerializable,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.

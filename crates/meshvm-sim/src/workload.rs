@@ -1,5 +1,6 @@
 //! The jobs of a scenario, and the records on which they run.
 
+use std::num::NonZeroU32;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -18,9 +19,25 @@ pub(crate) const FIRST_VERSION: u64 = 1_000_000;
 pub(crate) static MODULE: LazyLock<Bytes> =
     LazyLock::new(|| meshvm_compiler::compile(include_str!("../programs/walk.py")).expect("walk.py compiles").into());
 
+/// The plain module, then the atomic one.
+static TRANSACTION_MODULES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
+    let sources = [false, true].map(meshvm_serializability::build_source);
+    sources.map(|source| meshvm_compiler::compile(&source).expect("the transaction program compiles").into())
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProgramKind {
+    /// `programs/walk.py`
+    Walk,
+    /// The program of `meshvm-serializability`.
+    Transaction { is_atomic: bool },
+}
+
 #[derive(Clone, Debug)]
 pub struct JobPlan {
     pub name: String,
+    pub kind: ProgramKind,
+    pub max_attempts: Option<NonZeroU32>,
     pub budget: Budget,
     pub placement: Placement,
     /// The programs of each batch, and the time at which the client launches it.
@@ -56,11 +73,22 @@ pub struct ProgramInput {
     /// Each stop rewrites about 6 times this many bytes of the state.
     pub rewrite_count: u32,
     pub padding: String,
+    /// The request of a `ProgramKind::Transaction`, which ignores the other fields.
+    #[serde(flatten)]
+    pub transaction: Option<meshvm_serializability::Input>,
 }
 
 impl JobPlan {
     pub(crate) fn build_definition(&self) -> JobDefinition {
-        JobDefinition { module: MODULE.clone(), budget: self.budget, placement: self.placement, max_attempts: None }
+        let module = match self.kind {
+            ProgramKind::Walk => MODULE.clone(),
+            ProgramKind::Transaction { is_atomic } => TRANSACTION_MODULES[usize::from(is_atomic)].clone(),
+        };
+        JobDefinition { module, budget: self.budget, placement: self.placement, max_attempts: self.max_attempts }
+    }
+
+    pub(crate) fn is_atomic(&self) -> bool {
+        self.kind == ProgramKind::Transaction { is_atomic: true }
     }
 
     pub(crate) fn list_programs(&self) -> impl Iterator<Item = &ProgramInput> {

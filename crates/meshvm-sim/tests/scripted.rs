@@ -7,7 +7,8 @@ use std::time::Duration;
 use meshvm_core::Config;
 use meshvm_protocol::{Budget, NodeId, Placement};
 use meshvm_sim::{
-    Fault, FaultKind, JobEnding, JobPlan, Mode, NetworkConditions, ProgramInput, Scenario, Target, run_scenario,
+    Fault, FaultKind, JobEnding, JobPlan, Mode, NetworkConditions, ProgramInput, ProgramKind, Scenario, Target,
+    run_scenario,
 };
 
 /// The cluster has formed and imported its records by then.
@@ -45,7 +46,10 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         checkpoint_duration_max: Duration::from_millis(5),
         has_lying_disks: false,
         outage: None,
+        transactions: Default::default(),
         jobs: vec![JobPlan {
+            kind: ProgramKind::Walk,
+            max_attempts: None,
             name: "job".into(),
             budget: Budget::default(),
             placement: Placement::Auto,

@@ -13,6 +13,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
     let counters = (0..100).flat_map(|seed| run_seed(seed, Mode::WithinPromise).counters);
     let reached: BTreeSet<_> = counters.filter(|&(_, count)| count > 0).map(|(name, _)| name).collect();
     let mechanisms = [
+        "attempts_repeated",
         "checkpoints_written",
         "duplicate_offers",
         "fenced_entries",
@@ -22,13 +23,14 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "fetches_abandoned",
         "ghosts_evicted",
         "links_collected",
+        "lock_waits",
         "snapshots_installed",
         "states_deferred",
         "states_rebuilt",
         "stops after a disk error",
         "transfers_revived",
     ];
-    let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled"];
+    let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled", "Conflict"];
     let expected = (mechanisms.map(str::to_owned).into_iter())
         .chain(statuses.map(|status| format!("result {status}")))
         .chain(FaultKind::ALL.map(|kind| format!("fault {kind:?}")));

@@ -279,7 +279,7 @@ impl Leader {
         id: RequestId,
         query: &RecordQuery,
         shard: &Shard,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<(), FatalError> {
         let (mut records, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let mut add_record = |partition: &str, key: &str, value: &[u8]| {

@@ -3,6 +3,7 @@
 mod freshness;
 mod replay;
 mod trail;
+mod transactions;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use crate::{JobPlan, Scenario, Violation};
 pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<(), Violation> {
     check_no_duplicates(scenario, history)?;
     check_no_program_is_lost(scenario, history)?;
+    transactions::check_transactions(scenario, history)?;
     let trails = trail::read_final_trails(history)?;
     freshness::check_freshness(history, &trails)?;
     replay::check_against_replay(scenario, history, &trails)
@@ -53,6 +55,7 @@ fn check_budgets(scenario: &Scenario, history: &History) -> Result<(), Violation
         let expected_limit = match outcome.status {
             Status::GasExhausted => Some(job.budget.gas),
             Status::HopsExhausted => Some(job.budget.hops.into()),
+            Status::Conflict => job.max_attempts.map(|limit| limit.get().into()),
             _ => None,
         };
         let is_within_budget = outcome.usage.gas_used <= job.budget.gas && outcome.usage.hop_count <= job.budget.hops;

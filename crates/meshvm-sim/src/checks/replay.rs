@@ -12,7 +12,7 @@ use super::trail::{Stop, Trails, count_tickets};
 use crate::history::{History, PartitionRecords};
 use crate::violation::require;
 use crate::workload::{MODULE, VERSION_KEY, encode_document, list_initial_records, list_partitions};
-use crate::{Scenario, Violation};
+use crate::{ProgramKind, Scenario, Violation};
 
 #[derive(Clone)]
 struct ReferencePartition(PartitionRecords);
@@ -125,7 +125,7 @@ impl<'a> Replay<'a> {
             initial_partitions: initial_partitions.collect(),
             programs: BTreeMap::new(),
         };
-        for job in &scenario.jobs {
+        for job in scenario.jobs.iter().filter(|job| job.kind == ProgramKind::Walk) {
             for input in job.list_programs().filter(|input| history.programs.contains_key(&input.id)) {
                 replay.machine.start(&replay.module, job.budget, encode_document(input)).expect("the input is valid");
                 let step = finish_stop(&mut replay.machine, &mut ReferencePartition(PartitionRecords::new()));

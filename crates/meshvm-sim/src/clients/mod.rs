@@ -2,12 +2,13 @@
 
 mod jobs;
 mod records;
+mod transactions;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join_all, try_join4};
 use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -54,8 +55,15 @@ impl Context {
     /// Imports the records, runs every job beside the readers and importers, and deletes the jobs.
     pub(crate) async fn run_workload(&self, scenario: &Scenario) -> Result<(), Violation> {
         self.import_initial_records(scenario).await?;
+        self.import_transaction_records(scenario).await?;
         let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
-        try_join(jobs, try_join(self.read_partitions(scenario), self.import_versions(scenario))).await?;
+        try_join4(
+            jobs,
+            self.read_partitions(scenario),
+            self.import_versions(scenario),
+            self.access_transaction_records(scenario),
+        )
+        .await?;
         try_join_all(scenario.jobs.iter().map(|plan| self.retire_job(plan))).await?;
         Ok(())
     }

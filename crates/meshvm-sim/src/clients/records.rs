@@ -75,7 +75,12 @@ impl Context {
         try_join_all(exports).await.map(drop)
     }
 
-    async fn import_batch(&self, import_id: u128, batch_index: u64, records: Vec<Record>) -> Result<(), Violation> {
+    pub(super) async fn import_batch(
+        &self,
+        import_id: u128,
+        batch_index: u64,
+        records: Vec<Record>,
+    ) -> Result<(), Violation> {
         let shard = self.map.locate_partition(&records[0].partition);
         match self.call_shard(shard, ShardRequest::Import { import_id, batch_index, records }).await {
             Response::Done => Ok(()),
@@ -90,7 +95,7 @@ impl Context {
         Ok(records.into_iter().map(|record| (record.key, record.value)).collect())
     }
 
-    async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<Vec<Record>, Violation> {
+    pub(super) async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<Vec<Record>, Violation> {
         match self.call_shard(shard, ShardRequest::ReadRecords(query)).await {
             Response::Records { records, .. } => Ok(records),
             response => Err(reject_response("ReadRecords", &response)),

@@ -1,0 +1,63 @@
+//! The clients that import and read the records of the transaction workload.
+
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use meshvm_protocol::{Record, RecordQuery};
+use meshvm_serializability::{IMPORTED_KEY, LOG_PREFIX, LogRead};
+use rand::Rng;
+
+use super::Context;
+use crate::workload::encode_document;
+use crate::{Scenario, Violation};
+
+const REQUEST_INTERVAL_MAX: Duration = Duration::from_millis(300);
+
+impl Context {
+    pub(super) async fn import_transaction_records(&self, scenario: &Scenario) -> Result<(), Violation> {
+        let records: Vec<_> = (scenario.transactions.build_initial_records().into_iter())
+            .map(|((partition, key), value)| Record { partition, key, value: encode_document(&value) })
+            .collect();
+        let imports = records.chunk_by(|first, second| first.partition == second.partition).map(async |records| {
+            let import_id = self.get_scheduler().random.random();
+            self.import_batch(import_id, 0, records.to_vec()).await
+        });
+        try_join_all(imports).await.map(drop)
+    }
+
+    /// Reads every partition's logs, and imports a record that programs read, until the faults end.
+    pub(super) async fn access_transaction_records(&self, scenario: &Scenario) -> Result<(), Violation> {
+        let workload = &scenario.transactions;
+        if workload.partition_count == 0 {
+            return Ok(());
+        }
+        let readers = (0..workload.partition_count).map(async |index| {
+            while self.get_time() < scenario.heal_time {
+                self.sleep_randomly(REQUEST_INTERVAL_MAX).await;
+                self.read_logs(workload.format_partition(index)).await?;
+            }
+            Ok(())
+        });
+        let importer = async {
+            let import_id = self.get_scheduler().random.random();
+            for batch_index in (0..).take_while(|_| self.get_time() < scenario.heal_time) {
+                let (partition, value) = (workload.format_partition(0), encode_document(&batch_index));
+                let record = Record { partition, key: IMPORTED_KEY.into(), value };
+                self.import_batch(import_id, batch_index, vec![record]).await?;
+                self.sleep_randomly(REQUEST_INTERVAL_MAX).await;
+            }
+            Ok(())
+        };
+        try_join(try_join_all(readers), importer).await.map(drop)
+    }
+
+    async fn read_logs(&self, partition: String) -> Result<(), Violation> {
+        let (shard, sent_time) = (self.map.locate_partition(&partition), self.get_time());
+        let query =
+            RecordQuery { partition: Some(partition.clone()), key_prefix: LOG_PREFIX.into(), ..Default::default() };
+        let keys = self.read_records(shard, query).await?.into_iter().map(|record| record.key).collect();
+        let read = LogRead { partition, sent_time, received_time: self.get_time(), keys };
+        self.history.borrow_mut().log_reads.push(read);
+        Ok(())
+    }
+}
