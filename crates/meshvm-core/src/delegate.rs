@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use meshvm_protocol::{JobNumber, ShardId};
 use meshvm_vm::{State, read_summary};
 use rustc_hash::FxHashMap;
@@ -20,7 +19,7 @@ use crate::memory::{Pool, Reservation};
 use crate::message::{CustodyMessage, FetchMessage};
 use crate::planner::FetchOutcome;
 use crate::stop::{PreparedStop, RunningStop};
-use crate::store::{TableReader, decode_writes, encode_writes};
+use crate::store::{PartitionCopy, TableReader, encode_writes};
 use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
 
 /// After this, the custodian is on its own, unless the state only waits for room at its destination.
@@ -193,15 +192,15 @@ impl Holding {
         &mut self,
         shard: ShardId,
         version: CopyVersion,
-        records: &Bytes,
+        records: &PartitionCopy,
         context: &mut Context,
     ) -> Result<bool> {
         let program = self.token.transfer.program;
-        let (Some(job), Ok(partition)) = (context.modules.get(program.job), decode_writes(records)) else {
+        let Some(job) = context.modules.get(program.job).filter(|_| records.is_valid()) else {
             return Ok(false);
         };
         let Ok(mut running) = RunningStop::resume(&job, &self.state, context) else { return Ok(false) };
-        let Some(ending) = running.run_slice(TableReader::from_memtable(&partition), None, context)? else {
+        let Some(ending) = running.run_slice(TableReader::from_copy(records), None, context)? else {
             return Ok(false);
         };
         let mut writes = Vec::new();

@@ -40,9 +40,13 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    pub(crate) fn resize(&mut self, bytes: usize) {
+        self.used.set(self.used.get() - self.bytes + bytes);
+        self.bytes = bytes;
+    }
+
     pub(crate) fn grow(&mut self, bytes: usize) {
-        self.bytes += bytes;
-        self.used.set(self.used.get() + bytes);
+        self.resize(self.bytes + bytes);
     }
 }
 
@@ -74,6 +78,8 @@ pub(crate) struct Memory {
     /// States that this node holds as a delegate.
     pub delegated_states: Pool,
     pub rebuilds: Pool,
+    /// The leaders' copies of scanned partitions.
+    pub partition_copies: Pool,
     /// Inputs of queued launches, which would otherwise be read back from the log.
     pub launch_inputs: Pool,
     /// The locks and provisional writes of atomic programs, and the stops that wait for them.
@@ -107,6 +113,7 @@ impl Memory {
             waiting_ghosts: Pool::new(share(6)),
             delegated_states: Pool::new(share(6)),
             rebuilds: Pool::new(share(32)),
+            partition_copies: Pool::new(share(12)),
             launch_inputs: Pool::new(share(16)),
             locks: Pool::new(share(8)),
             blocked_states: Pool::new(share(32)),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::leader::{CopyVersion, FetchedStop};
 use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
-use crate::store::LinkId;
+use crate::store::{LinkId, PartitionCopy};
 use crate::token::{AttemptId, FencingToken, QueueKey, TransferId, measure_state};
 
 /// A generous size for the fixed fields of one item of a message.
@@ -126,7 +126,7 @@ pub(crate) enum CustodyMessage {
 pub(crate) enum FetchMessage {
     Records {
         version: CopyVersion,
-        records: Bytes,
+        records: Box<PartitionCopy>,
     },
     TooLarge,
     /// Another stop uses the partition, or has changed it.

@@ -1,6 +1,8 @@
 //! A bounded cache of verified modules, by job. The home shards hold the durable copies.
 
+use std::cell::Cell;
 use std::num::NonZeroU32;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use meshvm_protocol::{Budget, JobDefinition, JobNumber};
@@ -16,6 +18,8 @@ const ENCODED_BYTES_MAX: usize = 4 << 20;
 pub(crate) struct LoadedJob {
     pub module: Arc<Module>,
     pub budget: Budget,
+    /// What a recent stop of the job has scanned on this node.
+    pub scanned_bytes: Rc<Cell<usize>>,
     pub max_attempts: Option<NonZeroU32>,
 }
 
@@ -49,6 +53,7 @@ impl ModuleCache {
         let job = LoadedJob {
             module: Arc::new(Module::load(&definition.module)?),
             budget: definition.budget,
+            scanned_bytes: Rc::default(),
             max_attempts: definition.max_attempts,
         };
         self.remove(number);

@@ -8,7 +8,7 @@ use meshvm_vm::{Budget, Outcome, Status};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::{JobNumber, RequestError, pack, unpack};
+use crate::{JobNumber, RequestError, pack, pack_quickly, unpack};
 
 /// The maximum length of a job id or a program id, in UTF-8 bytes.
 pub const NAME_BYTES_MAX: usize = 512;
@@ -142,7 +142,7 @@ pub struct ProgramResult {
 
 impl ProgramResult {
     pub fn pack_outcome(outcome: &Outcome) -> Bytes {
-        pack(&postcard::to_stdvec(outcome).expect("an outcome is serializable"))
+        pack_quickly(&postcard::to_stdvec(outcome).expect("an outcome is serializable"))
     }
 
     pub fn unpack_outcome(&self) -> Result<Outcome, RequestError> {

@@ -17,7 +17,7 @@ pub use meshvm_vm::{
     AttemptSummary, Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status,
     TracebackFrame, Usage,
 };
-pub use packing::{UnpackError, pack, unpack};
+pub use packing::{UnpackError, pack, pack_quickly, unpack};
 pub use request::{
     BATCH_BYTES, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };

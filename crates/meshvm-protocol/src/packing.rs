@@ -1,4 +1,4 @@
-//! Compression of launch inputs and results, which are written to three disks each.
+//! Compression of launch inputs, log entries and results, which are written to three disks each.
 
 use std::cell::RefCell;
 
@@ -7,6 +7,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 const RAW: u8 = 0;
 const ZSTD: u8 = 1;
+const LZ4: u8 = 2;
 /// Below this length, compression costs more time than it saves.
 const COMPRESSIBLE_BYTES_MIN: usize = 256;
 
@@ -33,11 +34,24 @@ pub fn pack(data: &[u8]) -> Bytes {
     [&[RAW], data].concat().into()
 }
 
-/// Inverts [`pack`].
+/// Like [`pack`], with a fraction of its CPU time and working memory, but without entropy coding.
+pub fn pack_quickly(data: &[u8]) -> Bytes {
+    let compressed = (data.len() >= COMPRESSIBLE_BYTES_MIN).then(|| lz4_flex::block::compress_prepend_size(data));
+    match compressed.filter(|compressed| compressed.len() < data.len()) {
+        Some(compressed) => [&[LZ4], &compressed[..]].concat().into(),
+        None => [&[RAW], data].concat().into(),
+    }
+}
+
+/// Inverts [`pack`] and [`pack_quickly`].
 pub fn unpack(packed: &[u8], length_max: usize) -> Result<Bytes, UnpackError> {
     let data = match packed.split_first() {
         Some((&RAW, data)) if data.len() <= length_max => Some(data.to_vec()),
         Some((&ZSTD, frame)) => decompress_frame(frame, length_max),
+        Some((&LZ4, block)) => lz4_flex::block::uncompressed_size(block)
+            .ok()
+            .filter(|(length, _)| *length <= length_max)
+            .and_then(|_| lz4_flex::block::decompress_size_prepended(block).ok()),
         _ => None,
     };
     data.map(Bytes::from).ok_or(UnpackError { packed_length: packed.len(), length_max })
@@ -55,9 +69,10 @@ mod tests {
     #[test]
     fn round_trips_and_enforces_the_length_limit() {
         for data in [b"short".to_vec(), b"parcel ".repeat(1000)] {
-            let packed = pack(&data);
-            assert_eq!(unpack(&packed, data.len()).unwrap(), data);
-            assert!(unpack(&packed, data.len() - 1).is_err());
+            for packed in [pack(&data), pack_quickly(&data)] {
+                assert_eq!(unpack(&packed, data.len()).unwrap(), data);
+                assert!(unpack(&packed, data.len() - 1).is_err());
+            }
         }
     }
 }

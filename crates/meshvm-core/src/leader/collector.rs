@@ -13,7 +13,7 @@ use crate::io::Timestamp;
 use crate::message::CustodyMessage;
 use crate::state::link::get_previous_link;
 use crate::state::{Command, Shard};
-use crate::store::{Key, LinkId, keys};
+use crate::store::{Key, LinkId, Memtable, keys};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// A sweep examines this many links, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
@@ -80,8 +80,9 @@ impl Leader {
 
     fn propose_collection(&mut self, links: Vec<LinkId>, context: &mut Context) {
         context.counters.links_collected += links.len() as u64;
-        let batch = self.proposals.open_batch();
-        links.iter().for_each(|&link| batch.overlay.delete(keys::link(link)));
-        batch.add(&Command::CollectLinks(links), Completion::Nothing);
+        let mut deletions = Memtable::default();
+        links.iter().for_each(|&link| deletions.delete(keys::link(link)));
+        self.proposals.open_batch().add(&Command::CollectLinks(links), Completion::Nothing);
+        self.proposals.expose_writes(deletions, context);
     }
 }

@@ -105,7 +105,7 @@ impl Leader {
             let mut writes = Memtable::default();
             let record = AttemptRecord { doomed_number: attempt.number, priority: 0, total_gas: 0 };
             writes.put(keys::attempt(attempt.serial), encode(&record)[..].into());
-            self.proposals.add_writes(writes, Completion::Wound(attempt));
+            self.proposals.add_writes(writes, Completion::Wound(attempt), context);
         }
         Ok(())
     }
@@ -160,11 +160,11 @@ impl Leader {
         };
         let completion = DecisionCompletion { inbound, decision, is_final, has_waited: attempt.has_waited };
         batch.add(&command, Completion::Decision(completion));
-        batch.overlay.absorb(writes);
         if is_final {
             // So that no later wound is logged.
-            batch.overlay.delete(keys::program_id(program.serial));
+            writes.delete(keys::program_id(program.serial));
         }
+        self.proposals.expose_writes(writes, context);
         Ok(())
     }
 

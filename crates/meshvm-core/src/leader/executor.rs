@@ -3,7 +3,9 @@
 //! A stop has no effect until its record is proposed, and it keeps its arrival state, so it can be abandoned at
 //! any point and run again.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status};
@@ -33,6 +35,7 @@ const MODULE_RETRY_COUNT_MAX: u32 = 10;
 struct Execution {
     arrival: Arrival,
     stop: RunningStop,
+    job_scanned_bytes: Rc<Cell<usize>>,
     attempt: Option<Attempt>,
     /// Absent for a plain stop on a partition without locks.
     tracker: Option<AccessTracker>,
@@ -102,7 +105,14 @@ impl Leader {
             match stop {
                 Ok(stop) => {
                     let tracker = self.create_tracker(&arrival, attempt.as_ref(), context);
-                    let execution = Execution { arrival, stop, attempt, tracker, reservation: None };
+                    let execution = Execution {
+                        arrival,
+                        stop,
+                        attempt,
+                        tracker,
+                        job_scanned_bytes: job.scanned_bytes,
+                        reservation: None,
+                    };
                     return self.run_slice(execution, shard, context);
                 }
                 Err(message) => {
@@ -171,7 +181,13 @@ impl Leader {
 
     fn run_slice(&mut self, mut execution: Execution, shard: &Shard, context: &mut Context) -> Result<u64> {
         let locking = execution.tracker.as_mut().map(|tracker| (&self.locks, tracker));
-        let ending = execution.stop.run_slice(self.proposals.read(shard), locking, context)?;
+        let is_at_partition = matches!(execution.arrival.origin, Origin::Transfer { .. });
+        let scanned_bytes = if is_at_partition { execution.job_scanned_bytes.get() } else { 0 };
+        let reader = self.proposals.read_partition(&execution.stop.partition_prefix, scanned_bytes, shard, context)?;
+        let ending = execution.stop.run_slice(reader, locking, context)?;
+        if is_at_partition {
+            execution.job_scanned_bytes.set(execution.stop.scanned_bytes);
+        }
         let gas = ending.as_ref().map_or(context.config.slice_gas, |ending| {
             ending.get_usage().gas_used.saturating_sub(execution.stop.initial_gas)
         });

@@ -4,7 +4,6 @@
 //! The copy may include uncommitted writes. That is safe, because the stop can only be committed after them, by
 //! this leader, in this epoch.
 
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +19,7 @@ use crate::io::Timestamp;
 use crate::message::{Body, FetchMessage};
 use crate::state::Shard;
 use crate::stop::PreparedStop;
-use crate::store::{decode_writes, encode_write, keys};
+use crate::store::{PartitionCopy, decode_writes, keys};
 use crate::token::{FencingToken, QueueKey};
 
 /// For this long, a fetch keeps other fetches away from its partition. It never delays a stop that has moved here.
@@ -76,18 +75,16 @@ impl Leader {
             && !self.fetches.current_copies.contains_key(&queue)
             && partition.len() <= PARTITION_BYTES_MAX
         {
-            let (prefix, mut records) = (keys::record(partition, ""), Vec::new());
-            self.proposals.read(shard).scan(&prefix, &prefix, |key, value| {
-                encode_write(key, Some(value.expect_inline()), &mut records);
-                Ok(if records.len() > bytes_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-            })?;
-            message = if records.len() > bytes_max {
-                FetchMessage::TooLarge
-            } else {
-                self.fetches.copy_count += 1;
-                let version = CopyVersion { epoch: self.epoch, number: self.fetches.copy_count };
-                self.fetches.current_copies.insert(queue, (version, context.now + FETCH_TIMEOUT));
-                FetchMessage::Records { version, records: records.into() }
+            let prefix = keys::record(partition, "");
+            let reader = self.proposals.read_partition(&prefix, 0, shard, context)?;
+            message = match PartitionCopy::read(&reader, &prefix, bytes_max, &mut PartitionCopy::default())? {
+                None => FetchMessage::TooLarge,
+                Some(records) => {
+                    self.fetches.copy_count += 1;
+                    let version = CopyVersion { epoch: self.epoch, number: self.fetches.copy_count };
+                    self.fetches.current_copies.insert(queue, (version, context.now + FETCH_TIMEOUT));
+                    FetchMessage::Records { version, records: Box::new(records) }
+                }
             };
         }
         context.send(delegate, Body::Fetch { shard: shard.id, id: token.id, message });

@@ -16,6 +16,7 @@ mod inbox;
 mod launcher;
 mod outbox;
 mod participant;
+mod partition_cache;
 mod proposals;
 mod rebuild;
 mod requests;
@@ -322,7 +323,7 @@ impl Leader {
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
         if context.memory.are_memtables_full() && self.proposals.is_empty() && context.now >= self.next_disk_probe {
             self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;
-            self.proposals.add_writes(Memtable::default(), Completion::Nothing);
+            self.proposals.add_writes(Memtable::default(), Completion::Nothing, context);
         }
         self.result_readers.answer_due(shard, context)
     }

@@ -154,7 +154,7 @@ impl Leader {
             writes: encode_writes(&writes, &mut self.write_buffer),
         };
         batch.add(&command, inbound.map_or(Completion::Nothing, Completion::Release));
-        batch.overlay.absorb(writes);
+        self.proposals.expose_writes(writes, context);
         self.notify_dependents(attempt, context);
         Ok(())
     }

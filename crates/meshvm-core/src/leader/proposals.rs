@@ -9,10 +9,13 @@ use meshvm_protocol::{Epoch, JobNumber, NodeId, Response, ShardId};
 use meshvm_vm::State;
 
 use super::coordinator::DecisionCompletion;
+use super::partition_cache::PartitionCache;
+use crate::context::Context;
+use crate::error::Result;
 use crate::io::RequestId;
 use crate::memory::Reservation;
 use crate::state::{Command, EntryBuilder, Shard};
-use crate::store::{Memtable, TableReader, encode_writes};
+use crate::store::{Key, Memtable, TableReader, encode_writes};
 use crate::token::{AttemptId, LinkLocation, Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.
@@ -57,7 +60,7 @@ pub(super) enum Completion {
 #[derive(Default)]
 pub(super) struct Batch {
     pub entry: EntryBuilder,
-    pub overlay: Memtable,
+    overlay: Memtable,
     pub completions: Vec<Completion>,
     pub reservations: Vec<Reservation>,
     /// The index of its entry, once proposed.
@@ -71,11 +74,16 @@ impl Batch {
     }
 }
 
+fn read_tail<'a>(batches: &'a VecDeque<Batch>, shard: &'a Shard) -> TableReader<'a> {
+    shard.table.read().overlay(batches.iter().map(|batch| &batch.overlay))
+}
+
 #[derive(Default)]
 pub(super) struct Proposals {
     /// In log order; the first `proposed_count` are in the log.
     batches: VecDeque<Batch>,
     proposed_count: usize,
+    cache: PartitionCache,
 }
 
 impl Proposals {
@@ -85,7 +93,26 @@ impl Proposals {
 
     /// Reads the shard as it will be once every batch is applied.
     pub(super) fn read<'a>(&'a self, shard: &'a Shard) -> TableReader<'a> {
-        shard.table.read().overlay(self.batches.iter().map(|batch| &batch.overlay))
+        read_tail(&self.batches, shard)
+    }
+
+    /// Like `read`, for a stop that accesses only the partition with `prefix` and may scan `scanned_bytes` of it.
+    pub(super) fn read_partition<'a>(
+        &'a mut self,
+        prefix: &Key,
+        scanned_bytes: usize,
+        shard: &'a Shard,
+        context: &Context,
+    ) -> Result<TableReader<'a>> {
+        let open_reader = || read_tail(&self.batches, shard);
+        let copy = self.cache.get(prefix, scanned_bytes, open_reader, &context.memory.partition_copies)?;
+        Ok(copy.map_or_else(open_reader, TableReader::from_copy))
+    }
+
+    /// Makes the writes of the command that was just added visible to later commands.
+    pub(super) fn expose_writes(&mut self, writes: Memtable, context: &Context) {
+        self.cache.apply_writes(&writes, &context.memory.partition_copies);
+        self.batches.back_mut().expect("a command was added").overlay.absorb(writes);
     }
 
     pub(super) fn has_open_batch(&self) -> bool {
@@ -100,11 +127,10 @@ impl Proposals {
     }
 
     /// Adds a `Write` command, which may be empty.
-    pub(super) fn add_writes(&mut self, writes: Memtable, completion: Completion) -> &mut Batch {
-        let batch = self.open_batch();
-        batch.add(&Command::Write(encode_writes(&writes, &mut Vec::new())), completion);
-        batch.overlay.absorb(writes);
-        batch
+    pub(super) fn add_writes(&mut self, writes: Memtable, completion: Completion, context: &Context) -> &mut Batch {
+        self.open_batch().add(&Command::Write(encode_writes(&writes, &mut Vec::new())), completion);
+        self.expose_writes(writes, context);
+        self.batches.back_mut().expect("a command was added")
     }
 
     pub(super) fn is_next_batch_due(&self) -> bool {

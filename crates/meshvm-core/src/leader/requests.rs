@@ -92,7 +92,7 @@ impl Leader {
         context: &Context,
     ) {
         let bytes = REQUEST_OVERHEAD_BYTES + 2 * writes.memory_bytes() + response_bytes;
-        let batch = self.proposals.add_writes(writes, Completion::Respond(id, response));
+        let batch = self.proposals.add_writes(writes, Completion::Respond(id, response), context);
         batch.reservations.push(context.memory.uncommitted_requests.reserve(bytes));
     }
 
@@ -123,7 +123,7 @@ impl Leader {
                 self.result_readers.add(id, job, first_index, shard, context)?
             }
             ShardRequest::GetJobProgress { job } => {
-                self.proposals.add_writes(Memtable::default(), Completion::RespondWithProgress(id, job));
+                self.proposals.add_writes(Memtable::default(), Completion::RespondWithProgress(id, job), context);
             }
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
@@ -213,7 +213,7 @@ impl Leader {
             writes: encode_writes(&writes, &mut self.write_buffer),
         };
         batch.add(&command, Completion::Launch { request, job, packed_inputs });
-        batch.overlay.absorb(writes);
+        self.proposals.expose_writes(writes, context);
         Ok(())
     }
 

@@ -75,7 +75,7 @@ impl Leader {
         };
         let completion = StopCompletion { inbound, destination, outbound, successor, superseded_link };
         batch.add(&Command::Stop(record), Completion::Stop(completion));
-        batch.overlay.absorb(writes);
+        self.proposals.expose_writes(writes, context);
     }
 
     pub(super) fn complete_stop(

@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack};
+use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack_quickly};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{FatalError, Result, decode_next, encode_into};
@@ -140,7 +140,7 @@ impl EntryBuilder {
     }
 
     pub(crate) fn build(self, epoch: Epoch) -> Vec<u8> {
-        let commands = pack(&self.commands);
+        let commands = pack_quickly(&self.commands);
         let mut entry = Vec::with_capacity(2 * size_of::<u128>() + commands.len() + self.attachment_bytes);
         encode_into(&(epoch, Slice(&commands)), &mut entry);
         self.attachments.iter().for_each(|attachment| entry.extend_from_slice(attachment));

@@ -5,7 +5,7 @@
 //! has it. So the state at any hop can be rebuilt from replicated data without running bytecode.
 
 use bytes::Bytes;
-use meshvm_protocol::{pack, unpack};
+use meshvm_protocol::{pack_quickly, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{decode_next, encode_into};
@@ -53,7 +53,7 @@ pub(crate) fn build_link(predecessor: Option<Predecessor<'_>>, image: &[u8], sta
 }
 
 fn encode_link(previous: Option<LinkLocation>, data: &[u8]) -> Bytes {
-    let packed = (data.len() >= PACKED_BYTES_MIN).then(|| pack(data));
+    let packed = (data.len() >= PACKED_BYTES_MIN).then(|| pack_quickly(data));
     let data = packed.as_deref().unwrap_or(data);
     let mut link = Vec::with_capacity(size_of::<Header>() + data.len());
     encode_into(&Header { previous, is_packed: packed.is_some() }, &mut link);

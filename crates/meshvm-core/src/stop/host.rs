@@ -12,6 +12,7 @@ pub(super) struct StopHost<'a, 'r> {
     /// The table key of the partition's empty record key.
     pub partition_prefix: &'a [u8],
     pub writes: &'a mut Memtable,
+    pub scanned_bytes: usize,
     /// A failed read, after which the stop is void.
     pub failure: Option<FatalError>,
 }
@@ -51,6 +52,10 @@ impl Host for StopHost<'_, '_> {
 
     fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
         let reader = self.reader.overlay([&*self.writes]);
+        let visit = |key: &[u8], value: &[u8]| {
+            self.scanned_bytes += key.len() + value.len();
+            visit(key, value)
+        };
         if let Err(error) = scan_partition(&reader, self.partition_prefix, prefix, start_after, visit) {
             self.failure = Some(error);
         }

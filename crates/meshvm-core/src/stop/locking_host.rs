@@ -130,6 +130,7 @@ impl Host for LockingHost<'_, '_> {
             let table_key = has_adds.then(|| keys::extend(partition_prefix, key));
             let committed_key = table_key.filter(|table_key| writes.get(table_key).is_none());
             let sum = committed_key.and_then(|table_key| apply_adds(footprints, &table_key, document));
+            self.records.scanned_bytes += key.len() + document.len();
             let flow = visit(key, sum.as_deref().unwrap_or(document));
             if flow.is_break() {
                 last = Some(keys::extend(partition_prefix, key));

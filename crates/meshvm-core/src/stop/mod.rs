@@ -26,10 +26,11 @@ const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct RunningStop {
     machine: Box<Machine>,
-    partition_prefix: Key,
+    pub partition_prefix: Key,
     writes: Memtable,
     /// The gas that the program had used before this stop.
     pub initial_gas: u64,
+    pub scanned_bytes: usize,
 }
 
 impl RunningStop {
@@ -52,7 +53,13 @@ impl RunningStop {
 
     fn new(partition: &str, initial_gas: u64, context: &mut Context) -> Self {
         let machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
-        Self { machine, partition_prefix: keys::record(partition, ""), writes: Memtable::default(), initial_gas }
+        Self {
+            machine,
+            partition_prefix: keys::record(partition, ""),
+            writes: Memtable::default(),
+            initial_gas,
+            scanned_bytes: 0,
+        }
     }
 
     /// Runs against the records of `reader` for one slice. Returns `None` if the stop has not ended yet.
@@ -65,8 +72,13 @@ impl RunningStop {
         let holder = locking.as_ref().and_then(|(locks, tracker)| locks.get_holder(tracker.owner.id));
         let earlier = holder.map(|holder| &holder.footprint);
         let reader = reader.overlay(earlier.map(|footprint| &footprint.writes));
-        let mut host =
-            StopHost { reader, partition_prefix: &self.partition_prefix, writes: &mut self.writes, failure: None };
+        let mut host = StopHost {
+            reader,
+            partition_prefix: &self.partition_prefix,
+            writes: &mut self.writes,
+            scanned_bytes: 0,
+            failure: None,
+        };
         let step = if let Some((locks, tracker)) = locking {
             let mut locking_host = LockingHost { records: host, locks, earlier, tracker };
             let step = self.machine.run(&mut locking_host, context.config.slice_gas);
@@ -75,6 +87,7 @@ impl RunningStop {
         } else {
             self.machine.run(&mut host, context.config.slice_gas)
         };
+        self.scanned_bytes += host.scanned_bytes;
         host.failure.map_or(Ok(()), Err)?;
         Ok(match step {
             Step::Yielded => None,

@@ -77,6 +77,12 @@ pub(crate) fn record(partition: &str, key: &str) -> Key {
     join(Space::Record, &[&(partition.len() as u16).to_be_bytes(), partition.as_bytes(), key.as_bytes()])
 }
 
+/// Returns `record(partition, "")` if `key` is the key of a record.
+pub(crate) fn get_partition_prefix(key: &[u8]) -> Option<&[u8]> {
+    let length = key.get(1..)?.first_chunk().filter(|_| is_record(key))?;
+    key.get(..1 + length.len() + usize::from(u16::from_be_bytes(*length)))
+}
+
 /// Inverts [`record`].
 pub(crate) fn split_record(key: &[u8]) -> Option<(&str, &str)> {
     let (length, rest) = key.get(1..)?.split_first_chunk()?;

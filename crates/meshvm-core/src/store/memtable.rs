@@ -39,6 +39,10 @@ pub(crate) struct Memtable {
 }
 
 impl Memtable {
+    pub(crate) fn len(&self) -> usize {
+        self.slots.len()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.slots.is_empty()
     }

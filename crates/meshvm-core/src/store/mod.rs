@@ -5,12 +5,16 @@
 
 pub(crate) mod keys;
 mod memtable;
+mod partition_copy;
+mod reader;
 mod table;
 mod value;
 mod writes;
 
 pub(crate) use keys::{Key, LinkId};
 pub(crate) use memtable::Memtable;
-pub(crate) use table::{FrozenTable, Table, TableId, TableReader};
+pub(crate) use partition_copy::PartitionCopy;
+pub(crate) use reader::TableReader;
+pub(crate) use table::{FrozenTable, Table, TableId};
 pub(crate) use value::{LogSlice, LoggedValue, UnpackedCommands, Value, ValueRef, unpack_commands};
-pub(crate) use writes::{Slice, decode_writes, encode_write, encode_writes};
+pub(crate) use writes::{Slice, decode_writes, encode_writes};

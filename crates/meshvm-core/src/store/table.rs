@@ -1,24 +1,24 @@
-//! One shard's layers of memtables over the store, and reads that merge them.
+//! One shard's layers of memtables over the store.
 
+use std::mem;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::{io, iter, mem};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::writes::visit_writes;
-use super::{Key, LoggedValue, Memtable, Slice, Value, ValueRef, decode_writes, encode_write, keys};
+use super::writes::{encode_write, visit_writes};
+use super::{Key, LoggedValue, Memtable, Slice, TableReader, Value, decode_writes, keys};
 use crate::error::Result;
-use crate::io::{LogPosition, StoreCursor, StoreView};
+use crate::io::{LogPosition, StoreView};
 
 /// Prefixes a table's keys in the node's store. A snapshot is installed under a new id, next to the old table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TableId(pub u32);
 
 impl TableId {
-    const PREFIX_BYTES: usize = 1 + size_of::<u32>();
+    pub(super) const PREFIX_BYTES: usize = 1 + size_of::<u32>();
 
     pub(crate) fn build_store_key(self, key: &[u8]) -> SmallVec<[u8; 128]> {
         let mut store_key = SmallVec::from_slice(b"t");
@@ -117,13 +117,18 @@ impl Table {
     }
 
     pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
-        self.read().layers.iter().filter_map(|layer| layer.first_log_position()).min()
+        self.iter_memtables().filter_map(Memtable::first_log_position).min()
     }
 
     pub(crate) fn read(&self) -> TableReader<'_> {
         let has_records = self.deferred_writes.is_none();
-        let reader = TableReader { id: self.id, layers: SmallVec::new(), store: &*self.store, has_records };
-        reader.overlay(self.frozen.iter().map(|frozen| &frozen.memtable).chain([&self.active]))
+        let reader = TableReader::from_store(self.id, &*self.store, has_records);
+        reader.overlay(self.iter_memtables())
+    }
+
+    /// The oldest first.
+    fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        self.frozen.iter().map(|frozen| &frozen.memtable).chain([&self.active])
     }
 
     pub(crate) fn delete_prefix(&mut self, prefix: &[u8]) -> Result<()> {
@@ -134,108 +139,5 @@ impl Table {
         })?;
         keys.into_iter().for_each(|key| self.active.delete(key));
         Ok(())
-    }
-}
-
-pub(crate) struct TableReader<'a> {
-    id: TableId,
-    /// The oldest first.
-    layers: SmallVec<[&'a Memtable; 8]>,
-    store: &'a dyn StoreView,
-    has_records: bool,
-}
-
-struct EmptyStore;
-
-impl StoreView for EmptyStore {
-    fn get(&self, _: &[u8]) -> io::Result<Option<&[u8]>> {
-        Ok(None)
-    }
-
-    fn scan(&self, _: &[u8]) -> io::Result<StoreCursor<'_>> {
-        Ok(Box::new(iter::empty()))
-    }
-}
-
-impl<'a> TableReader<'a> {
-    pub(crate) fn from_memtable(memtable: &'a Memtable) -> Self {
-        Self {
-            id: TableId::default(),
-            layers: SmallVec::from_slice(&[memtable]),
-            store: &EmptyStore,
-            has_records: true,
-        }
-    }
-
-    /// Adds newer layers, the oldest first.
-    pub(crate) fn overlay<'b>(&self, layers: impl IntoIterator<Item = &'b Memtable>) -> TableReader<'b>
-    where
-        'a: 'b,
-    {
-        let mut reader = TableReader {
-            id: self.id,
-            layers: SmallVec::from_slice(&self.layers[..]),
-            store: self.store,
-            has_records: self.has_records,
-        };
-        reader.layers.extend(layers.into_iter().filter(|layer| !layer.is_empty()));
-        reader
-    }
-
-    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'a>>> {
-        assert!(self.has_records || !keys::is_record(key), "the records of {:?} are not indexed", self.id);
-        match self.layers.iter().rev().find_map(|layer| layer.get(key)) {
-            Some(value) => Ok(value),
-            None => Ok(self.store.get(&self.id.build_store_key(key))?.map(ValueRef::Inline)),
-        }
-    }
-
-    pub(crate) fn get_inline(&self, key: &[u8]) -> Result<Option<&'a [u8]>> {
-        Ok(self.get(key)?.map(ValueRef::expect_inline))
-    }
-
-    /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`.
-    pub(crate) fn scan(
-        &self,
-        prefix: &[u8],
-        first_key: &[u8],
-        mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
-    ) -> Result<()> {
-        let needs_records = prefix.is_empty() || keys::is_record(prefix);
-        assert!(self.has_records || !needs_records, "the records of {:?} are not indexed", self.id);
-        let first_key = first_key.max(prefix);
-        // Each cursor is a layer's next slot and the rest. Newer layers come first, so they win ties.
-        let mut cursors: SmallVec<[_; 4]> = SmallVec::new();
-        for layer in self.layers.iter().rev() {
-            let mut rest = layer.iter_from(first_key).take_while(|(key, _)| key.starts_with(prefix));
-            cursors.extend(rest.next().map(|head| (head, rest)));
-        }
-        let store_prefix = self.id.build_store_key(prefix);
-        let mut store_cursor = self.store.scan(&self.id.build_store_key(first_key))?;
-        let mut read_stored = || -> Result<_> {
-            let stored = store_cursor.next().transpose()?.filter(|(key, _)| key.starts_with(&store_prefix));
-            Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
-        };
-        let mut stored = read_stored()?;
-        loop {
-            let recent = cursors.iter().map(|(head, _)| *head).min_by_key(|(key, _)| *key);
-            while let Some((key, value)) = stored {
-                let order = recent.map(|(recent_key, _)| key.cmp(recent_key));
-                if order.is_some_and(|order| order.is_gt()) {
-                    break;
-                }
-                if order.is_none_or(|order| order.is_lt()) && visit(key, ValueRef::Inline(value))?.is_break() {
-                    return Ok(());
-                }
-                stored = read_stored()?;
-            }
-            let Some((key, value)) = recent else { return Ok(()) };
-            if let Some(value) = value
-                && visit(key, value)?.is_break()
-            {
-                return Ok(());
-            }
-            cursors.retain(|(head, rest)| head.0 != key || rest.next().map(|next| *head = next).is_some());
-        }
     }
 }

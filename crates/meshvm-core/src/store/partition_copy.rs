@@ -1,0 +1,185 @@
+//! All records of one partition in one buffer.
+//!
+//! A scan through the memtables and the store misses the CPU cache several times per record. A scan of a copy reads
+//! consecutive memory. Leaders cache copies, and a fetch sends one.
+
+use std::ops::{ControlFlow, Range};
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::TableReader;
+use crate::error::Result;
+
+type KeyLength = u16;
+const HEADER_BYTES: usize = size_of::<KeyLength>();
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PartitionCopy {
+    /// In key order: the length of the table key, the key, the value.
+    #[serde(with = "serde_bytes")]
+    records: Vec<u8>,
+    ends: SmallVec<[u32; 20]>,
+}
+
+impl PartitionCopy {
+    /// Copies the keys with `prefix`, unless they take more than `bytes_max`. `scratch` is any reusable copy.
+    pub(crate) fn read(
+        reader: &TableReader<'_>,
+        prefix: &[u8],
+        bytes_max: usize,
+        scratch: &mut Self,
+    ) -> Result<Option<Self>> {
+        scratch.records.clear();
+        scratch.ends.clear();
+        let mut fits = true;
+        reader.scan(prefix, prefix, |key, value| {
+            let value = value.expect_inline();
+            fits = scratch.records.len() + key.len() + value.len() <= bytes_max;
+            if !fits {
+                return Ok(ControlFlow::Break(()));
+            }
+            scratch.records.extend_from_slice(&(key.len() as KeyLength).to_le_bytes());
+            scratch.records.extend_from_slice(key);
+            scratch.records.extend_from_slice(value);
+            scratch.ends.push(scratch.records.len() as u32);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(fits.then(|| {
+            // The slack lets a few values grow in place.
+            let mut records = Vec::with_capacity(scratch.records.len() + scratch.records.len() / 16);
+            records.extend_from_slice(&scratch.records);
+            Self { records, ends: SmallVec::from_slice(&scratch.ends) }
+        }))
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.records.capacity() + size_of_val(&self.ends[..])
+    }
+
+    /// Whether the offsets are consistent. A copy from another node must be checked before it is read.
+    pub(crate) fn is_valid(&self) -> bool {
+        (0..self.ends.len()).all(|index| {
+            let record = self.records.get(self.get_range(index)).and_then(<[u8]>::split_first_chunk);
+            record.is_some_and(|(length, rest)| usize::from(KeyLength::from_le_bytes(*length)) <= rest.len())
+        })
+    }
+
+    fn get_start(&self, index: usize) -> usize {
+        index.checked_sub(1).map_or(0, |previous| self.ends[previous] as usize)
+    }
+
+    fn get_range(&self, index: usize) -> Range<usize> {
+        self.get_start(index)..self.ends[index] as usize
+    }
+
+    #[inline]
+    fn get_record(&self, index: usize) -> (&[u8], &[u8]) {
+        let (length, rest) = self.records[self.get_range(index)].split_first_chunk().expect("a record has a header");
+        rest.split_at(KeyLength::from_le_bytes(*length).into())
+    }
+
+    /// Returns the first index from `start` on whose key fails `is_before`.
+    fn search(&self, start: usize, is_before: impl Fn(&[u8]) -> bool) -> usize {
+        let mut range = start..self.ends.len();
+        while !range.is_empty() {
+            let middle = range.start.midpoint(range.end);
+            range = if is_before(self.get_record(middle).0) { middle + 1..range.end } else { range.start..middle };
+        }
+        range.start
+    }
+
+    fn find(&self, key: &[u8]) -> (usize, bool) {
+        let index = self.search(0, |other| other < key);
+        (index, index < self.ends.len() && self.get_record(index).0 == key)
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let (index, exists) = self.find(key);
+        exists.then(|| self.get_record(index).1)
+    }
+
+    /// Iterates over the keys with `prefix` from `first_key` on, which must not be less than `prefix`.
+    pub(super) fn iter<'a>(
+        &'a self,
+        prefix: &[u8],
+        first_key: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        let start = self.search(0, |key| key < first_key);
+        (start..self.search(start, |key| key.starts_with(prefix))).map(|index| self.get_record(index))
+    }
+
+    /// Puts `value`, or deletes the key if there is none.
+    pub(crate) fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (index, exists) = self.find(key);
+        let start = self.get_start(index);
+        let old_end = if exists { self.ends.remove(index) as usize } else { start };
+        let new_end = start + value.map_or(0, |value| HEADER_BYTES + key.len() + value.len());
+        if new_end != old_end {
+            let old_length = self.records.len();
+            let new_length = old_length + new_end - old_end;
+            self.records.resize(old_length.max(new_length), 0);
+            self.records.copy_within(old_end..old_length, new_end);
+            self.records.truncate(new_length);
+            self.ends[index..].iter_mut().for_each(|end| *end = *end + new_end as u32 - old_end as u32);
+        }
+        if let Some(value) = value {
+            let (header, rest) = self.records[start..new_end].split_at_mut(HEADER_BYTES);
+            header.copy_from_slice(&(key.len() as KeyLength).to_le_bytes());
+            rest[..key.len()].copy_from_slice(key);
+            rest[key.len()..].copy_from_slice(value);
+            self.ends.insert(index, new_end as u32);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::option;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::store::Memtable;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        /// The first writes go to the copy, and the others to two layers above it.
+        #[test]
+        fn layered_reads_match_a_sorted_map(
+            writes in vec((vec(0..3u8, 1..4), option::of(vec(any::<u8>(), 0..20))), 0..90),
+            prefix in vec(0..3u8, 0..3),
+            first_key in vec(0..3u8, 0..4),
+        ) {
+            let (mut copy, mut layers) = (PartitionCopy::default(), [Memtable::default(), Memtable::default()]);
+            let mut expected = BTreeMap::new();
+            for (index, (key, value)) in writes.iter().enumerate() {
+                match index.checked_sub(50) {
+                    None => copy.write(key, value.as_deref()),
+                    Some(offset) => layers[offset / 20].write(key, value.as_deref()),
+                }
+                expected.insert(&key[..], value.as_deref());
+            }
+            prop_assert!(copy.is_valid());
+            let reader = TableReader::from_copy(&copy).overlay(&layers);
+            for (key, value) in &expected {
+                prop_assert_eq!(reader.get_inline(key).unwrap(), *value);
+            }
+            let mut scanned = Vec::new();
+            reader.scan(&prefix, &first_key, |key, value| {
+                scanned.push((key, Some(value.expect_inline())));
+                Ok(ControlFlow::Continue(()))
+            }).unwrap();
+            expected.retain(|key, value| value.is_some() && key.starts_with(&prefix) && **key >= first_key[..]);
+            prop_assert_eq!(scanned, Vec::from_iter(expected));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Reads that merge layers of memtables over the store, or over a copy of one partition.
+
+use std::ops::ControlFlow;
+
+use smallvec::SmallVec;
+
+use super::{Memtable, PartitionCopy, TableId, ValueRef, keys};
+use crate::error::Result;
+use crate::io::StoreView;
+
+#[derive(Clone, Copy)]
+enum Base<'a> {
+    /// Without `has_records`, the table has deferred writes, and reading a record is a bug.
+    Store {
+        table: TableId,
+        store: &'a dyn StoreView,
+        has_records: bool,
+    },
+    Copy(&'a PartitionCopy),
+}
+
+pub(crate) struct TableReader<'a> {
+    base: Base<'a>,
+    /// The oldest first.
+    layers: SmallVec<[&'a Memtable; 8]>,
+}
+
+impl<'a> TableReader<'a> {
+    pub(super) fn from_store(table: TableId, store: &'a dyn StoreView, has_records: bool) -> Self {
+        Self { base: Base::Store { table, store, has_records }, layers: SmallVec::new() }
+    }
+
+    /// Sees only the records of one partition.
+    pub(crate) fn from_copy(copy: &'a PartitionCopy) -> Self {
+        Self { base: Base::Copy(copy), layers: SmallVec::new() }
+    }
+
+    /// Adds newer layers, the oldest first.
+    pub(crate) fn overlay<'b>(&self, layers: impl IntoIterator<Item = &'b Memtable>) -> TableReader<'b>
+    where
+        'a: 'b,
+    {
+        let mut reader = TableReader { base: self.base, layers: SmallVec::from_slice(&self.layers[..]) };
+        reader.layers.extend(layers.into_iter().filter(|layer| !layer.is_empty()));
+        reader
+    }
+
+    fn check_records(&self, key_or_prefix: &[u8]) {
+        if let Base::Store { table, has_records: false, .. } = self.base {
+            assert!(
+                !key_or_prefix.is_empty() && !keys::is_record(key_or_prefix),
+                "{table:?} has not indexed its records"
+            );
+        }
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<ValueRef<'a>>> {
+        self.check_records(key);
+        Ok(match (self.layers.iter().rev().find_map(|layer| layer.get(key)), self.base) {
+            (Some(value), _) => value,
+            (None, Base::Store { table, store, .. }) => store.get(&table.build_store_key(key))?.map(ValueRef::Inline),
+            (None, Base::Copy(copy)) => copy.get(key).map(ValueRef::Inline),
+        })
+    }
+
+    pub(crate) fn get_inline(&self, key: &[u8]) -> Result<Option<&'a [u8]>> {
+        Ok(self.get(key)?.map(ValueRef::expect_inline))
+    }
+
+    /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`.
+    pub(crate) fn scan(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        self.check_records(prefix);
+        let first_key = first_key.max(prefix);
+        match self.base {
+            Base::Store { table, store, .. } => {
+                let store_prefix = table.build_store_key(prefix);
+                let mut cursor = store.scan(&table.build_store_key(first_key))?;
+                let read_next = || {
+                    let stored = cursor.next().transpose()?.filter(|(key, _)| key.starts_with(&store_prefix));
+                    Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
+                };
+                self.merge(prefix, first_key, read_next, visit)
+            }
+            Base::Copy(copy) => {
+                let mut records = copy.iter(prefix, first_key);
+                self.merge(prefix, first_key, || Ok(records.next()), visit)
+            }
+        }
+    }
+
+    fn merge(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+        mut read_stored: impl FnMut() -> Result<Option<(&'a [u8], &'a [u8])>>,
+        mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        // Each cursor is a layer's next slot and the rest. Newer layers come first, so they win ties.
+        let mut cursors: SmallVec<[_; 4]> = SmallVec::new();
+        for layer in self.layers.iter().rev() {
+            let mut rest = layer.iter_from(first_key).take_while(|(key, _)| key.starts_with(prefix));
+            cursors.extend(rest.next().map(|head| (head, rest)));
+        }
+        let mut stored = read_stored()?;
+        loop {
+            let recent = cursors.iter().map(|(head, _)| *head).min_by_key(|(key, _)| *key);
+            while let Some((key, value)) = stored {
+                let order = recent.map(|(recent_key, _)| key.cmp(recent_key));
+                if order.is_some_and(|order| order.is_gt()) {
+                    break;
+                }
+                if order.is_none_or(|order| order.is_lt()) && visit(key, ValueRef::Inline(value))?.is_break() {
+                    return Ok(());
+                }
+                stored = read_stored()?;
+            }
+            let Some((key, value)) = recent else { return Ok(()) };
+            if let Some(value) = value
+                && visit(key, value)?.is_break()
+            {
+                return Ok(());
+            }
+            cursors.retain(|(head, rest)| head.0 != key || rest.next().map(|next| *head = next).is_some());
+        }
+    }
+}
