@@ -141,8 +141,12 @@ pub(crate) enum FetchMessage {
 /// Names committed data that another shard may read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum PayloadId {
-    Link(LinkId),
-    LaunchInput { home: ShardId, serial: u64 },
+    /// A link id is unique only within its shard.
+    Link(ShardId, LinkId),
+    LaunchInput {
+        home: ShardId,
+        serial: u64,
+    },
     JobDefinition(JobNumber),
 }
 

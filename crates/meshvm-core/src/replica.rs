@@ -111,7 +111,7 @@ impl Replica {
     ) -> Result<()> {
         let read = |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.log)).transpose();
         let data = match payload {
-            PayloadId::Link(link) => read(&keys::link(link))?,
+            PayloadId::Link(_, link) => read(&keys::link(link))?,
             PayloadId::JobDefinition(job) => read(&keys::job_definition(job))?,
             PayloadId::LaunchInput { serial, .. } => read(&keys::launch_input(serial))?,
         };

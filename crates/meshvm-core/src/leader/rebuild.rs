@@ -37,7 +37,8 @@ struct Rebuild {
 impl Rebuild {
     fn get_next_link(&self) -> Option<(ShardId, PayloadId)> {
         let (home, serial) = (self.transfer.program.home, self.transfer.program.serial);
-        self.next_link.map(|LinkLocation { shard, index }| (shard, PayloadId::Link(LinkId { index, home, serial })))
+        self.next_link
+            .map(|LinkLocation { shard, index }| (shard, PayloadId::Link(shard, LinkId { index, home, serial })))
     }
 
     fn get_missing_input(&self) -> Option<(ShardId, PayloadId)> {
@@ -116,7 +117,8 @@ impl Rebuilder {
         data: Bytes,
         context: &mut Context,
     ) -> Option<(OutboxKey, State)> {
-        let (PayloadId::Link(LinkId { home, serial, .. }) | PayloadId::LaunchInput { home, serial }) = payload else {
+        let (PayloadId::Link(_, LinkId { home, serial, .. }) | PayloadId::LaunchInput { home, serial }) = payload
+        else {
             return None;
         };
         let rebuild = self.running.get_mut(&(home, serial))?;
