@@ -68,6 +68,10 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     }
     result?;
     let mut counters = simulation.counters;
+    // These guards repair nothing that a simulated fault can cause, so one that fires hides a defect.
+    for name in ["fenced_commands", "fenced_states"] {
+        require!(counters[name] == 0, NodesStayHealthy, "{name} is {}", counters[name]);
+    }
     let statuses = checks::count_statuses(&context.history.borrow());
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
     Ok(Report { counters, trace_hash: simulation.trace_hasher.finish(), virtual_duration: context.get_time() })
