@@ -1,0 +1,66 @@
+# The benchmark harness and the baseline
+
+## Problem
+
+Every later decision is judged by `meshvm bench`, so it must time what a user runs, check every answer, and be quick
+enough to run often.
+
+| Choice | Reason |
+|---|---|
+| Time the `meshvm run` process, not a library call | It includes compiling, both passes over 1.7 GB of JSON, and the exit. |
+| A native generator and a native replay | The demo must not need Python, and `check_run.py` took 170 s of CPU on the main job. `bench main` takes about 20 s in all, of which generating is 1.8 s. The models are tested against CPython, with 21 kinds of corruption. |
+| An incremental replay | Overlapping jobs are checked as they finish, so `sustained` keeps only the programs that wait for a ticket of an unfinished job. |
+| Shell watchdogs for the cleanup | Signal handlers miss SIGKILL and `panic = "abort"`. `PR_SET_PDEATHSIG` is Linux-only, follows the parent's thread, and removes no file. |
+| A lock on the pid file, inherited by the node | A stale pid is never signalled, and no `/proc` is needed. |
+
+What failed:
+
+- Random ports on 127.0.0.1. While one node was killed, another cluster took its port, and a client of the first cluster
+  launched a job in the second. Temporary clusters now have a random loopback address each.
+- Copying the nodes' logs at the end raced with the cleanup after a signal. Nodes now write to `--log-directory` directly.
+- `isolation` first looked excellent: a p99 ratio of 0.16 (10,000 programs, 8 nodes, busy machine). The job without a hot
+  partition saturates every node, so bystanders queue longer behind it (2,410 ms) than behind the hot one (388 ms). Read
+  the ratio together with the idle figure (95 ms), or set `--rate`.
+
+## Figures
+
+An otherwise idle 32-core AMD EPYC VM, TLS off, fresh seeds, the systems alternating in three rounds. Lists are in round
+order. Every meshvm run had 0 violations. Valkey ran on the same files and made the same number of stops; its answers
+were not checked in these runs.
+
+### The baseline
+
+The tag `baseline` is `85611a5`. It logs the full state at every stop. **It did not finish `main`:** two rounds filled
+the 77 GB of free disk and the third was stopped after 200 s. So it is compared at a fifth of the size:
+
+| `main --programs 10000`, 16 nodes | Wall time (s) | CPU per stop (µs) | Log (GB) | Checkpoints (GB) | Network per stop (KB) | Messages per stop | p50 / p99 latency (s, median) |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 24.93, 25.47, 19.42 | 903, 579, 563 | 26.4 | 2.1 to 2.4 | 113 | 3.3 to 3.6 | 22.4 / 24.7 |
+| `52b5d35` | 1.45, 1.44, 1.63 | 141, 137, 143 | 0.79 | 0 | 37 | 1.2 | 0.95 / 1.30 |
+
+### `c3f79a4`, the first version with the custody chain, against Valkey
+
+| Case | Wall time (s) | CPU per stop (µs) | Log (GB) | Checkpoints (GB) | Device (GB) | Messages per stop | Largest node's anonymous memory (MiB) |
+|---|---|---|---|---|---|---|---|
+| `main`, 16 nodes | 8.12, 8.27, 10.88 | 156, 149, 162 | 4.3 | 2.6 | 8.0 | 1.3 | 448, 486, 474 |
+| `main`, 28 nodes | 6.79, 7.10, 8.19 | 142, 140, 155 | 4.0 | 1.8, 1.3, 0.6 | 6.6, 6.0, 5.2 | 1.3 to 1.4 | 425, 373, 440 |
+| `main`, Valkey | 3.90, 4.95, 5.18 | 42, 45, 45 | | | 6.2 | | |
+| `scan`, 16 nodes | 2.87, 2.49, 2.91 | 260, 232, 252 | 0.8 | 0 to 0.2 | 1.0 to 1.4 | 1.5 to 1.6 | 266, 252, 257 |
+| `scan`, Valkey | 1.60, 1.51, 2.33 | 64, 64, 77 | | | 1.3 | | |
+| `hot`, 16 nodes | 24.42, 17.84, 27.79 | 379, 300, 348 | 4.5 | 3.0 | 9.9 to 11.0 | 3.5 to 5.1 | 530, 511, 527 |
+| `hot`, Valkey | 4.90, 5.17, 6.12 | 39, 39, 42 | | | 6.2 | | |
+
+The VM's host was contended in the third round. Nodes sent 36 to 39 KB per stop in every case. The client used 11 to 12
+CPU-seconds of `main`. Importing 1.6 million records took 0.5 s.
+
+### `52b5d35`, 16 nodes
+
+| Case | Result | CPU per stop (µs) | Log (GB) | Messages per stop | Largest node's anonymous memory (MiB) |
+|---|---|---|---|---|---|
+| `main` | 6.33, 6.40, 6.79 s | 133, 134, 138 | 4.0, no checkpoint | 1.2 | 415, 418, 370 |
+| `hot` | 17.43, 26.30, 26.28 s | 313, 427, 422 | 4.2, no checkpoint | 3.4 to 4.5 | 440, 469, 454 |
+| `lone --programs 100` | 1.19, 1.08, 1.18 ms per hop; `fdatasync` 0.17, 0.14, 0.14 ms; round trip 0.017, 0.107, 0.017 ms | | | 10 | |
+| `failover --duration 10` | p50 536, 334, 401 ms; worst 716, 670, 672 ms | 184, 190, 181 | 8.6 to 9.6 | 1.6 to 1.8 | 555, 507, 514 |
+
+`dense` was tried once, with 5,000 programs on a busy machine, before timeouts adapted to the load. The 400 nodes started
+and imported the records, but the job had not finished when it was stopped after about 3 minutes.
