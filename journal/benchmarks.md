@@ -38,7 +38,7 @@ the 77 GB of free disk and the third was stopped after 200 s. So it is compared 
 | `baseline` | 24.93, 25.47, 19.42 | 903, 579, 563 | 26.4 | 2.1 to 2.4 | 113 | 3.3 to 3.6 | 22.4 / 24.7 |
 | `52b5d35` | 1.45, 1.44, 1.63 | 141, 137, 143 | 0.79 | 0 | 37 | 1.2 | 0.95 / 1.30 |
 
-### `c3f79a4`, the first version with the custody chain, against Valkey
+### `c3f79a4` against Valkey
 
 | Case | Wall time (s) | CPU per stop (µs) | Log (GB) | Checkpoints (GB) | Device (GB) | Messages per stop | Largest node's anonymous memory (MiB) |
 |---|---|---|---|---|---|---|---|

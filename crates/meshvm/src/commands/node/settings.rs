@@ -1,7 +1,6 @@
 //! The settings of one node. They are kept in its data directory, so that a restart needs no other argument.
 
 use std::io::ErrorKind;
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -31,9 +30,9 @@ pub(super) struct Settings {
     /// How long a follower waits for its leader before it starts an election [default: 350]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(20..=60_000))]
     pub(super) election_timeout_ms: Option<u32>,
-    /// Threads for network I/O [default: this node's share of the cores, from 1 to 4]
+    /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
     #[arg(long = "io-threads", value_name = "N")]
-    pub(super) io_thread_count: Option<NonZeroUsize>,
+    pub(super) io_thread_count: Option<u8>,
     #[arg(skip)]
     pub(super) credentials_directory: Option<PathBuf>,
 }
