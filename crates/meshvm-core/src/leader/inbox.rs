@@ -129,8 +129,16 @@ impl Inbox {
         self.admissions.values().map(|admission| admission.holder).collect()
     }
 
-    /// Handles an offer whose token is valid and unconsumed.
-    pub(super) fn admit(&mut self, token: FencingToken, state: Option<State>, holder: NodeId, context: &mut Context) {
+    /// Handles an offer whose token is valid and unconsumed. With `blocks_others`, the program may have locks or claims
+    /// for which other stops wait, so its token is kept even beyond the limit.
+    pub(super) fn admit(
+        &mut self,
+        token: FencingToken,
+        state: Option<State>,
+        holder: NodeId,
+        blocks_others: bool,
+        context: &mut Context,
+    ) {
         let (key, state_bytes) = (token.transfer.queue, token.transfer.state_bytes as usize);
         let ready_bytes = self.queues.get(&key).map_or(0, |queue| queue.ready_bytes);
         let mut has_room = context.memory.inbox.has_room() && ready_bytes < context.memory.partition_limit;
@@ -165,7 +173,7 @@ impl Inbox {
                 }
                 // Beyond the limit the token is dropped, and the custodian's next probe brings it back.
                 let pool = &context.memory.waiting_tokens;
-                if is_known || !(pool.has_room() || has_room && !self.queues.contains_key(&key)) {
+                if is_known || !(blocks_others || pool.has_room() || has_room && !self.queues.contains_key(&key)) {
                     return;
                 }
                 let queue = self.queues.entry(key).or_default();

@@ -223,7 +223,9 @@ impl Leader {
         } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
             context.counters.fenced_states += 1;
         } else {
-            self.inbox.admit(token, state, holder, context);
+            let attempt = token.transfer.get_attempt_id();
+            let blocks_others = attempt.is_atomic() || self.waiters.get_owner(attempt).is_some();
+            self.inbox.admit(token, state, holder, blocks_others, context);
         }
     }
 
