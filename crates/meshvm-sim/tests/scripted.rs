@@ -231,3 +231,17 @@ fn programs_finish_while_one_node_stays_faulty() {
     let totals = check_scenarios(scenarios, &["outage CutInbound", "transfers_revived"]);
     assert_eq!(totals["result Completed"], 24 * 12);
 }
+
+/// Evenly loaded shards store consecutive links of a program under equal log indexes.
+#[test]
+fn rebuild_ignores_a_duplicate_link_from_another_shard() {
+    let scenarios = (0..10).map(|seed| {
+        let mut scenario = Scenario { seed, heal_time: get_time(15_000), ..build_scenario(0, []) };
+        scenario.jobs[0].batches[0].1 = build_programs(12, ProgramInput { stop_count: 40, ..Default::default() });
+        scenario.config.memory_budget_bytes = 5_000;
+        scenario.network.long_delay_max = Duration::from_millis(30);
+        scenario.network.duplicate_probability = 1.0;
+        scenario
+    });
+    check_scenarios(scenarios, &["states_rebuilt"]);
+}
