@@ -21,6 +21,7 @@ use crate::memory::Memory;
 use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, PayloadId, PeerMessage};
 use crate::metrics::Counters;
 use crate::modules::ModuleCache;
+use crate::pacing::Pacer;
 use crate::routes::Routes;
 use crate::store::{Table, TableId};
 use crate::token::{FencingToken, QueueKey, measure_state};
@@ -79,6 +80,7 @@ pub(crate) struct Context {
     pub memory: Memory,
     pub counters: Counters,
     pub liveness: Liveness,
+    pub pacer: Pacer,
     pub routes: Routes,
     pub modules: ModuleCache,
     pub finished_programs: FinishedPrograms,
@@ -114,6 +116,7 @@ impl Context {
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
             liveness: Liveness::new(&config, now),
+            pacer: Pacer::default(),
             routes: Routes::default(),
             modules: ModuleCache::default(),
             finished_programs: FinishedPrograms::default(),

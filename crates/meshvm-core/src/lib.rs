@@ -30,6 +30,7 @@ mod message;
 mod metrics;
 mod modules;
 mod node;
+mod pacing;
 mod planner;
 mod recovery;
 mod replica;

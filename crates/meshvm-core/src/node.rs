@@ -309,6 +309,7 @@ impl Node {
     /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
     fn run_programs(&mut self) -> Result<bool, FatalError> {
         let context = &mut self.context;
+        context.pacer.begin_step(self.replicas.values().map(|replica| replica.shard.stop_count).sum(), context.now);
         let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
         let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
         leaders.rotate_left(first_index);
@@ -335,7 +336,7 @@ impl Node {
                 break;
             }
         }
-        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops());
+        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
         Ok(has_started_programs || (has_runnable_stops && context.memory.can_run_stop()))
     }
 }

@@ -21,7 +21,7 @@ mod subscript;
 mod value;
 
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
-pub use machine::{Machine, StateError, Summary, read_summary};
+pub use machine::{Machine, StateError, Summary, read_output, read_summary};
 pub use module::{LoadError, Module};
 pub use outcome::{AttemptSummary, Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};
 pub use registry::{attribute_names, builtin_names, is_attribute, is_builtin};

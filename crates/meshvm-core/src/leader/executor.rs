@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status};
-use meshvm_vm::{State, read_summary};
+use meshvm_vm::{State, read_output, read_summary};
 use rustc_hash::FxHashMap;
 
 use super::Leader;
@@ -60,18 +60,21 @@ pub(super) struct Executor {
 }
 
 impl Executor {
-    pub(super) fn has_suspended_stops(&self) -> bool {
-        !self.suspended.is_empty()
+    /// Returns the index of the next suspended stop that may continue.
+    pub(super) fn find_resumable_stop(&self, context: &Context) -> Option<usize> {
+        let may_continue = |execution: &Execution| !execution.stop.has_overrun || !context.pacer.is_paused(context.now);
+        self.suspended.iter().position(may_continue)
     }
 
     pub(super) fn needs_tick(&self) -> bool {
-        !self.postponed.is_empty() || !self.module_waits.is_empty()
+        !self.suspended.is_empty() || !self.postponed.is_empty() || !self.module_waits.is_empty()
     }
 }
 
 fn create_ending(status: Status, error: Option<ProgramError>, state: &State) -> Ending {
     let usage = read_summary(&state.image).map(|summary| summary.usage).unwrap_or_default();
-    Ending::Finished(Outcome { error, ..Outcome::new(status, usage) })
+    let output = read_output(&state.image).unwrap_or_default();
+    Ending::Finished(Outcome { error, output, ..Outcome::new(status, usage) })
 }
 
 impl Leader {
@@ -170,7 +173,8 @@ impl Leader {
 
     /// Gives one slice to the long stop whose turn it is, and returns whether there was one.
     pub(crate) fn run_suspended_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<bool> {
-        let Some(execution) = self.executor.suspended.pop_front() else { return Ok(false) };
+        let index = self.executor.find_resumable_stop(context);
+        let Some(execution) = index.and_then(|index| self.executor.suspended.remove(index)) else { return Ok(false) };
         if self.job_flags.is_cancelled(execution.arrival.get_program().job) {
             self.requeue(execution.arrival);
         } else {
@@ -188,9 +192,7 @@ impl Leader {
         if is_at_partition {
             execution.job_scanned_bytes.set(execution.stop.scanned_bytes);
         }
-        let gas = ending.as_ref().map_or(context.config.slice_gas, |ending| {
-            ending.get_usage().gas_used.saturating_sub(execution.stop.initial_gas)
-        });
+        let gas = execution.stop.slice_gas_used;
         if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
             let Execution { arrival, stop, attempt, .. } = execution;
             drop(stop.into_writes(context));

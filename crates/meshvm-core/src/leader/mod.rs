@@ -133,8 +133,8 @@ impl Leader {
         self.proposals.is_empty()
     }
 
-    pub(crate) fn has_runnable_stops(&self) -> bool {
-        self.inbox.count_runnable() > 0 || self.executor.has_suspended_stops()
+    pub(crate) fn has_runnable_stops(&self, context: &Context) -> bool {
+        self.inbox.count_runnable() > 0 || self.executor.find_resumable_stop(context).is_some()
     }
 
     pub(crate) fn count_waiting_tokens(&self) -> usize {

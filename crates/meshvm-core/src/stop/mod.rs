@@ -28,8 +28,12 @@ pub(crate) struct RunningStop {
     machine: Box<Machine>,
     pub partition_prefix: Key,
     writes: Memtable,
-    /// The gas that the program had used before this stop.
-    pub initial_gas: u64,
+    /// The gas that the program had used before the next slice.
+    gas_used: u64,
+    /// The gas of the last slice.
+    pub slice_gas_used: u64,
+    /// Whether any slice has used far more gas than it was given.
+    pub has_overrun: bool,
     pub scanned_bytes: usize,
 }
 
@@ -51,13 +55,15 @@ impl RunningStop {
         Ok(stop)
     }
 
-    fn new(partition: &str, initial_gas: u64, context: &mut Context) -> Self {
+    fn new(partition: &str, gas_used: u64, context: &mut Context) -> Self {
         let machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
         Self {
             machine,
             partition_prefix: keys::record(partition, ""),
             writes: Memtable::default(),
-            initial_gas,
+            gas_used,
+            slice_gas_used: 0,
+            has_overrun: false,
             scanned_bytes: 0,
         }
     }
@@ -67,7 +73,7 @@ impl RunningStop {
         &mut self,
         reader: TableReader<'_>,
         locking: Option<(&LockTable, &mut AccessTracker)>,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<Option<Ending>> {
         let holder = locking.as_ref().and_then(|(locks, tracker)| locks.get_holder(tracker.owner.id));
         let earlier = holder.map(|holder| &holder.footprint);
@@ -89,11 +95,15 @@ impl RunningStop {
         };
         self.scanned_bytes += host.scanned_bytes;
         host.failure.map_or(Ok(()), Err)?;
-        Ok(match step {
+        let ending = match step {
             Step::Yielded => None,
             Step::Hopped(state) => Some(Ending::Hopped(state)),
             Step::Finished(outcome) => Some(Ending::Finished(outcome)),
-        })
+        };
+        let gas_used = ending.as_ref().map_or_else(|| self.machine.get_usage(), Ending::get_usage).gas_used;
+        self.slice_gas_used = gas_used.saturating_sub(std::mem::replace(&mut self.gas_used, gas_used));
+        self.has_overrun |= context.pacer.record_slice(self.slice_gas_used, context.config.slice_gas);
+        Ok(ending)
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -6,7 +6,7 @@
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 
-use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
+use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, OUTPUT_SLOT, WINDOW_LENGTH};
 use crate::bytecode::Instruction;
 use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
 use crate::limits::{CALL_DEPTH_MAX, INPUT_BYTES_MAX, STATE_BYTES_MAX};
@@ -75,7 +75,8 @@ struct Header {
     partition_bytes: u32,
     stack_length: u32,
     layout: Layout,
-    reserved: u32,
+    /// The heap offset of the image, in words. The constants of the module precede it.
+    image_start: u32,
 }
 
 /// Offsets in an image also depend on the length of the constants that precede it.
@@ -109,6 +110,23 @@ pub fn read_summary(image: &[u8]) -> Result<Summary<'_>, StateError> {
     Ok(Summary { partition, usage: Usage { gas_used, hop_count, write_count } })
 }
 
+/// Reads what the program has printed up to the hop that produced `image`.
+pub fn read_output(image: &[u8]) -> Result<String, StateError> {
+    let (header, _, stack) = read_roots(image)?;
+    if header.output_bytes == 0 {
+        return Ok(String::new());
+    }
+    let image_start = header.image_start as usize;
+    let heap_length = image_start + image.len() / WORD_BYTES;
+    let output = stack.chunks_exact(WORD_BYTES).nth(OUTPUT_SLOT).filter(|_| heap_length <= HEAP_WORDS_MAX);
+    let output = output.ok_or(StateError::Corrupt { part: "output" })?;
+    // The output consists of objects of the image, so the constants are not needed.
+    let mut interpreter = Interpreter { stack: vec![bytemuck::pod_read_unaligned(output)], ..Interpreter::default() };
+    interpreter.heap.words.resize(heap_length, Value::ZERO);
+    bytemuck::cast_slice_mut(&mut interpreter.heap.words[image_start..]).copy_from_slice(image);
+    Ok(interpreter.collect_output())
+}
+
 impl Interpreter {
     /// Writes the root area, which is large enough, and the header, and copies the image out.
     pub(super) fn write_image(&mut self, module: &Module, partition: &str) -> Bytes {
@@ -134,7 +152,7 @@ impl Interpreter {
             partition_bytes: partition.len() as u32,
             stack_length: stack_length as u32,
             layout: self.layout,
-            reserved: 0,
+            image_start: module.constant_words.len() as u32,
         };
         image[..HEADER_WORDS].copy_from_slice(bytemuck::cast_slice(&[header]));
         Bytes::copy_from_slice(bytemuck::cast_slice(image))

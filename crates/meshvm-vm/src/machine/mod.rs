@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use image::{StateError, Summary, read_summary};
+pub use image::{StateError, Summary, read_output, read_summary};
 
 use crate::builtins::Stop;
 use crate::collector::Collector;
@@ -118,7 +118,8 @@ impl Machine {
         self.interpreter.load_image(module, state).inspect_err(|_| self.interpreter.frames.clear())
     }
 
-    /// Executes instructions until the stop ends or they have used at least `slice_gas`.
+    /// Executes instructions until the stop ends or they have used at least `slice_gas`. A builtin function is one
+    /// instruction, so a slice can use much more; [`Machine::get_usage`] tells how much.
     ///
     /// # Panics
     /// If no stop is in progress.
@@ -134,6 +135,11 @@ impl Machine {
             }
         }
         step
+    }
+
+    /// What the program has consumed so far. Meaningful while a stop is in progress.
+    pub fn get_usage(&self) -> Usage {
+        self.interpreter.get_usage()
     }
 
     /// The size of the buffers that this machine owns.

@@ -121,6 +121,10 @@ impl Interpreter {
     }
 
     fn build_outcome(&self, status: Status) -> Outcome {
+        Outcome { output: self.collect_output(), ..Outcome::new(status, self.get_usage()) }
+    }
+
+    pub(super) fn collect_output(&self) -> String {
         // The output of earlier stops is a linked list of (text, earlier output).
         let read_link = |link: Value| self.heap.try_read_fields::<2>(link).filter(|_| link.has_tag(Kind::Tuple));
         let links = std::iter::successors(read_link(self.stack[OUTPUT_SLOT]), |[_, earlier]| read_link(*earlier));
@@ -133,8 +137,7 @@ impl Interpreter {
             }
             parts.push(part);
         }
-        let output = parts.into_iter().rev().map(String::from_utf8_lossy).collect();
-        Outcome { output, ..Outcome::new(status, self.get_usage()) }
+        parts.into_iter().rev().map(String::from_utf8_lossy).collect()
     }
 }
 

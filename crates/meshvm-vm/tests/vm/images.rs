@@ -43,6 +43,20 @@ pub(crate) fn new_mixed_runner() -> Runner {
 }
 
 #[test]
+fn image_tells_the_output_so_far() {
+    let source = "from meshvm import hop\ndef main(count):\n    hop('a')\n    for index in range(count):\n        \
+                  print('é' * index, end='main')\n        hop('b')\n";
+    let mut runner = Runner::new(source);
+    runner.run("70");
+    let mut expected = String::new();
+    for (index, state) in runner.states.iter().enumerate() {
+        assert_eq!(meshvm_vm::read_output(&state.image).unwrap(), expected);
+        expected += &("é".repeat(index) + "main");
+    }
+    assert_eq!(runner.states.len(), 71);
+}
+
+#[test]
 fn images_and_gas_depend_on_neither_slices_nor_machine_reuse() {
     let request = new_mixed_request(70, 30_000);
     let mut runner = new_mixed_runner();
