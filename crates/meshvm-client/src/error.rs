@@ -16,6 +16,8 @@ pub enum ClientError {
     /// The cluster refused the request, and would refuse it again.
     #[error(transparent)]
     Refused(#[from] RequestError),
+    #[error("job {job_id:?} has no program {program_id:?}")]
+    ProgramNotFound { job_id: String, program_id: String },
     #[error("the cluster sent an invalid response: {0}")]
     InvalidResponse(String),
     #[error("{0}")]

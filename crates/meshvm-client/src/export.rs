@@ -30,6 +30,7 @@ impl Client {
             key_prefix: key.to_owned(),
             start_after: None,
             limit: Some(1),
+            partition_prefix: None,
         };
         let (records, _) = self.read_records(self.map().locate_partition(partition), query).await?;
         let Some(record) = records.first().filter(|record| record.key == key) else { return Ok(None) };
@@ -51,6 +52,7 @@ impl Client {
             key_prefix: key_prefix.to_owned(),
             start_after: start_after.map(|key| RecordCursor { partition: partition.to_owned(), key: key.to_owned() }),
             limit,
+            partition_prefix: None,
         };
         self.stream_records(vec![self.map().locate_partition(partition)], query)
     }

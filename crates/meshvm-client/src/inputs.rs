@@ -108,6 +108,11 @@ impl Inputs {
         self.ids.is_empty()
     }
 
+    /// Replaces the hash by which an interrupted job is recognized.
+    pub(crate) fn with_hash(self, hash: u128) -> Self {
+        Self { hash, ..self }
+    }
+
     pub(crate) fn hash(&self) -> u128 {
         self.hash
     }

@@ -18,6 +18,7 @@
 
 mod batching;
 mod catalog;
+mod dry_run;
 mod error;
 mod export;
 mod files;
@@ -26,10 +27,12 @@ mod inputs;
 mod job_control;
 mod job_results;
 mod launcher;
+mod partitions;
 mod results;
 mod routing;
 mod run;
 mod task_stream;
+mod trace;
 
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};
@@ -44,3 +47,4 @@ pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use routing::{Client, ClientOptions, query_node_status};
 pub use run::{JobRun, RunOptions, RunProgress, RunSummary};
 pub use task_stream::TaskStream;
+pub use trace::{Position, ProgramTrace, TracedStop};

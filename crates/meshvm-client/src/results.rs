@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{JobNumber, Outcome, ProgramResult, Response, ShardId, ShardRequest, Status};
+use meshvm_protocol::{JobNumber, Outcome, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -50,7 +50,7 @@ impl ResultCounts {
         self.status_counts.keys().all(|&status| status == Status::Completed)
     }
 
-    pub(crate) fn add_batch(&mut self, batch: &ResultBatch) {
+    pub fn add_batch(&mut self, batch: &ResultBatch) {
         for FinishedProgram { outcome: outcome @ Outcome { status, usage, .. }, .. } in &batch.programs {
             self.result_count += 1;
             *self.status_counts.entry(*status).or_default() += 1;
@@ -63,6 +63,14 @@ impl ResultCounts {
             self.gas_used = self.gas_used.saturating_add(usage.gas_used);
         }
     }
+}
+
+#[derive(Serialize)]
+struct LocatedError<'a> {
+    #[serde(flatten)]
+    error: &'a ProgramError,
+    /// The number of hops before the error, which is the index of its stop in the trace.
+    hop: u32,
 }
 
 impl ResultBatch {
@@ -78,13 +86,24 @@ impl ResultBatch {
 
     pub(crate) fn push_result(&mut self, result: ProgramResult, latency: Option<Duration>) -> Result<()> {
         let outcome = result.unpack_outcome().map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
-        let line = &mut self.json_lines;
-        write_member(br#"{"id":"#, &result.program_id, line);
+        self.push_outcome(result.program_id, outcome, latency, &[])
+    }
+
+    /// `extra_members` is JSON text in which each member follows a comma.
+    pub(crate) fn push_outcome(
+        &mut self,
+        program_id: String,
+        outcome: Outcome,
+        latency: Option<Duration>,
+        extra_members: &[u8],
+    ) -> Result<()> {
+        let (line, hop) = (&mut self.json_lines, outcome.usage.hop_count);
+        write_member(br#"{"id":"#, &program_id, line);
         write_member(br#","status":"#, &outcome.status, line);
         write_member(br#","aborted":"#, &outcome.is_aborted(), line);
         line.extend_from_slice(br#","value":"#);
         write_document(outcome.value.as_deref().unwrap_or(meshvm_document::NIL), line)?;
-        write_member(br#","error":"#, &outcome.error, line);
+        write_member(br#","error":"#, &outcome.error.as_ref().map(|error| LocatedError { error, hop }), line);
         write_member(br#","gas_used":"#, &outcome.usage.gas_used, line);
         write_member(br#","hop_count":"#, &outcome.usage.hop_count, line);
         write_member(br#","write_count":"#, &outcome.usage.write_count, line);
@@ -95,8 +114,9 @@ impl ResultBatch {
         if !outcome.output.is_empty() {
             write_member(br#","output":"#, &outcome.output, line);
         }
+        line.extend_from_slice(extra_members);
         line.extend_from_slice(b"}\n");
-        self.programs.push(FinishedProgram { program_id: result.program_id, outcome, latency });
+        self.programs.push(FinishedProgram { program_id, outcome, latency });
         Ok(())
     }
 }

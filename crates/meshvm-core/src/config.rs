@@ -28,6 +28,8 @@ pub struct Config {
     /// The number of queued launches per shard beyond which launches are refused.
     pub backlog_max: u64,
     pub snapshot_chunk_bytes: usize,
+    /// The Unix time of the zero `Timestamp`. It only dates the entries of traces.
+    pub clock_origin: Duration,
 }
 
 impl Default for Config {
@@ -41,6 +43,7 @@ impl Default for Config {
             slice_gas: 200_000,
             backlog_max: 1_000_000,
             snapshot_chunk_bytes: 1 << 20,
+            clock_origin: Duration::ZERO,
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::leader::{CopyVersion, FetchedStop};
 use crate::memory::{Pool, Reservation};
 use crate::message::{CustodyMessage, FetchMessage};
 use crate::planner::FetchOutcome;
-use crate::stop::{PreparedStop, RunningStop};
+use crate::stop::{PreparedStop, RunningStop, Tracer, split_trace, strip_trace};
 use crate::store::{PartitionCopy, TableReader, encode_writes};
 use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
 
@@ -79,7 +79,8 @@ fn record_outcome(job: JobNumber, outcome: FetchOutcome, context: &mut Context) 
 impl Delegate {
     pub(crate) fn begin_fetch(&mut self, plan: FetchPlan, context: &mut Context) {
         let FetchPlan { destination, token, state, bytes_max } = plan;
-        let partition = read_summary(&state.image).map(|summary| summary.partition.to_owned()).unwrap_or_default();
+        let partition =
+            read_summary(split_trace(&state.image).0).map(|summary| summary.partition.to_owned()).unwrap_or_default();
         context.counters.fetches_started += 1;
         context.send_to_leader(destination, CustodyMessage::FetchRequest { token, partition, bytes_max });
         self.hold(destination, token, state, Phase::Fetching, &context.memory.delegated_states, context.now);
@@ -199,14 +200,15 @@ impl Holding {
         let Some(job) = context.modules.get(program.job).filter(|_| records.is_valid()) else {
             return Ok(false);
         };
-        let Ok(mut running) = RunningStop::resume(&job, &self.state, context) else { return Ok(false) };
+        let state = State { image: strip_trace(&self.state.image), input: self.state.input.clone() };
+        let Ok(mut running) = RunningStop::resume(&job, &state, context) else { return Ok(false) };
         let Some(ending) = running.run_slice(TableReader::from_copy(records), None, context)? else {
             return Ok(false);
         };
         let mut writes = Vec::new();
         encode_writes(&running.into_writes(context), &mut writes);
-        let (stop, next_state) =
-            PreparedStop::new(program, Some((&self.token, &self.state.image)), ending, None, &context.map);
+        let tracer = Tracer { inbound: Some((&self.token, &self.state.image)), epoch: version.epoch, context };
+        let (stop, next_state) = PreparedStop::new(program, &tracer, ending, None);
         self.reservation.grow(next_state.image.len());
         self.phase = Phase::Proposed { next_state, partition_bytes: records.len() + stop.link.len() + writes.len() };
         let fetched = FetchedStop { token: self.token, version, stop, writes: writes.into() };

@@ -53,7 +53,7 @@ impl From<ClientError> for ApiError {
             ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
             }
-            ClientError::Refused(RequestError::JobNotFound(_)) => {
+            ClientError::Refused(RequestError::JobNotFound(_)) | ClientError::ProgramNotFound { .. } => {
                 Self::new(StatusCode::NOT_FOUND, "not_found", message)
             }
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),

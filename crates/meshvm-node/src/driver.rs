@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
-use meshvm_core::{Effects, FatalError, Identity, Input, Node, Recovery, RequestId, Timestamp};
+use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, Recovery, RequestId, Timestamp};
 use meshvm_protocol::Response;
 use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
@@ -42,8 +42,9 @@ impl Driver {
     ) -> Result<Self, NodeError> {
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
-        let mut recovery =
-            Recovery::new(identity, options.config.clone(), Rc::new(SnapshotView(store.take_snapshot()?)))?;
+        let clock_origin = Instant::now();
+        let config = Config { clock_origin: UNIX_EPOCH.elapsed().unwrap_or_default(), ..options.config.clone() };
+        let mut recovery = Recovery::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
         let mut replay = LogReplay::open(&directory.log_path(), recovery.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
             recovery.replay_record(position, record)?;
@@ -60,9 +61,9 @@ impl Driver {
             responders: FxHashMap::default(),
             next_request_id: 0,
             checkpoint_writer,
-            node: recovery.finish(Box::new(log.clone()), Timestamp::default())?,
+            node: recovery.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
             log,
-            clock_origin: Instant::now(),
+            clock_origin,
             metrics,
         })
     }

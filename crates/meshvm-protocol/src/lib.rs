@@ -6,6 +6,7 @@ mod job;
 mod packing;
 mod request;
 mod status;
+mod trace;
 
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, REPLICA_COUNT};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
@@ -22,3 +23,6 @@ pub use request::{
     BATCH_BYTES, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{NodeStatus, ReplicaRole, ReplicaStatus};
+pub use trace::{
+    StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry, read_trace,
+};

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterMap, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, NodeId, NodeStatus, ProgramResult,
-    ShardId,
+    ShardId, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -59,6 +59,9 @@ pub enum ShardRequest {
     Import { import_id: u128, batch_index: u64, records: Vec<Record> },
     /// Returns `Records`, confirmed by a quorum.
     ReadRecords(RecordQuery),
+
+    /// Returns `Trace`.
+    Trace(JobNumber, TraceRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,8 @@ pub struct RecordQuery {
     pub key_prefix: String,
     pub start_after: Option<RecordCursor>,
     pub limit: Option<u64>,
+    /// Without `partition`: returns instead one empty record for each partition that starts with this.
+    pub partition_prefix: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +108,7 @@ pub enum Response {
         records: Vec<Record>,
         has_more: bool,
     },
+    Trace(TraceResponse),
     Done,
     Error(RequestError),
 }

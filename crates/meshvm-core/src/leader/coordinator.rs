@@ -15,9 +15,9 @@ use crate::context::Context;
 use crate::error::{FatalError, Result, decode, encode};
 use crate::message::CustodyMessage;
 use crate::state::{Command, Decision, Shard};
-use crate::stop::Attempt;
+use crate::stop::{Attempt, Tracer, strip_trace};
 use crate::store::{Memtable, TableReader, encode_writes, keys};
-use crate::token::{AttemptId, ProgramKey};
+use crate::token::{AttemptId, FencingToken, ProgramKey};
 
 /// Stored for an unfinished program from its first wound on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -120,13 +120,14 @@ impl Leader {
     pub(super) fn propose_decision(
         &mut self,
         inbound: Inbound,
-        program: ProgramKey,
+        token: &FencingToken,
         mut status: Status,
         image: &Bytes,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        let (mut packed_outcome, attempt) = Attempt::split(image)?;
+        let program = token.transfer.program;
+        let (mut packed_outcome, attempt) = Attempt::split(&strip_trace(image))?;
         context.observe_priority(attempt.priority);
         let (id, mut writes) = (program.get_attempt_id(attempt.number), Memtable::default());
         let is_doomed = is_doomed(&self.proposals.read(shard), id)?;
@@ -150,12 +151,13 @@ impl Leader {
         let commits = status == Status::Completed;
         let decision = Decision { program, attempt: attempt.number, commits, participants: attempt.participants };
 
+        let result = Tracer { inbound: Some((token, image)), epoch: self.epoch, context }.finish_trace(&packed_outcome);
         let batch = self.proposals.open_batch();
         batch.reservations.push(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + image.len()));
         let command = Command::Decide {
             inbound: inbound.id,
             decision: decision.clone(),
-            result: is_final.then(|| (status, batch.entry.add_payload(&packed_outcome))),
+            result: is_final.then(|| (status, batch.entry.add_payload(&result))),
             writes: encode_writes(&writes, &mut self.write_buffer),
         };
         let completion = DecisionCompletion { inbound, decision, is_final, has_waited: attempt.has_waited };

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status};
+use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, StopWait};
 use meshvm_vm::{State, read_output, read_summary};
 use rustc_hash::FxHashMap;
 
@@ -23,9 +23,9 @@ use crate::memory::Reservation;
 use crate::message::PayloadId;
 use crate::modules::LoadedJob;
 use crate::state::Shard;
-use crate::stop::{AccessTracker, Attempt, Ending, RunningStop};
+use crate::stop::{AccessTracker, Attempt, Ending, RunningStop, Tracer, split_trace, strip_trace};
 use crate::store::keys;
-use crate::token::{QueueKey, TransferKind};
+use crate::token::{QueueKey, TransferId, TransferKind};
 
 /// The work of a stop outside the interpreter, in gas.
 const STOP_OVERHEAD_GAS: u64 = 4000;
@@ -66,6 +66,16 @@ impl Executor {
         self.suspended.iter().position(may_continue)
     }
 
+    pub(super) fn describe_wait(&self, id: TransferId) -> Option<StopWait> {
+        if let Some(execution) = self.suspended.iter().find(|execution| execution.arrival.is_transfer(id)) {
+            return Some(StopWait::Execution(execution.stop.gas_used));
+        }
+        let postponed = self.postponed.iter().map(|arrival| (arrival, StopWait::Memory));
+        let unloaded = self.module_waits.values().flat_map(|wait| &wait.arrivals);
+        let mut waits = postponed.chain(unloaded.map(|arrival| (arrival, StopWait::Module)));
+        waits.find_map(|(arrival, wait)| arrival.is_transfer(id).then_some(wait))
+    }
+
     pub(super) fn needs_tick(&self) -> bool {
         !self.suspended.is_empty() || !self.postponed.is_empty() || !self.module_waits.is_empty()
     }
@@ -87,15 +97,15 @@ impl Leader {
         {
             let (inbound, image) = (Inbound { id: token.id, holder }, &arrival.state.image);
             if token.transfer.get_attempt_id().is_atomic() {
-                self.propose_decision(inbound, program, status, image, shard, context)?;
+                self.propose_decision(inbound, &token, status, image, shard, context)?;
             } else {
-                self.propose_result(inbound, program, status, image, context);
+                let tracer = Tracer { inbound: Some((&token, image)), epoch: self.epoch, context };
+                self.propose_result(inbound, program, status, &tracer.finish_trace(split_trace(image).0), context);
             }
             self.inbox.release(queue);
             return Ok(STOP_OVERHEAD_GAS);
         }
-        let (atomic_state, attempt) = self.open_attempt(&arrival, shard, context)?.unzip();
-        let state = atomic_state.as_ref().unwrap_or(&arrival.state);
+        let (ref state, attempt) = self.open_state(&arrival, shard, context)?;
         let is_cancelled = self.job_flags.is_cancelled(program.job);
         if is_cancelled || self.waiters.is_doomed(arrival.get_attempt_id()) {
             let ending = create_ending(if is_cancelled { Status::Cancelled } else { Status::Conflict }, None, state);
@@ -135,22 +145,18 @@ impl Leader {
         Ok(STOP_OVERHEAD_GAS)
     }
 
-    /// For an atomic program, returns the state without its trailer, and the attempt.
-    fn open_attempt(
-        &self,
-        arrival: &Arrival,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<Option<(State, Attempt)>> {
+    /// Returns the state without its trailers and, for an atomic program, the attempt.
+    fn open_state(&self, arrival: &Arrival, shard: &Shard, context: &mut Context) -> Result<(State, Option<Attempt>)> {
+        let (image, input) = (strip_trace(&arrival.state.image), arrival.state.input.clone());
         let (image, attempt) = match arrival.origin {
             Origin::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
-                (arrival.state.image.clone(), self.begin_attempt(program, shard, context)?)
+                (image, self.begin_attempt(program, shard, context)?)
             }
-            Origin::Transfer { .. } if arrival.get_attempt_id().is_atomic() => Attempt::split(&arrival.state.image)?,
-            _ => return Ok(None),
+            Origin::Transfer { .. } if arrival.get_attempt_id().is_atomic() => Attempt::split(&image)?,
+            _ => return Ok((State { image, input }, None)),
         };
         context.observe_priority(attempt.priority);
-        Ok(Some((State { image, input: arrival.state.input.clone() }, attempt)))
+        Ok((State { image, input }, Some(attempt)))
     }
 
     fn create_tracker(

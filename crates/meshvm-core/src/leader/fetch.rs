@@ -28,7 +28,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Names one copy of a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CopyVersion {
-    epoch: Epoch,
+    pub epoch: Epoch,
     number: u64,
 }
 

@@ -7,7 +7,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
-use meshvm_protocol::{Epoch, NodeId, ShardId};
+use meshvm_protocol::{Epoch, NodeId, ShardId, StopWait};
 use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
@@ -51,6 +51,10 @@ impl Arrival {
             Origin::Launch(program) => program,
             Origin::Transfer { token, .. } => token.transfer.program,
         }
+    }
+
+    pub(super) fn is_transfer(&self, id: TransferId) -> bool {
+        matches!(self.origin, Origin::Transfer { token, .. } if token.id == id)
     }
 
     /// The id under which the stop can wait for a lock. Stop 0 cannot.
@@ -211,6 +215,19 @@ impl Inbox {
 
     pub(super) fn is_admitted(&self, id: TransferId) -> bool {
         self.admissions.get(&id).is_some_and(|admission| matches!(admission.progress, Progress::Admitted))
+    }
+
+    /// Describes a transfer that is neither consumed nor held by the executor or a lock.
+    pub(super) fn describe_wait(&self, id: TransferId) -> StopWait {
+        match self.admissions.get(&id) {
+            None => StopWait::Delivery,
+            Some(Admission { progress: Progress::Admitted, queue, .. }) => {
+                let mut ready = self.queues.get(queue).into_iter().flat_map(|queue| &queue.ready);
+                let position = ready.position(|arrival| arrival.is_transfer(id));
+                position.map_or(StopWait::Commit, |position| StopWait::Partition(position as u64))
+            }
+            Some(_) => StopWait::State,
+        }
     }
 
     /// Whether a stop is queued or running under `key`.

@@ -17,11 +17,13 @@ mod launcher;
 mod outbox;
 mod participant;
 mod partition_cache;
+mod partition_list;
 mod proposals;
 mod rebuild;
 mod requests;
 mod results;
 mod stop_record;
+mod trace_requests;
 mod waiters;
 
 use std::time::Duration;

@@ -12,6 +12,7 @@ use meshvm_protocol::{
     RECORD_BYTES_MAX, Record, RecordQuery, RequestError, Response, ShardId, ShardRequest,
 };
 
+use super::partition_list::list_partitions;
 use super::proposals::Completion;
 use super::{Leader, catalog};
 use crate::context::Context;
@@ -124,6 +125,10 @@ impl Leader {
             }
             ShardRequest::GetJobProgress { job } => {
                 self.proposals.add_writes(Memtable::default(), Completion::RespondWithProgress(id, job), context);
+            }
+            ShardRequest::Trace(job, request) => {
+                let response = self.answer_trace_request(job, request, shard, context)?;
+                context.respond(id, Response::Trace(response));
             }
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
@@ -299,6 +304,10 @@ impl Leader {
             scan_partition(&reader, &keys::record(partition, ""), &query.key_prefix, start_after, |key, value| {
                 add_record(partition, &String::from_utf8_lossy(key), value)
             })?;
+        } else if let Some(prefix) = &query.partition_prefix {
+            let start_after = query.start_after.as_ref().map(|cursor| cursor.partition.as_str());
+            (records, has_more) = list_partitions(&reader, prefix, start_after)?;
+            bytes = records.iter().map(measure_record).sum();
         } else {
             let mut first_key = keys::all_records();
             if let Some(cursor) = &query.start_after {

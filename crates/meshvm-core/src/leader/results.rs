@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::io::{RequestId, Timestamp};
 use crate::state::Shard;
+use crate::stop::strip_trace;
 use crate::store::{UnpackedCommands, keys};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
@@ -74,7 +75,7 @@ impl Reader {
         shard.table.read().scan(&keys::results_of_job(self.job), &first_key, |key, value| {
             let program_id =
                 keys::split_result(key).ok_or_else(|| FatalError::Corrupt(format!("result key {key:?}")))?;
-            let packed_outcome = value.read_cached(&context.log, &mut cache)?;
+            let packed_outcome = strip_trace(&value.read_cached(&context.log, &mut cache)?);
             bytes += key.len() + packed_outcome.len();
             results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
             Ok(if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })

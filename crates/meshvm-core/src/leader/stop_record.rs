@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::locks::Footprint;
 use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage};
 use crate::state::{Command, StopRecord};
-use crate::stop::{Attempt, Ending, PreparedStop};
+use crate::stop::{Attempt, Ending, PreparedStop, Tracer};
 use crate::store::{LinkId, Memtable, encode_writes};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
 
@@ -40,7 +40,8 @@ impl Leader {
                 (Some((token, &arrival.state.image[..])), Some(Inbound { id: token.id, holder: *holder }))
             }
         };
-        let (stop, state) = PreparedStop::new(arrival.get_program(), predecessor, ending, attempt, &context.map);
+        let tracer = Tracer { inbound: predecessor, epoch: self.epoch, context };
+        let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, ending, attempt);
         let image_bytes = state.image.len();
         if !writes.is_empty() {
             self.fetches.invalidate(arrival.get_queue_key());

@@ -19,7 +19,7 @@ use crate::io::Timestamp;
 use crate::locks::{Access, Owner};
 use crate::memory::Reservation;
 use crate::message::CustodyMessage;
-use crate::token::{AttemptId, FencingToken, measure_state};
+use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
 
 /// Queries are repeated after this, in case they or their answers were lost.
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -191,19 +191,34 @@ impl Leader {
     pub(super) fn list_lock_waits(&self, job: JobNumber) -> Vec<LockWait> {
         let mut waits: BTreeMap<_, (&Access, u64)> = BTreeMap::new();
         for waiter in self.waiters.waiters.values().filter(|waiter| waiter.token.transfer.program.job == job) {
-            // The last of equal keys is the strongest access, which conflicts with the most holders.
-            if let Some(access) = waiter.claims.iter().rfind(|access| self.locks.is_blocked(access, waiter.owner)) {
+            if let Some(access) = self.find_blocked_claim(waiter) {
                 waits.entry(access.get_key()).or_insert((access, 0)).1 += 1;
             }
         }
         let mut waits: Vec<_> = waits.into_values().collect();
         waits.sort_by_key(|&(_, waiting_count)| std::cmp::Reverse(waiting_count));
-        let describe_wait = |(access, waiting_count): (&Access, u64)| {
-            let (partition, key) = describe_access(access)?;
-            let holders = self.locks.iter_conflicting_holders(access).take(REPORTED_HOLDER_COUNT_MAX);
-            let holder_jobs = holders.filter_map(|owner| Some(self.locks.get_holder(owner.id)?.job)).collect();
-            Some(LockWait { partition, key, is_prefix: matches!(access, Access::Scan(_)), waiting_count, holder_jobs })
-        };
-        waits.into_iter().take(LOCK_WAIT_COUNT_MAX).filter_map(describe_wait).collect()
+        waits
+            .into_iter()
+            .take(LOCK_WAIT_COUNT_MAX)
+            .filter_map(|(access, count)| self.describe_lock(access, count))
+            .collect()
+    }
+
+    /// Returns the lock for which the transfer `id` waits.
+    pub(super) fn find_lock_wait(&self, id: TransferId) -> Option<LockWait> {
+        let waiter = self.waiters.waiters.values().find(|waiter| waiter.token.id == id)?;
+        self.describe_lock(self.find_blocked_claim(waiter)?, 1)
+    }
+
+    fn find_blocked_claim<'a>(&self, waiter: &'a Waiter) -> Option<&'a Access> {
+        // The last of equal keys is the strongest access, which conflicts with the most holders.
+        waiter.claims.iter().rfind(|access| self.locks.is_blocked(access, waiter.owner))
+    }
+
+    fn describe_lock(&self, access: &Access, waiting_count: u64) -> Option<LockWait> {
+        let (partition, key) = describe_access(access)?;
+        let holders = self.locks.iter_conflicting_holders(access).take(REPORTED_HOLDER_COUNT_MAX);
+        let holder_jobs = holders.filter_map(|owner| Some(self.locks.get_holder(owner.id)?.job)).collect();
+        Some(LockWait { partition, key, is_prefix: matches!(access, Access::Scan(_)), waiting_count, holder_jobs })
     }
 }

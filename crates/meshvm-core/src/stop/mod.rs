@@ -5,6 +5,7 @@ mod attempt;
 mod host;
 mod locking_host;
 mod prepared;
+mod trace;
 
 use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
 use meshvm_vm::{Machine, State, Step, read_summary};
@@ -15,6 +16,7 @@ pub(crate) use self::host::scan_partition;
 pub(crate) use self::locking_host::AccessTracker;
 use self::locking_host::LockingHost;
 pub(crate) use self::prepared::{Ending, PreparedStop};
+pub(crate) use self::trace::{Tracer, close_trace, split_trace, strip_trace};
 use crate::context::Context;
 use crate::error::Result;
 use crate::locks::LockTable;
@@ -29,7 +31,7 @@ pub(crate) struct RunningStop {
     pub partition_prefix: Key,
     writes: Memtable,
     /// The gas that the program had used before the next slice.
-    gas_used: u64,
+    pub gas_used: u64,
     /// The gas of the last slice.
     pub slice_gas_used: u64,
     /// Whether any slice has used far more gas than it was given.
@@ -47,7 +49,7 @@ impl RunningStop {
         Ok(stop)
     }
 
-    /// Begins the stop that `state` has hopped to. The error says why the state is unusable.
+    /// Begins the stop that `state`, without its trailers, has hopped to. The error says why the state is unusable.
     pub(crate) fn resume(job: &LoadedJob, state: &State, context: &mut Context) -> Result<Self, String> {
         let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
         let mut stop = Self::new(summary.partition, summary.usage.gas_used, context);

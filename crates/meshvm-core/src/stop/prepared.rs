@@ -1,15 +1,13 @@
 //! Turns the end of a stop into its link and its outbound transfer.
 
 use bytes::Bytes;
-use meshvm_protocol::{AttemptSummary, ClusterMap, Outcome, ProgramResult, ShardId, Usage};
+use meshvm_protocol::{AttemptSummary, Outcome, ProgramResult, ShardId, StopExit, Usage};
 use meshvm_vm::{State, Summary, read_summary};
 use serde::{Deserialize, Serialize};
 
-use super::Attempt;
+use super::{Attempt, Tracer};
 use crate::state::link::{Predecessor, build_link};
-use crate::token::{
-    FencingToken, LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state,
-};
+use crate::token::{LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
 
 /// A chain that a checkpoint replaces is collected at once if its links may be this large, or if the program has
 /// made this many stops. Other links wait for the program's result, which costs no message per link.
@@ -45,14 +43,14 @@ pub(crate) struct PreparedStop {
 }
 
 impl PreparedStop {
-    /// `inbound` is the token and image from which the stop began, except for stop 0. Also returns the outbound state.
+    /// Also returns the outbound state.
     pub(crate) fn new(
         program: ProgramKey,
-        inbound: Option<(&FencingToken, &[u8])>,
+        tracer: &Tracer<'_>,
         ending: Ending,
         mut attempt: Option<Attempt>,
-        map: &ClusterMap,
     ) -> (Self, State) {
+        let (inbound, map, usage) = (tracer.inbound, &tracer.context.map, ending.get_usage());
         let stop_index = inbound.map_or(0, |(token, _)| token.transfer.get_next_stop_index());
         let (mut state, destination, queue, kind, inbound) = match ending {
             Ending::Hopped(state) => {
@@ -71,9 +69,10 @@ impl PreparedStop {
                 (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), None)
             }
         };
-        if let Some(attempt) = &attempt {
-            state.image = attempt.append_to(&state.image);
-        }
+        let is_hop = matches!(kind, TransferKind::Hop { .. });
+        let exit = if is_hop { StopExit::Hop(summarize(&state).partition) } else { StopExit::Finish };
+        let atomic_image = attempt.as_ref().map(|attempt| attempt.append_to(&state.image));
+        state.image = tracer.append_to(atomic_image.as_ref().unwrap_or(&state.image), usage, exit);
         let state_bytes = measure_state(&state);
         let predecessor =
             inbound.map(|(token, image)| Predecessor { link: token.get_link(), image, chain: token.transfer.chain });

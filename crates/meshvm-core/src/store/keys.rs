@@ -83,6 +83,11 @@ pub(crate) fn get_partition_prefix(key: &[u8]) -> Option<&[u8]> {
     key.get(..1 + length.len() + usize::from(u16::from_be_bytes(*length)))
 }
 
+/// The beginning of the record keys of all partitions whose name has `length` bytes and starts with `prefix`.
+pub(crate) fn partitions_with_prefix(length: usize, prefix: &str) -> Key {
+    join(Space::Record, &[&(length as u16).to_be_bytes(), prefix.as_bytes()])
+}
+
 /// Inverts [`record`].
 pub(crate) fn split_record(key: &[u8]) -> Option<(&str, &str)> {
     let (length, rest) = key.get(1..)?.split_first_chunk()?;
@@ -138,6 +143,10 @@ pub(crate) fn attempt(serial: u64) -> Key {
 
 pub(crate) fn launch_input(serial: u64) -> Key {
     join(Space::LaunchInput, &[&serial.to_be_bytes()])
+}
+
+pub(crate) fn all_program_ids() -> Key {
+    join(Space::ProgramId, &[])
 }
 
 pub(crate) fn program_id(serial: u64) -> Key {

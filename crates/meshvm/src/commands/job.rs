@@ -123,7 +123,7 @@ fn describe_statuses(counts: &BTreeMap<Status, u64>) -> String {
 }
 
 /// Returns the name that a unit variant has in JSON.
-fn format_variant(variant: &impl Serialize) -> String {
+pub(super) fn format_variant(variant: &impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
 }
 

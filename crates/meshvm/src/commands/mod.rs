@@ -12,6 +12,7 @@ mod get;
 mod import;
 mod job;
 mod node;
+mod program;
 mod run;
 mod scan;
 
@@ -28,6 +29,7 @@ pub(crate) enum Command {
     Demo(demo::Arguments),
     Run(run::Arguments),
     Job(job::Arguments),
+    Program(program::Arguments),
     Import(import::Arguments),
     Export(export::Arguments),
     Get(get::Arguments),
@@ -47,6 +49,7 @@ impl Command {
             Self::Demo(arguments) => demo::execute(arguments, options),
             Self::Run(arguments) => run::execute(arguments, options),
             Self::Job(arguments) => job::execute(arguments, options),
+            Self::Program(arguments) => program::execute(arguments, options),
             Self::Import(arguments) => import::execute(arguments, options),
             Self::Export(arguments) => export::execute(arguments, options),
             Self::Get(arguments) => get::execute(arguments, options),

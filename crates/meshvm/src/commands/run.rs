@@ -7,7 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use meshvm_client::{Client, ClientError, CsvOptions, Inputs, JobRun, RunOptions, RunSummary, Source, parse_variant};
+use meshvm_client::{
+    Client, ClientError, CsvOptions, Inputs, JobRun, ResultCounts, RunOptions, RunSummary, Source, parse_variant,
+};
 use meshvm_protocol::{Budget, JobDefinition, Placement, RequestError, Status};
 
 use super::block_on;
@@ -22,6 +24,7 @@ const EXAMPLES: &str = r#"Examples:
   meshvm run reconcile.py --inputs inputs.jsonl --output results.jsonl    # lines of {"id": "...", "input": ...}
   meshvm run audit.py --input '{"manifest": "manifest/17"}'
   meshvm run audit.py --inputs invoices.csv --id-column invoice --job-id nightly-0108 --detach
+  meshvm run audit.py --partitions manifest/ --dry-run    # a full pass that shows its writes and applies none
 
 After a crash, run the same command again: it launches only what is missing and writes every result once.
 Exit status: 0 if every program completed, 1 if some did not, 2 for any other error."#;
@@ -38,8 +41,11 @@ pub(crate) struct Arguments {
     /// The input of a single program
     #[arg(long, group = "source", value_name = "JSON", allow_negative_numbers = true)]
     input: Option<String>,
+    /// One program for each stored partition that starts with PREFIX; its id is NAME, its input {"partition": NAME}
+    #[arg(long, group = "source", value_name = "PREFIX")]
+    partitions: Option<String>,
     /// The program id that goes with --input
-    #[arg(long, conflicts_with = "inputs", default_value = "0")]
+    #[arg(long, conflicts_with_all = ["inputs", "partitions"], default_value = "0")]
     id: String,
     /// CSV: the column with the program id [default: id]
     #[arg(long, value_name = "COLUMN")]
@@ -71,6 +77,9 @@ pub(crate) struct Arguments {
     /// Print the job id and return once every launch is acknowledged; see `meshvm job results`
     #[arg(long)]
     detach: bool,
+    /// Run the programs in this process against the cluster's records, list their writes and apply none
+    #[arg(long, conflicts_with_all = ["detach", "job_id", "rate"])]
+    dry_run: bool,
     #[command(flatten)]
     file_arguments: FileArguments,
 }
@@ -86,7 +95,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     let run_options = RunOptions { job_id: arguments.job_id, is_detached: arguments.detach, rate: arguments.rate };
     let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };
     let file_options = arguments.file_arguments.into_options(columns);
-    let summary = block_on(async {
+    block_on(async {
         let read_inputs = async {
             let inputs = match &arguments.inputs {
                 Some(path) => Inputs::read(Source::open(path)?, &file_options).await,
@@ -95,6 +104,10 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             inputs.map_err(|error| anyhow!("{error}\nNo program was launched."))
         };
         let (mut inputs, client) = tokio::try_join!(read_inputs, options.connect())?;
+        if let Some(prefix) = &arguments.partitions {
+            inputs = client.list_partition_inputs(prefix).await?;
+            ensure!(!inputs.is_empty(), "no stored partition starts with {prefix:?}\nNo program was launched.");
+        }
         if let Some(earlier_job_id) = &arguments.retry_failed {
             ensure!(run_options.job_id.as_ref() != Some(earlier_job_id), "--job-id must differ from --retry-failed");
             inputs = inputs.select_programs(find_failed_programs(&client, earlier_job_id).await?)?;
@@ -103,6 +116,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         for path in arguments.inputs.iter().chain([&arguments.program]) {
             output.refuse_to_overwrite(path)?;
         }
+        if arguments.dry_run {
+            return execute_dry_run(&client, &definition, inputs, output, options).await;
+        }
         let mut run = client.start_run(definition, inputs, run_options).await?;
         if run.is_resumed {
             eprintln!("resuming job {}, which was interrupted", run.job.name);
@@ -110,10 +126,34 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         if let Err(error) = write_results(&mut run, output, arguments.detach).await {
             return Err(explain_interruption(error, &run));
         }
-        Ok(run.finish().await?)
-    })?;
-    print_summary(&summary, arguments.detach, options)?;
-    Ok(exit_code::from_success(summary.counts.is_all_completed()))
+        let summary = run.finish().await?;
+        print_summary(&summary, arguments.detach, options)?;
+        Ok(exit_code::from_success(summary.counts.is_all_completed()))
+    })
+}
+
+async fn execute_dry_run(
+    client: &Client,
+    definition: &JobDefinition,
+    inputs: Inputs,
+    mut output: DataOutput,
+    options: &GlobalOptions,
+) -> Result<ExitCode> {
+    let progress_bar = create_progress_bar(Some(inputs.len()), "finished");
+    let (mut batches, mut counts) = (client.start_dry_run(definition, inputs)?, ResultCounts::default());
+    while let Some(batch) = batches.next().await? {
+        counts.add_batch(&batch);
+        output.write_block(&batch.json_lines, &progress_bar)?;
+        progress_bar.set_position(counts.result_count);
+    }
+    output.finish()?;
+    drop(progress_bar);
+    if options.json {
+        eprintln!("{}", serde_json::to_string(&counts)?);
+    } else {
+        eprintln!("dry run, no write was applied: {}", describe_results(&counts));
+    }
+    Ok(exit_code::from_success(counts.is_all_completed()))
 }
 
 async fn find_failed_programs(client: &Client, job_id: &str) -> Result<BTreeSet<String>> {
