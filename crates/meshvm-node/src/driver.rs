@@ -129,7 +129,8 @@ impl Driver {
     fn handle_event(&mut self, now: Timestamp, event: Event) -> Result<ControlFlow<()>, FatalError> {
         match event {
             Event::Messages { sender, messages, .. } => {
-                messages.into_iter().try_for_each(|message| self.node.handle(now, Input::Message { sender, message }))
+                let mut messages = messages.into_iter().filter_map(|frame| self.links.receive(sender, frame));
+                messages.try_for_each(|(sender, message)| self.node.handle(now, Input::Message { sender, message }))
             }
             Event::Request(request, responder) => {
                 let id = RequestId(self.next_request_id);

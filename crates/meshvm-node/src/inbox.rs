@@ -1,17 +1,18 @@
 //! The channel into the core's thread. Each producer bounds what it has queued there.
 
-use meshvm_core::{FatalError, PeerMessage};
+use meshvm_core::FatalError;
 use meshvm_protocol::{NodeId, Request};
 use meshvm_storage::StoreSnapshot;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::clients::Responder;
+use crate::relay::PeerFrame;
 
 pub(crate) enum Event {
     /// `_permit` holds the messages' share of their lane's limit until the core has them.
     Messages {
         sender: NodeId,
-        messages: Vec<PeerMessage>,
+        messages: Vec<PeerFrame>,
         _permit: OwnedSemaphorePermit,
     },
     Request(Request, Responder),

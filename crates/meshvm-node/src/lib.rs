@@ -18,6 +18,7 @@ mod metrics;
 mod options;
 mod peers;
 mod quota;
+mod relay;
 
 pub use lifecycle::{NodeError, NodeHandle, run_node};
 pub use meshvm_core::Config;

@@ -24,6 +24,8 @@ pub(crate) struct Metrics {
     pub(crate) messages_sent: Counter,
     /// Messages that met a full queue or an unreachable peer.
     pub(crate) messages_dropped: Counter,
+    /// Messages of other nodes that this node has passed on.
+    pub(crate) messages_relayed: Counter,
     pub(crate) peer_connections_opened: Counter,
     /// The keys and values that checkpoints put, without the store's write amplification.
     pub(crate) checkpoint_bytes_written: Counter,
@@ -35,6 +37,7 @@ impl Metrics {
             ("network_bytes_sent", &self.network_bytes_sent.0),
             ("messages_sent", &self.messages_sent.0),
             ("messages_dropped", &self.messages_dropped.0),
+            ("messages_relayed", &self.messages_relayed.0),
             ("peer_connections_opened", &self.peer_connections_opened.0),
             ("checkpoint_bytes_written", &self.checkpoint_bytes_written.0),
             ("log_bytes_written", &log.bytes_written),

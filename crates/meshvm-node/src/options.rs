@@ -8,6 +8,7 @@ use meshvm_protocol::{ClusterMap, NodeId};
 use meshvm_transport::Credentials;
 
 const IO_THREAD_COUNT_MAX: usize = 4;
+const DEFAULT_RELAY_THRESHOLD: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -24,6 +25,8 @@ pub struct NodeOptions {
     /// The threads that take over socket I/O while the core's thread is busy. By default, this node's share of the
     /// host's cores, from 1 to 4, and none on a host with one core.
     pub io_thread_count: Option<usize>,
+    /// In a cluster of more nodes than this, pairs that exchange few messages use a relay (journal/scale.md).
+    pub relay_threshold: usize,
     /// Off by default; fault tests turn it on to cut links without privileges (journal/transport.md). Messages to the
     /// node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
     #[doc(hidden)]
@@ -41,6 +44,7 @@ impl NodeOptions {
             credentials: None,
             http_router: None,
             io_thread_count: None,
+            relay_threshold: DEFAULT_RELAY_THRESHOLD,
             blocked_peers_file: None,
         }
     }

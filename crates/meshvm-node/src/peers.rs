@@ -21,16 +21,17 @@ use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::quota::{OutboundLimits, OutboundQuota};
+use crate::relay::{PeerFrame, RelayRouter};
 
 pub(crate) const LANE_COUNT: usize = 2;
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
 const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A connection is closed after it has been unused for one to two of these intervals.
-const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+const IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 struct Batch {
-    messages: Vec<PeerMessage>,
+    messages: Vec<PeerFrame>,
     reserved_bytes: usize,
 }
 
@@ -57,6 +58,8 @@ pub(crate) struct PeerLinks {
     lane_limits: [Arc<OutboundLimits>; LANE_COUNT],
     links: FxHashMap<(NodeId, u8), Link>,
     pending_links: Vec<(NodeId, u8)>,
+    /// `None` in a cluster that is small enough for direct connections.
+    router: Option<RelayRouter>,
 }
 
 impl PeerLinks {
@@ -73,28 +76,60 @@ impl PeerLinks {
         // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
         let budget_bytes = options.config.memory_budget_bytes;
         let lane_limits = [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4));
-        Self { context: Arc::new(context), lane_limits, links: FxHashMap::default(), pending_links: Vec::new() }
+        let node_count = options.map.members.len();
+        let router = (node_count > options.relay_threshold)
+            .then(|| RelayRouter::new(options.node, node_count as u32, std::time::Instant::now()));
+        Self { context: Arc::new(context), lane_limits, links: FxHashMap::default(), pending_links: Vec::new(), router }
+    }
+
+    /// Returns the message in `frame` and its source, if it is for this node. The next `send` passes on the rest.
+    pub(crate) fn receive(&mut self, sender: NodeId, frame: PeerFrame) -> Option<(NodeId, PeerMessage)> {
+        if let Some(router) = self.router.as_mut().filter(|_| get_lane(&frame) == Lane::Transfer) {
+            router.record_frame(sender, std::time::Instant::now());
+        }
+        match frame {
+            PeerFrame::Message(message) => return Some((sender, message)),
+            PeerFrame::Forwarded { source, message } => return Some((source, message)),
+            PeerFrame::Forward { destination, message } => {
+                self.context.metrics.messages_relayed.add(1);
+                self.enqueue(destination, PeerFrame::Forwarded { source: sender, message });
+            }
+            PeerFrame::Ping => self.enqueue(sender, PeerFrame::Pong),
+            PeerFrame::Pong => {}
+        }
+        None
+    }
+
+    fn enqueue(&mut self, peer: NodeId, frame: PeerFrame) {
+        let lane = match get_lane(&frame) {
+            Lane::Consensus => 0,
+            Lane::Transfer => 1,
+        };
+        let limits = &self.lane_limits[usize::from(lane)];
+        let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane, limits));
+        let bytes = frame.message().map_or(0, PeerMessage::estimate_bytes) + size_of::<PeerFrame>();
+        if !link.quota.try_reserve(bytes) {
+            return self.context.metrics.messages_dropped.add(1);
+        }
+        if link.pending.messages.is_empty() {
+            self.pending_links.push((peer, lane));
+        }
+        link.pending.messages.push(frame);
+        link.pending.reserved_bytes += bytes;
     }
 
     /// Queues one batch per link.
     pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>) {
-        for (peer, message) in messages {
-            let lane = match message.lane() {
-                Lane::Consensus => 0,
-                Lane::Transfer => 1,
-            };
-            let limits = &self.lane_limits[usize::from(lane)];
-            let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane, limits));
-            let bytes = message.estimate_bytes() + size_of::<PeerMessage>();
-            if !link.quota.try_reserve(bytes) {
-                self.context.metrics.messages_dropped.add(1);
-                continue;
+        let now = std::time::Instant::now();
+        for (destination, message) in messages {
+            let router = self.router.as_mut().filter(|_| message.lane() == Lane::Transfer);
+            match router.and_then(|router| router.choose_relay(destination, message.estimate_bytes(), now)) {
+                Some(relay) => self.enqueue(relay, PeerFrame::Forward { destination, message }),
+                None => self.enqueue(destination, PeerFrame::Message(message)),
             }
-            if link.pending.messages.is_empty() {
-                self.pending_links.push((peer, lane));
-            }
-            link.pending.messages.push(message);
-            link.pending.reserved_bytes += bytes;
+        }
+        while let Some(relay) = self.router.as_mut().and_then(|router| router.due_pings.pop()) {
+            self.enqueue(relay, PeerFrame::Ping);
         }
         self.pending_links.sort_by_key(|&(_, lane)| lane);
         for key in self.pending_links.drain(..) {
@@ -103,6 +138,10 @@ impl PeerLinks {
             let _ = link.batches.send(mem::take(&mut link.pending));
         }
     }
+}
+
+fn get_lane(frame: &PeerFrame) -> Lane {
+    frame.message().map_or(Lane::Transfer, PeerMessage::lane)
 }
 
 fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8, limits: &Arc<OutboundLimits>) -> Link {
@@ -199,12 +238,15 @@ impl LinkTask {
         if self.batches.is_empty() { writer.flush().await } else { Ok(()) }
     }
 
-    async fn write_messages(&self, writer: &mut FrameWriter, messages: Vec<PeerMessage>) -> Result<(), TransportError> {
+    async fn write_messages(&self, writer: &mut FrameWriter, messages: Vec<PeerFrame>) -> Result<(), TransportError> {
         let (message_count, mut byte_count) = (messages.len(), 0);
         for message in messages {
             match writer.push(&message) {
                 Ok(length) => byte_count += length,
-                Err(error) => tracing::error!("cannot send {} to node {}: {error}", message.kind(), self.peer),
+                Err(error) => {
+                    let kind = message.message().map_or("ping", PeerMessage::kind);
+                    tracing::error!("cannot send {kind} to node {}: {error}", self.peer);
+                }
             }
             if writer.is_full() {
                 writer.flush().await?;

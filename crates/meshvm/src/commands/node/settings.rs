@@ -33,6 +33,9 @@ pub(super) struct Settings {
     /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
     #[arg(long = "io-threads", value_name = "N")]
     pub(super) io_thread_count: Option<u8>,
+    /// In a cluster of more nodes than this, nodes that exchange few messages use a relay [default: 512]
+    #[arg(long, value_name = "NODES")]
+    pub(super) relay_threshold: Option<usize>,
     #[arg(skip)]
     pub(super) credentials_directory: Option<PathBuf>,
 }
@@ -68,6 +71,7 @@ impl Settings {
 
     pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {
         options.listen_address = self.listen.clone();
+        options.relay_threshold = self.relay_threshold.unwrap_or(options.relay_threshold);
         options.io_thread_count = self.io_thread_count.map(usize::from);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
