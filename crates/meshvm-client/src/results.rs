@@ -11,7 +11,7 @@ use crate::{Client, ClientError, Result};
 
 /// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
 const POLL_COST: Duration = Duration::from_micros(100);
-const POLL_DELAY_MAX: Duration = Duration::from_millis(500);
+const POLL_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A shard is polled at full speed when the job has fewer unfinished programs than this per poll in a round.
 const RESULTS_PER_POLL: u64 = 4;
 
@@ -138,7 +138,7 @@ pub(crate) fn write_document(document: &[u8], output: &mut Vec<u8>) -> Result<()
 }
 
 impl Client {
-    /// Returns the results of `job` on `shard` from `first_index`; empty if none arrives within 250 ms.
+    /// Returns the results of `job` on `shard` from `first_index`; empty if none arrives within the poll timeout.
     pub async fn read_results(&self, shard: ShardId, job: JobNumber, first_index: u64) -> Result<Vec<ProgramResult>> {
         match self.send_request(shard, ShardRequest::ReadResults { job, first_index }).await? {
             Response::Results(results) => Ok(results),

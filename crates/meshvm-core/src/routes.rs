@@ -21,6 +21,8 @@ const LATENCY_MAX: Duration = Duration::from_secs(3);
 const LATENCY_SMOOTHING_DIVISOR: u32 = 64;
 /// The queries of one watch. A sender that still needs the shard then starts a new watch with its next retry.
 const QUERY_COUNT_MAX: u32 = 12;
+/// The queries of all watches per third of the timeout. Many silent shards mean overload, which queries would add to.
+const ROUND_QUERY_COUNT_MAX: usize = 6;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
@@ -46,6 +48,8 @@ pub(crate) struct Routes {
     changed: Vec<ShardId>,
     /// A moving average of the time from an offer to its acknowledgement.
     hop_latency: Duration,
+    round_end: Timestamp,
+    round_query_count: usize,
 }
 
 impl Routes {
@@ -109,23 +113,30 @@ impl Routes {
 
     /// Returns the watched shards whose replicas should be asked for the leader now.
     pub(crate) fn poll_watches(&mut self, map: &ClusterMap, now: Timestamp) -> Vec<ShardId> {
-        let mut silent_shards = Vec::new();
+        let interval = self.get_timeout() / 3;
+        if now >= self.round_end {
+            (self.round_end, self.round_query_count) = (now + interval, 0);
+        }
+        let mut due_watches = Vec::new();
         let mut watches = mem::take(&mut self.watches);
         watches.retain(|&shard, watch| {
             let route = self.get(shard, map);
             let has_answered = self.last_heard.get(&route.leader).is_some_and(|&heard| heard > watch.started);
-            if (has_answered && !route.is_refuted) || watch.query_count == QUERY_COUNT_MAX {
-                return false;
+            let is_needed = (!has_answered || route.is_refuted) && watch.query_count < QUERY_COUNT_MAX;
+            if is_needed && now >= watch.next_query {
+                due_watches.push((watch.next_query, shard));
             }
-            if now >= watch.next_query {
-                watch.next_query = now + self.get_timeout() / 3;
-                watch.query_count += 1;
-                silent_shards.push(shard);
-            }
-            true
+            is_needed
         });
+        due_watches.sort_unstable();
+        due_watches.truncate(ROUND_QUERY_COUNT_MAX - self.round_query_count);
+        self.round_query_count += due_watches.len();
+        for (_, shard) in &due_watches {
+            let watch = watches.get_mut(shard).expect("due watches are retained");
+            (watch.next_query, watch.query_count) = (now + interval, watch.query_count + 1);
+        }
         self.watches = watches;
-        silent_shards
+        due_watches.into_iter().map(|(_, shard)| shard).collect()
     }
 
     pub(crate) fn take_changed(&mut self) -> Vec<ShardId> {

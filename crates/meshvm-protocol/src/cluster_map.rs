@@ -1,6 +1,7 @@
 //! Membership, the placement of shards on nodes, and the mapping of partitions and programs to shards.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -66,6 +67,12 @@ impl ClusterMap {
 
     pub fn data_shard_count(&self) -> u32 {
         self.replicas.len().saturating_sub(1) as u32
+    }
+
+    /// How long a leader holds a `ReadResults` request. A client has one waiting at every shard, so this keeps its
+    /// empty polls below 4,000 per second up to 20,000 shards.
+    pub fn get_result_poll_timeout(&self) -> Duration {
+        (Duration::from_micros(250) * self.data_shard_count()).clamp(Duration::from_millis(250), Duration::from_secs(5))
     }
 
     pub fn data_shards(&self) -> impl Iterator<Item = ShardId> + use<> {

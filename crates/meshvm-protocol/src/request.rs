@@ -42,7 +42,7 @@ pub enum ShardRequest {
     /// If any program conflicts, none is launched.
     Launch { job: JobNumber, definition: JobDefinition, launches: Vec<Launch> },
     /// Returns `Results` from `first_index` of this shard's append-only result list. If there is none yet, the
-    /// answer waits up to 250 ms and may be empty.
+    /// answer waits up to `ClusterMap::get_result_poll_timeout` and may be empty.
     ReadResults { job: JobNumber, first_index: u64 },
     /// Returns `JobProgress`, confirmed by a quorum.
     GetJobProgress { job: JobNumber },

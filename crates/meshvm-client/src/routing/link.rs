@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use meshvm_protocol::{ClusterId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials, TransportError};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The minimum time between two probes of a node, however many requests wait for one.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -16,12 +16,25 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Concurrent requests share one connection attempt and its outcome.
 type PendingConnection = Shared<BoxFuture<'static, Result<Connection, TransportError>>>;
 
+/// Spaces the probes of all links of a client. When the client itself is slow, every node seems silent, and probing
+/// thousands of them at once would keep it slow.
+#[derive(Default)]
+pub(super) struct ProbePacer(tokio::sync::Mutex<()>);
+
+impl ProbePacer {
+    async fn wait_for_turn(&self) {
+        let _turn = self.0.lock().await;
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
 pub(super) struct Link {
     address: String,
     /// Once it is known, a node of another cluster that has taken `address` refuses the connection.
     cluster_id: Option<ClusterId>,
     credentials: Option<Credentials>,
     connection: Mutex<Option<PendingConnection>>,
+    last_response_at: Mutex<Instant>,
     last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
 }
 
@@ -33,6 +46,7 @@ impl Link {
             cluster_id,
             credentials: credentials.clone(),
             connection,
+            last_response_at: Mutex::new(Instant::now()),
             last_probe,
         }
     }
@@ -40,7 +54,17 @@ impl Link {
     /// Waits for the response without a timeout. The error describes why the connection failed.
     pub(super) async fn send(&self, request: &Request) -> Result<Response, String> {
         let connection = self.get_connection().await.map_err(|error| error.to_string())?;
-        connection.call(request.clone()).await.map_err(|error| error.to_string())
+        let response = connection.call(request.clone()).await.map_err(|error| error.to_string())?;
+        *self.last_response_at.lock().unwrap() = Instant::now();
+        Ok(response)
+    }
+
+    /// Returns once the node has answered no request for `duration`.
+    pub(super) async fn wait_for_silence(&self, duration: Duration) {
+        let get_deadline = || *self.last_response_at.lock().unwrap() + duration;
+        while get_deadline() > Instant::now() {
+            sleep_until(get_deadline()).await;
+        }
     }
 
     pub(super) async fn send_within(&self, request: &Request, time_limit: Duration) -> Result<Response, String> {
@@ -49,13 +73,14 @@ impl Link {
     }
 
     /// Returns a recent status of the node, or `None` if it does not answer.
-    pub(super) async fn probe_status(&self) -> Option<Arc<NodeStatus>> {
+    pub(super) async fn probe_status(&self, pacer: &ProbePacer) -> Option<Arc<NodeStatus>> {
         let mut last_probe = self.last_probe.lock().await;
         if let Some((answered_at, status)) = &*last_probe
             && answered_at.elapsed() < PROBE_INTERVAL
         {
             return status.clone();
         }
+        pacer.wait_for_turn().await;
         let status = match self.send_within(&Request::GetNodeStatus, PROBE_TIMEOUT).await {
             Ok(Response::NodeStatus(status)) => Some(Arc::new(status)),
             _ => None,

@@ -17,13 +17,13 @@ use meshvm_transport::Credentials;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::discovery::discover_cluster;
-use self::link::{Link, PROBE_INTERVAL};
+use self::link::{Link, PROBE_INTERVAL, ProbePacer};
 use crate::{ClientError, Result};
 
 /// How long a request is outstanding before the other replicas are asked whether they lead.
 const PROBE_DELAY: Duration = Duration::from_millis(150);
-/// The same for `ReadResults`, which a healthy leader holds for up to 250 ms.
-const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(350);
+/// The same for `ReadResults`, after the time for which a healthy leader holds it.
+const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// How often a node with an outstanding request is probed, which exposes a connection lost in a reboot.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the first attempt waits for a leader that has no successor. Doubles with each expiry.
@@ -70,6 +70,7 @@ struct Shared {
     /// Indexed by shard id.
     routes: Vec<Route>,
     options: ClientOptions,
+    probe_pacer: ProbePacer,
     last_warning_at: Mutex<Option<Instant>>,
 }
 
@@ -119,6 +120,7 @@ impl Client {
             routes: map.all_shards().map(|_| Route::default()).collect(),
             map,
             options,
+            probe_pacer: ProbePacer::default(),
             last_warning_at: Mutex::default(),
         })))
     }
@@ -204,16 +206,29 @@ impl Client {
     /// Waits for the response of `node`, however slow, unless another replica takes over the shard.
     async fn attempt_request(&self, shard: ShardId, node: NodeId, request: &Request) -> Result<Response, Retry> {
         let is_long_poll = matches!(request, Request::Shard(_, ShardRequest::ReadResults { .. }));
-        let successor = async {
-            sleep(if is_long_poll { LONG_POLL_PROBE_DELAY } else { PROBE_DELAY }).await;
-            let others = self.map().get_replicas(shard).iter().filter(|&&replica| replica != node);
-            select_all(others.map(|&replica| Box::pin(self.wait_until_leader(shard, replica)))).await.0
-        };
+        let delay =
+            if is_long_poll { self.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
         let link = self.get_link(shard, node);
+        // A node that answers other requests would also answer this one if it no longer led the shard.
+        let wait_until_leader = |replica| async move {
+            loop {
+                link.wait_for_silence(PROBE_DELAY).await;
+                if self.probe_leadership(shard, replica).await {
+                    return replica;
+                }
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        let successor = async {
+            sleep(delay).await;
+            let others = self.map().get_replicas(shard).iter().filter(|&&replica| replica != node);
+            select_all(others.map(|&replica| Box::pin(wait_until_leader(replica)))).await.0
+        };
         let keepalive = async {
             loop {
-                sleep(KEEPALIVE_INTERVAL).await;
-                link.probe_status().await;
+                sleep(KEEPALIVE_INTERVAL.max(delay)).await;
+                link.wait_for_silence(KEEPALIVE_INTERVAL).await;
+                link.probe_status(&self.0.probe_pacer).await;
             }
         };
         let response = tokio::select! {
@@ -237,18 +252,15 @@ impl Client {
         }
     }
 
-    /// Returns `node` once it reports that it leads `shard` in the latest known epoch.
-    async fn wait_until_leader(&self, shard: ShardId, node: NodeId) -> NodeId {
-        loop {
-            let status = self.0.nodes[&node].control.probe_status().await;
-            if let Some(replica) = status.iter().flat_map(|status| &status.replicas).find(|r| r.shard == shard) {
+    /// Returns whether `node` reports that it leads `shard` in the latest known epoch.
+    async fn probe_leadership(&self, shard: ShardId, node: NodeId) -> bool {
+        let status = self.0.nodes[&node].control.probe_status(&self.0.probe_pacer).await;
+        status.iter().flat_map(|status| &status.replicas).find(|replica| replica.shard == shard).is_some_and(
+            |replica| {
                 let known_epoch = self.0.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
-                if replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch {
-                    return node;
-                }
-            }
-            sleep(PROBE_INTERVAL).await;
-        }
+                replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch
+            },
+        )
     }
 
     fn get_link(&self, shard: ShardId, node: NodeId) -> &Link {

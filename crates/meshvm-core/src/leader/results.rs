@@ -4,7 +4,6 @@
 //! memory, because results stay in the table until it asks.
 
 use std::ops::ControlFlow;
-use std::time::Duration;
 
 use meshvm_protocol::{BATCH_BYTES, JobNumber, ProgramResult, RequestError, Response};
 
@@ -14,8 +13,6 @@ use crate::io::{RequestId, Timestamp};
 use crate::state::Shard;
 use crate::stop::strip_trace;
 use crate::store::{UnpackedCommands, keys};
-
-const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
 struct Reader {
     request: RequestId,
@@ -40,7 +37,8 @@ impl ResultReaders {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        let reader = Reader { request, job, first_index, deadline: context.now + POLL_TIMEOUT };
+        let reader =
+            Reader { request, job, first_index, deadline: context.now + context.map.get_result_poll_timeout() };
         if reader.is_due(shard, context.now) {
             return reader.answer(shard, context);
         }
