@@ -2,9 +2,10 @@
 
 mod support;
 
+use meshvm_harness::ClusterOptions;
 use serde_json::Value;
 
-use self::support::Sandbox;
+use self::support::{Sandbox, TestCluster};
 
 fn run_case(sandbox: &Sandbox, case: &str, program_count: u64, options: &str) -> Value {
     let arguments = format!("bench {case} --json --seed 3 --programs {program_count} {options}");
@@ -65,4 +66,22 @@ fn sustained_cases_give_right_answers_under_their_faults() {
     assert_eq!(get_details("sustained")["windows"].as_array().unwrap().len(), 10);
     assert_eq!(get_details("pauses")["pause_count"], 1);
     assert_eq!(get_details("failover")["faults"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn relayed_messages_give_right_answers_also_while_relays_are_paused() {
+    for case in ["main", "pauses"] {
+        let report = run_case(&Sandbox::new(), case, 100, "--nodes 7 --duration 2 -- --relay-threshold 3");
+        assert!(report["counters"]["messages_relayed"].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
+fn remote_runs_share_a_cluster_and_check_only_their_own_records() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    let options = format!("--remote --manifests 400 --address {}", cluster.cluster.format_address_option());
+    let reports = [(); 2].map(|()| run_case(&cluster.sandbox, "main", 30, &options));
+    let record_count: u64 = reports.iter().map(|report| report["verdict"]["record_count"].as_u64().unwrap()).sum();
+    assert_eq!(cluster.run_client(&["export"]).assert_success().stdout.lines().count() as u64, record_count);
+    cluster.run_client(&["bench", "failover", "--remote"]).assert_error("a case that is one job");
 }

@@ -6,11 +6,11 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshvm_harness::LocalCluster;
 use meshvm_protocol::{NodeId, NodeStatus};
 use serde::Serialize;
 
 use super::client_process::read_kernel_kibibytes;
+use super::target::Target;
 
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// Keeps the sampling of a large cluster below 400 queries per second.
@@ -83,7 +83,7 @@ impl NodeTotals {
 }
 
 pub(super) struct Meter<'a> {
-    cluster: &'a LocalCluster,
+    cluster: &'a dyn Target,
     start: Instant,
     usage: Mutex<NodeUsage>,
 }
@@ -117,12 +117,9 @@ impl Meter<'_> {
 }
 
 /// Samples the nodes while `work` runs.
-pub(super) fn measure_nodes<T>(
-    cluster: &LocalCluster,
-    work: impl FnOnce(&Meter) -> Result<T>,
-) -> Result<(T, NodeUsage)> {
+pub(super) fn measure_nodes<T>(cluster: &dyn Target, work: impl FnOnce(&Meter) -> Result<T>) -> Result<(T, NodeUsage)> {
     let read_device_bytes = || read_kernel_kibibytes("/proc/vmstat", "pgpgout");
-    let interval = SAMPLE_INTERVAL_MIN.max(SAMPLE_INTERVAL_PER_NODE * cluster.nodes().len() as u32);
+    let interval = SAMPLE_INTERVAL_MIN.max(SAMPLE_INTERVAL_PER_NODE * cluster.map().members.len() as u32);
     let meter = &Meter { cluster, start: Instant::now(), usage: Mutex::default() };
     meter.take_sample(BOUNDARY_SAMPLE_TIMEOUT);
     let start_device_bytes = read_device_bytes();

@@ -5,8 +5,10 @@ mod checker;
 mod client_process;
 mod load;
 mod meter;
+mod remote;
 mod report;
 mod session;
+mod target;
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
@@ -52,6 +54,18 @@ pub(crate) struct Settings {
     /// Append the nodes' logs to files in DIR, which are kept
     #[arg(long, value_name = "DIR")]
     pub(crate) log_directory: Option<PathBuf>,
+    /// The number of partitions, each with 16 or 256 records [default: by case, mostly 2 per program]
+    #[arg(long = "manifests", value_name = "N")]
+    pub(crate) manifest_count: Option<usize>,
+    /// The skew of the partitions; 0 is uniform [default: by case, mostly 0.8]
+    #[arg(long, value_name = "EXPONENT")]
+    pub(crate) zipf_exponent: Option<f64>,
+    /// Use the running cluster at --address instead of a temporary one; the generated records stay in it
+    #[arg(long = "remote", conflicts_with_all = ["node_count", "shard_count", "data_directory", "log_directory", "tls", "node_arguments"])]
+    pub(crate) is_remote: bool,
+    /// Start the job at this Unix time, to load a cluster from several machines at once
+    #[arg(long = "start-at", value_name = "SECONDS", requires = "is_remote")]
+    pub(crate) start_time: Option<u32>,
     /// Encrypt all connections
     #[arg(long)]
     pub(crate) tls: bool,

@@ -1,4 +1,4 @@
-//! A temporary cluster that holds a generated dataset.
+//! A cluster that holds a generated dataset.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,12 +15,13 @@ use super::Settings;
 use super::client_process::{ClientUsage, run_client};
 use super::meter::{Meter, NodeUsage, measure_nodes};
 use super::report::{Figures, Report, WorkSummary};
+use super::target::Target;
 
 const DATASET_OPTIONS_FILE: &str = "options.json";
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) struct Session {
-    pub(super) cluster: LocalCluster,
+pub(super) struct Session<Cluster = LocalCluster> {
+    pub(super) cluster: Cluster,
     pub(super) scope: TemporaryScope,
     pub(super) dataset: Dataset,
     pub(super) program_path: PathBuf,
@@ -35,30 +36,20 @@ pub(super) struct Session {
 impl Session {
     /// Generates the data and starts an empty cluster.
     pub(super) fn start(settings: &Settings, options: &DatasetOptions, shape: Option<Shape>) -> Result<Self> {
-        let scope = TemporaryScope::new_in(&settings.get_work_directory())?;
-        let machine = Machine::measure(scope.directory())?;
-        if machine.is_disk_in_memory {
-            eprintln!("warning: {} is a tmpfs, so no figure includes a disk write", scope.directory().display());
-        }
-        let (dataset, seed) =
-            prepare_dataset(options, settings.data_directory.as_deref().unwrap_or(scope.directory()))?;
-        let program_path = scope.directory().join("program.py");
-        fs_err::write(&program_path, shape.map_or(RECONCILE_SOURCE, Shape::source))?;
-
-        let node_count = settings.node_count.unwrap_or(choose_node_count(&machine));
-        let credentials = settings.tls.then(|| scope.directory().join("credentials"));
-        credentials.iter().try_for_each(|directory| meshvm_transport::create_credentials(directory, &[]))?;
-        let options = ClusterOptions {
-            node_count,
-            shard_count: settings.shard_count,
-            credentials,
-            log_directory: settings.log_directory.clone(),
-            node_arguments: settings.node_arguments.clone(),
-        };
-        eprintln!("starting {node_count} nodes in {}", scope.directory().display());
-        let cluster = LocalCluster::start_temporary(&std::env::current_exe()?, &scope, options)?;
-        let (settings, import_duration) = (settings.clone(), Duration::ZERO);
-        let session = Self { cluster, scope, dataset, program_path, settings, seed, shape, machine, import_duration };
+        let session = Self::prepare(settings, options, shape, |scope, machine| {
+            let node_count = settings.node_count.unwrap_or(choose_node_count(machine));
+            let credentials = settings.tls.then(|| scope.directory().join("credentials"));
+            credentials.iter().try_for_each(|directory| meshvm_transport::create_credentials(directory, &[]))?;
+            let options = ClusterOptions {
+                node_count,
+                shard_count: settings.shard_count,
+                credentials,
+                log_directory: settings.log_directory.clone(),
+                node_arguments: settings.node_arguments.clone(),
+            };
+            eprintln!("starting {node_count} nodes in {}", scope.directory().display());
+            LocalCluster::start_temporary(&std::env::current_exe()?, scope, options)
+        })?;
         session.wait_for_preferred_leaders();
         Ok(session)
     }
@@ -70,6 +61,46 @@ impl Session {
         Ok(session)
     }
 
+    /// Returns the leader of the data shard that has applied the most stops, and its shard.
+    pub(super) fn find_hottest_leader(&self) -> Result<(NodeId, ShardId)> {
+        let shards = self.cluster.get_health().shards.into_iter().filter(|shard| shard.id != ShardId::METADATA);
+        let hottest = shards.filter_map(|shard| Some((shard.stop_count, shard.leader?, shard.id))).max();
+        hottest.map(|(_, leader, shard)| (leader, shard)).context("no data shard has a leader")
+    }
+
+    /// Nodes that start late take over their shards a moment after the cluster is healthy.
+    fn wait_for_preferred_leaders(&self) {
+        let is_balanced =
+            || Ok(self.cluster.get_health().shards.iter().all(|shard| shard.leader == Some(shard.replicas[0])));
+        if let Err(error) = wait_until("every shard has its preferred leader", BALANCE_TIMEOUT, is_balanced) {
+            eprintln!("warning: {error}");
+        }
+    }
+}
+
+impl<Cluster: Target> Session<Cluster> {
+    /// Generates the data, and then calls `open_cluster`.
+    pub(super) fn prepare(
+        settings: &Settings,
+        options: &DatasetOptions,
+        shape: Option<Shape>,
+        open_cluster: impl FnOnce(&TemporaryScope, &Machine) -> Result<Cluster>,
+    ) -> Result<Self> {
+        let scope = TemporaryScope::new_in(&settings.get_work_directory())?;
+        let machine = Machine::measure(scope.directory())?;
+        if machine.is_disk_in_memory {
+            eprintln!("warning: {} is a tmpfs, so no figure includes a disk write", scope.directory().display());
+        }
+        let (dataset, seed) =
+            prepare_dataset(options, settings.data_directory.as_deref().unwrap_or(scope.directory()))?;
+        let program_path = scope.directory().join("program.py");
+        fs_err::write(&program_path, shape.map_or(RECONCILE_SOURCE, Shape::source))?;
+
+        let cluster = open_cluster(&scope, &machine)?;
+        let (settings, import_duration) = (settings.clone(), Duration::ZERO);
+        Ok(Self { cluster, scope, dataset, program_path, settings, seed, shape, machine, import_duration })
+    }
+
     pub(super) fn import_records(&mut self) -> Result<()> {
         eprintln!("importing the records");
         self.import_duration = self.import_file(&self.dataset.records_path)?;
@@ -77,7 +108,7 @@ impl Session {
     }
 
     pub(super) fn import_file(&self, path: &Path) -> Result<Duration> {
-        Ok(self.run_command(self.cluster.build_client_command().arg("import").arg(path))?.wall_time)
+        Ok(self.run_command(self.cluster.build_client_command()?.arg("import").arg(path))?.wall_time)
     }
 
     pub(super) fn get_results_path(&self) -> PathBuf {
@@ -91,7 +122,7 @@ impl Session {
         accompany: impl FnOnce(&Meter, &(dyn Fn() -> bool + Sync)) -> Result<T>,
     ) -> Result<(Figures, NodeUsage, T)> {
         eprintln!("running the job");
-        let mut command = self.cluster.build_client_command();
+        let mut command = self.cluster.build_client_command()?;
         command.args(["run", "--json"]).arg(&self.program_path).arg("--inputs").arg(&self.dataset.inputs_path);
         command.arg("--output").arg(self.get_results_path());
         command.arg("--placement").arg(serde_json::json!(self.settings.placement).as_str().unwrap_or_default());
@@ -124,18 +155,19 @@ impl Session {
     ) -> Result<Report> {
         eprintln!("exporting the records and checking every answer");
         let export_path = self.scope.directory().join("final_records.jsonl");
-        let export =
-            self.run_command(self.cluster.build_client_command().args(["export", "--output"]).arg(&export_path))?;
+        let export_start = Instant::now();
+        let export = self.cluster.export_dataset(&export_path, &self.scope);
+        self.cluster.check_processes().and(export)?;
         Ok(Report {
             case: None,
             seed: self.seed,
             core_count: self.machine.core_count,
-            node_count: self.cluster.nodes().len(),
+            node_count: self.cluster.map().members.len(),
             shard_count: self.cluster.map().data_shard_count(),
             tls: self.settings.tls,
             placement: self.settings.placement,
             import_seconds: self.import_duration.as_secs_f64(),
-            export_seconds: export.wall_time.as_secs_f64(),
+            export_seconds: export_start.elapsed().as_secs_f64(),
             figures,
             details: Default::default(),
             verdict: verify(&export_path)?,
@@ -143,27 +175,11 @@ impl Session {
         })
     }
 
-    /// Returns the leader of the data shard that has applied the most stops, and its shard.
-    pub(super) fn find_hottest_leader(&self) -> Result<(NodeId, ShardId)> {
-        let shards = self.cluster.get_health().shards.into_iter().filter(|shard| shard.id != ShardId::METADATA);
-        let hottest = shards.filter_map(|shard| Some((shard.stop_count, shard.leader?, shard.id))).max();
-        hottest.map(|(_, leader, shard)| (leader, shard)).context("no data shard has a leader")
-    }
-
     fn run_command(&self, command: &mut Command) -> Result<ClientUsage> {
         let usage = run_client(&self.scope, command);
         // A node's crash explains a client's error, and must not go unnoticed without one.
         self.cluster.check_processes()?;
         usage
-    }
-
-    /// Nodes that start late take over their shards a moment after the cluster is healthy.
-    fn wait_for_preferred_leaders(&self) {
-        let is_balanced =
-            || Ok(self.cluster.get_health().shards.iter().all(|shard| shard.leader == Some(shard.replicas[0])));
-        if let Err(error) = wait_until("every shard has its preferred leader", BALANCE_TIMEOUT, is_balanced) {
-            eprintln!("warning: {error}");
-        }
     }
 }
 

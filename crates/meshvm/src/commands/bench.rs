@@ -15,6 +15,7 @@ Examples:
   meshvm bench hot --programs 5000 --nodes 4 --seed 7 --json
   meshvm bench sustained --duration 120
   meshvm bench memory -- --memory-budget 256MiB
+  meshvm bench main --remote --address a:7400 --credentials ./credentials
 
 Exit status: 0 if every answer was right, 1 if one was wrong, 2 for any other error.";
 
@@ -29,7 +30,8 @@ pub(crate) struct Arguments {
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     meshvm_harness::clean_up_on_signal()?;
-    let report = arguments.case.run(&arguments.settings)?;
+    let Arguments { case, settings } = arguments;
+    let report = if settings.is_remote { case.run_remotely(&settings, options) } else { case.run(&settings) }?;
     options.print_report(&report)?;
     Ok(exit_code::from_success(report.is_correct()))
 }

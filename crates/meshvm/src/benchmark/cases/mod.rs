@@ -7,15 +7,17 @@ mod lone;
 mod memory;
 mod sustained;
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use meshvm_harness::workload::{DatasetOptions, Shape};
 use serde::Serialize;
 
+use super::remote::RemoteCluster;
 use super::session::Session;
 use super::{Report, Settings};
+use crate::options::GlobalOptions;
 
 const INVOICE_LINE_BYTES: usize = 32;
 /// Skewed enough that every parcel leads to the same manifest.
@@ -61,6 +63,26 @@ pub(crate) enum Case {
 }
 
 impl Case {
+    /// Runs the case on the cluster that `global_options` name.
+    pub(crate) fn run_remotely(self, settings: &Settings, global_options: &GlobalOptions) -> Result<Report> {
+        let is_single_job = matches!(self, Self::Main | Self::Scan | Self::Hot | Self::LargeState);
+        ensure!(is_single_job || self.get_shape().is_some(), "--remote needs a case that is one job, such as main");
+        let cluster = RemoteCluster::connect(global_options)?;
+        let options =
+            DatasetOptions { partition_prefix: cluster.partition_prefix.clone(), ..self.choose_dataset(settings) };
+        let settings = Settings { tls: global_options.credentials.is_some(), ..settings.clone() };
+        let mut session = Session::prepare(&settings, &options, self.get_shape(), |_, _| Ok(cluster))?;
+        session.import_records()?;
+        if let Some(seconds) = settings.start_time {
+            match (UNIX_EPOCH + Duration::from_secs(seconds.into())).duration_since(SystemTime::now()) {
+                Ok(delay) => std::thread::sleep(delay),
+                Err(error) => eprintln!("warning: the import ended {:.1?} after --start-at", error.duration()),
+            }
+        }
+        let (figures, ..) = session.measure_job(|_, _| Ok(()))?;
+        Ok(Report { case: Some(self), ..session.verify_job(figures)? })
+    }
+
     pub(crate) fn run(self, settings: &Settings) -> Result<Report> {
         let options = self.choose_dataset(settings);
         let report = match self {
@@ -101,7 +123,7 @@ impl Case {
         if self.get_shape().is_some_and(|shape| shape != Shape::PingPong) {
             options.invoice_bytes = INVOICE_LINE_BYTES..=INVOICE_LINE_BYTES;
         }
-        match self {
+        let options = match self {
             Self::Scan | Self::ReadMostly => {
                 DatasetOptions { manifest_count: program_count.div_ceil(2), parcels_per_manifest: 256, ..options }
             }
@@ -119,6 +141,11 @@ impl Case {
                 ..options
             },
             _ => options,
+        };
+        DatasetOptions {
+            manifest_count: settings.manifest_count.unwrap_or(options.manifest_count),
+            zipf_exponent: settings.zipf_exponent.unwrap_or(options.zipf_exponent),
+            ..options
         }
     }
 }
