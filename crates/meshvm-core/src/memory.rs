@@ -10,7 +10,7 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    fn new(limit: usize) -> Self {
+    pub(crate) fn new(limit: usize) -> Self {
         Self { used: Rc::default(), limit }
     }
 
@@ -88,6 +88,8 @@ pub(crate) struct Memory {
     pub blocked_states: Pool,
     /// New programs start only while the programs in motion take less than this.
     start_limit: usize,
+    /// The states of one job that may wait for congested or silent destinations before it starts no more programs.
+    pub job_delay_limit: usize,
     /// The size of the active memtables that triggers a checkpoint.
     pub memtable_limit: usize,
     /// The size of the active memtables, as of the last step.
@@ -117,7 +119,8 @@ impl Memory {
             launch_inputs: Pool::new(share(16)),
             locks: Pool::new(share(8)),
             blocked_states: Pool::new(share(32)),
-            start_limit: share(8),
+            start_limit: share(24),
+            job_delay_limit: share(128),
             memtable_limit: share(5),
             memtable_bytes: 0,
             link_count: 0,

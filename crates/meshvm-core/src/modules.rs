@@ -9,6 +9,7 @@ use meshvm_protocol::{Budget, JobDefinition, JobNumber};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
+use crate::memory::Pool;
 use crate::planner::Planner;
 
 const JOB_COUNT_MAX: usize = 1024;
@@ -26,6 +27,8 @@ pub(crate) struct LoadedJob {
 struct CachedJob {
     job: LoadedJob,
     planner: Planner,
+    /// The job's outbound states that wait for a congested or silent destination.
+    delayed_states: Pool,
     encoded_bytes: usize,
     last_use: u64,
 }
@@ -43,6 +46,10 @@ impl ModuleCache {
         self.use_count += 1;
         cached.last_use = self.use_count;
         Some(cached.job.clone())
+    }
+
+    pub(crate) fn get_delayed_states(&self, number: JobNumber) -> Option<&Pool> {
+        self.jobs.get(&number).map(|cached| &cached.delayed_states)
     }
 
     pub(crate) fn get_planner(&mut self, number: JobNumber) -> Option<&mut Planner> {
@@ -69,6 +76,7 @@ impl ModuleCache {
             CachedJob {
                 job: job.clone(),
                 planner: Planner::new(definition.placement),
+                delayed_states: Pool::new(0),
                 encoded_bytes,
                 last_use: self.use_count,
             },

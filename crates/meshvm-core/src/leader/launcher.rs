@@ -102,7 +102,13 @@ impl Launcher {
             self.last_job = job;
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
             let running_count = progress.launched_count - progress.finished_count() - backlog.count;
-            let has_room = context.memory.can_start_program() && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
+            // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
+            let is_delayed = context
+                .modules
+                .get_delayed_states(job)
+                .is_some_and(|pool| pool.used() >= context.memory.job_delay_limit);
+            let has_room =
+                !is_delayed && context.memory.can_start_program() && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
                 || running_count == 0
                 || shard.ledger.job_flags.is_cancelled(job)

@@ -48,9 +48,15 @@ impl Ghost {
     }
 }
 
+fn record_delay(transfer: &Transfer, context: &Context) -> Option<Reservation> {
+    Some(context.modules.get_delayed_states(transfer.program.job)?.reserve(transfer.state_bytes as usize))
+}
+
 struct Outbound {
     transfer: Transfer,
     ghost: Option<Ghost>,
+    /// Counts the transfer against its job once it is known to wait.
+    delay: Option<Reservation>,
     last_offer: Timestamp,
     /// 0 makes the probe due at once.
     probe_factor: u32,
@@ -74,8 +80,14 @@ impl Outbox {
         let mut unacknowledged = FxHashMap::default();
         for (&destination, queue) in &shard.ledger.outbox {
             for (&sequence, &transfer) in &queue.unacknowledged {
-                let outbound =
-                    Outbound { transfer, ghost: None, last_offer: context.now, probe_factor: 0, timed_since: None };
+                let outbound = Outbound {
+                    transfer,
+                    ghost: None,
+                    delay: None,
+                    last_offer: context.now,
+                    probe_factor: 0,
+                    timed_since: None,
+                };
                 unacknowledged.insert((destination, sequence), outbound);
             }
         }
@@ -125,6 +137,7 @@ impl Outbox {
             Outbound {
                 transfer,
                 ghost,
+                delay: if has_sent_state { None } else { record_delay(&transfer, context) },
                 last_offer: context.now,
                 probe_factor,
                 timed_since: has_sent_state.then_some(context.now),
@@ -137,7 +150,7 @@ impl Outbox {
         context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
         let (last_offer, probe_factor) = (context.now, FIRST_PROBE_FACTOR);
         self.unacknowledged
-            .insert(key, Outbound { transfer, ghost: None, last_offer, probe_factor, timed_since: None });
+            .insert(key, Outbound { transfer, ghost: None, delay: None, last_offer, probe_factor, timed_since: None });
     }
 
     /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
@@ -145,6 +158,7 @@ impl Outbox {
         let outbound = Outbound {
             transfer,
             ghost: None,
+            delay: None,
             last_offer: context.now,
             probe_factor: PROBE_FACTOR_MAX / 2,
             timed_since: None,
@@ -217,10 +231,11 @@ impl Outbox {
             }
             outbound.last_offer = context.now;
             outbound.probe_factor = (2 * outbound.probe_factor).clamp(FIRST_PROBE_FACTOR, PROBE_FACTOR_MAX);
-            // A slow destination must not keep new programs from starting.
+            // A slow destination must not keep other jobs from starting programs.
             if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {
                 outbound.ghost = Ghost::try_keep(ghost.state, true, context);
             }
+            outbound.delay = outbound.delay.take().or_else(|| record_delay(&outbound.transfer, context));
             overdue.push((key, outbound.transfer));
         }
         context.counters.tokens_probed += overdue.len() as u64;

@@ -20,8 +20,6 @@ use crate::token::{AttemptId, LinkLocation, Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
-/// Smaller batches wait while this many entries are uncommitted, so batches grow with the commit latency.
-const PIPELINE_DEPTH: usize = 2;
 
 /// A transfer that a command consumes, and the node that offered it.
 #[derive(Clone, Copy)]
@@ -133,9 +131,10 @@ impl Proposals {
         self.batches.back_mut().expect("a command was added")
     }
 
+    /// A small batch waits while an entry is uncommitted, so batches grow with the commit latency.
     pub(super) fn is_next_batch_due(&self) -> bool {
         let next = self.batches.get(self.proposed_count);
-        next.is_some_and(|batch| self.proposed_count < PIPELINE_DEPTH || batch.entry.len() >= BATCH_BYTES)
+        next.is_some_and(|batch| self.proposed_count == 0 || batch.entry.len() >= BATCH_BYTES)
     }
 
     /// Passes the next batch to `append`, which returns the index of its entry.

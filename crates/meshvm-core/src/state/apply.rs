@@ -3,7 +3,7 @@
 use meshvm_protocol::{JobNumber, ShardId, Status};
 
 use super::Shard;
-use super::command::{Command, Decision, EntryReader, LaunchRecord, Payload, StopRecord};
+use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, StopRecord};
 use crate::error::{FatalError, Result, decode_next};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
@@ -38,30 +38,36 @@ impl Shard {
         if data.is_empty() {
             return Ok(outcomes);
         }
-        let entry = EntryReader::new(data, position)?;
-        let mut commands = &entry.commands[..];
-        while !commands.is_empty() {
-            let command = decode_next(&mut commands)?;
-            outcomes.push(if entry.epoch == id.epoch { self.apply_command(command, &entry)? } else { Applied::Fenced });
+        for block in BlockReader::open_entry(data, position)? {
+            let block = block?;
+            let mut commands = &block.commands[..];
+            while !commands.is_empty() {
+                let command = decode_next(&mut commands)?;
+                outcomes.push(if block.epoch == id.epoch {
+                    self.apply_command(command, &block)?
+                } else {
+                    Applied::Fenced
+                });
+            }
         }
         Ok(outcomes)
     }
 
-    fn apply_command(&mut self, command: Command<'_>, entry: &EntryReader<'_>) -> Result<Applied> {
+    fn apply_command(&mut self, command: Command<'_>, block: &BlockReader<'_>) -> Result<Applied> {
         match command {
-            Command::Stop(stop) => return self.apply_stop(stop, entry),
+            Command::Stop(stop) => return self.apply_stop(stop, block),
             Command::Result { inbound, program, status, outcome } => {
                 if !self.consume_outcome(inbound, program) {
                     return Ok(Applied::Fenced);
                 }
-                self.store_result(program, status, entry.resolve_payload(outcome)?)?;
+                self.store_result(program, status, block.resolve_payload(outcome)?)?;
             }
             Command::Decide { inbound, decision, result, writes } => {
                 if !self.consume_outcome(inbound, decision.program) {
                     return Ok(Applied::Fenced);
                 }
                 self.table.apply_writes(writes)?;
-                return self.apply_decision(decision, result, entry);
+                return self.apply_decision(decision, result, block);
             }
             Command::Release { inbound, attempt, stop_indexes, writes } => {
                 if inbound.is_some_and(|inbound| !self.ledger.consume(inbound)) {
@@ -74,7 +80,7 @@ impl Shard {
             Command::Launch { job, is_atomic, launches, writes } => {
                 self.ledger.jobs.entry(job).or_default().is_atomic |= is_atomic == Some(true);
                 self.table.apply_writes(writes)?;
-                return self.apply_launches(job, launches, entry);
+                return self.apply_launches(job, launches, block);
             }
             Command::Write(writes) => self.table.apply_writes(writes)?,
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
@@ -85,7 +91,7 @@ impl Shard {
         Ok(Applied::Other)
     }
 
-    fn apply_stop(&mut self, stop: StopRecord<'_>, entry: &EntryReader<'_>) -> Result<Applied> {
+    fn apply_stop(&mut self, stop: StopRecord<'_>, block: &BlockReader<'_>) -> Result<Applied> {
         let program = stop.outbound.program;
         let has_custody = match stop.inbound {
             Some(inbound) => self.ledger.consume(inbound),
@@ -99,12 +105,12 @@ impl Shard {
 
         if let Some(footprint) = stop.footprint {
             let key = keys::footprint(stop.outbound.get_attempt_id(), stop.outbound.stop_index);
-            self.table.active.insert_new(key, entry.resolve_payload(footprint)?);
+            self.table.active.insert_new(key, block.resolve_payload(footprint)?);
             self.ledger.footprint_count += 1;
         }
 
         let link = LinkId { index: self.applied.index, home: program.home, serial: program.serial };
-        self.table.active.insert_new(keys::link(link), entry.resolve_payload(stop.link)?);
+        self.table.active.insert_new(keys::link(link), block.resolve_payload(stop.link)?);
         *self.ledger.link_counts.entry(program.home).or_default() += 1;
 
         let sequence =
@@ -128,11 +134,11 @@ impl Shard {
         &mut self,
         decision: Decision,
         result: Option<(Status, Payload<'_>)>,
-        entry: &EntryReader<'_>,
+        block: &BlockReader<'_>,
     ) -> Result<Applied> {
         let (program, transfer) = (decision.program, decision.to_transfer());
         if let Some((status, outcome)) = result {
-            self.store_result(program, status, entry.resolve_payload(outcome)?)?;
+            self.store_result(program, status, block.resolve_payload(outcome)?)?;
         } else {
             let home_job = self.ledger.jobs.entry(program.job).or_default();
             home_job.queued_serials.insert(program.serial..program.serial + 1);
@@ -162,7 +168,7 @@ impl Shard {
         &mut self,
         job: JobNumber,
         launches: Vec<LaunchRecord<'_>>,
-        entry: &EntryReader<'_>,
+        block: &BlockReader<'_>,
     ) -> Result<Applied> {
         let first_serial = self.ledger.next_serial;
         let home_job = self.ledger.jobs.entry(job).or_default();
@@ -170,7 +176,7 @@ impl Shard {
             let serial = self.ledger.next_serial;
             self.ledger.next_serial += 1;
             self.table.active.insert_new(keys::program_id(serial), launch.program_id.as_bytes().into());
-            self.table.active.insert_new(keys::launch_input(serial), entry.resolve_payload(launch.input)?);
+            self.table.active.insert_new(keys::launch_input(serial), block.resolve_payload(launch.input)?);
             home_job.queued_serials.insert(serial..serial + 1);
             home_job.progress.launched_count += 1;
             home_job.progress.queued_count += 1;

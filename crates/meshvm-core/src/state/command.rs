@@ -1,7 +1,7 @@
 //! Commands, and the format of the Raft entry that carries a batch of them.
 //!
-//! An entry is: the epoch in which the batch was built, the packed commands, then the attachments. Commands
-//! compress well together. Attachments are large, already packed, and stay addressable in the log.
+//! An entry is: the epoch in which the batch was built, packed blocks of commands, then the attachments. Commands
+//! compress well together, and a small block makes reading one link back cheap. Attachments are large, already packed, and stay addressable in the log.
 
 use std::num::NonZeroU32;
 
@@ -16,6 +16,8 @@ use crate::token::{AttemptId, ChainSize, ProgramKey, Transfer, TransferId, Trans
 
 /// From this length on, a payload is an attachment.
 const ATTACHMENT_BYTES_MIN: usize = 1024;
+/// The size at which a block of commands is packed.
+const BLOCK_BYTES: usize = 12 << 10;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Payload<'a> {
@@ -114,6 +116,10 @@ pub(crate) struct LaunchRecord<'a> {
 
 #[derive(Default)]
 pub(crate) struct EntryBuilder {
+    blocks: Vec<Bytes>,
+    /// The unpacked size of `blocks`.
+    block_bytes: usize,
+    /// The block that is being filled.
     commands: Vec<u8>,
     attachments: Vec<Bytes>,
     attachment_bytes: usize,
@@ -121,7 +127,7 @@ pub(crate) struct EntryBuilder {
 
 impl EntryBuilder {
     pub(crate) fn len(&self) -> usize {
-        self.commands.len() + self.attachment_bytes
+        self.block_bytes + self.commands.len() + self.attachment_bytes
     }
 
     /// Returns what a command of this entry uses to refer to `data`.
@@ -137,18 +143,32 @@ impl EntryBuilder {
 
     pub(crate) fn add_command(&mut self, command: &Command<'_>) {
         encode_into(command, &mut self.commands);
+        if self.commands.len() >= BLOCK_BYTES {
+            self.pack_block();
+        }
     }
 
-    pub(crate) fn build(self, epoch: Epoch) -> Vec<u8> {
-        let commands = pack_quickly(&self.commands);
-        let mut entry = Vec::with_capacity(2 * size_of::<u128>() + commands.len() + self.attachment_bytes);
-        encode_into(&(epoch, Slice(&commands)), &mut entry);
+    fn pack_block(&mut self) {
+        self.blocks.push(pack_quickly(&self.commands));
+        self.block_bytes += self.commands.len();
+        self.commands.clear();
+    }
+
+    pub(crate) fn build(mut self, epoch: Epoch) -> Vec<u8> {
+        if !self.commands.is_empty() {
+            self.pack_block();
+        }
+        let packed_bytes: usize = self.blocks.iter().map(|block| size_of::<u64>() + block.len()).sum();
+        let mut entry = Vec::with_capacity(size_of::<u128>() + packed_bytes + self.attachment_bytes);
+        encode_into(&(epoch, &self.blocks), &mut entry);
         self.attachments.iter().for_each(|attachment| entry.extend_from_slice(attachment));
         entry
     }
 }
 
-pub(super) struct EntryReader<'a> {
+/// One block of an entry.
+pub(super) struct BlockReader<'a> {
+    /// The epoch in which the entry was built.
     pub epoch: Epoch,
     pub commands: Bytes,
     packed_commands: LogSlice,
@@ -156,14 +176,17 @@ pub(super) struct EntryReader<'a> {
     attachment_position: LogPosition,
 }
 
-impl<'a> EntryReader<'a> {
-    /// Opens the entry `data`, which the log holds at `position`.
-    pub(super) fn new(data: &'a [u8], position: LogPosition) -> Result<Self> {
+impl<'a> BlockReader<'a> {
+    /// Unpacks, one by one, the blocks of the entry `data`, which the log holds at `position`.
+    pub(super) fn open_entry(data: &'a [u8], position: LogPosition) -> Result<impl Iterator<Item = Result<Self>>> {
+        let locate = move |part: &[u8]| position + (part.as_ptr().addr() - data.as_ptr().addr()) as u64;
         let mut attachments = data;
-        let (epoch, packed) = decode_next::<(Epoch, &[u8])>(&mut attachments)?;
+        let (epoch, blocks) = decode_next::<(Epoch, Vec<&[u8]>)>(&mut attachments)?;
         let attachment_position = position + (data.len() - attachments.len()) as u64;
-        let packed_commands = LogSlice::new(attachment_position - packed.len() as u64, packed);
-        Ok(Self { epoch, commands: unpack_commands(packed)?, packed_commands, attachments, attachment_position })
+        Ok(blocks.into_iter().map(move |block| {
+            let packed_commands = LogSlice::new(locate(block), block);
+            Ok(Self { epoch, commands: unpack_commands(block)?, packed_commands, attachments, attachment_position })
+        }))
     }
 
     /// Returns where the log holds `payload`, which must come from `commands`.

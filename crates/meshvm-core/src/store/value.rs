@@ -51,7 +51,7 @@ impl LogSlice {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LoggedValue {
     pub slice: LogSlice,
-    /// If the slice holds the packed commands of an entry, the offset and length of the value within them.
+    /// If the slice holds a packed block of commands, the offset and length of the value within them.
     part: Option<(u32, NonZeroU32)>,
 }
 
