@@ -143,6 +143,18 @@ def test_in_memory_store_agrees_with_the_cluster(client: Client, tmp_path: Path)
     assert vars(actual) == {**vars(expected), "gas_used": actual.gas_used}
 
 
+def test_failed_atomic_program_is_rolled_back_in_memory_and_on_the_cluster(client: Client, tmp_path: Path) -> None:
+    program = write_program(
+        tmp_path, COUNTER_SOURCE.replace("def main", "from meshvm import atomic\n@atomic\ndef main")
+    )
+    store, inputs = Store(), list(build_inputs("atomic", [2, 9]))
+    in_memory = [store.run(program, row["input"], max_hops=5) for row in inputs]
+    for results in (in_memory, client.run(program, inputs, max_hops=5, max_attempts=100)):
+        outcomes = sorted((result.status, result.aborted, result.attempt_count is not None) for result in results)
+        assert outcomes == [("completed", False, True), ("hops_exhausted", True, True)]
+    assert store.get("atomic", "counter") == client.get("atomic", "counter") == {"count": 2}
+
+
 def test_compile_error_names_the_line(tmp_path: Path) -> None:
     with pytest.raises(MeshvmError, match=r"program\.py:2"):
         Client().check(write_program(tmp_path, "def main(request):\n    import os\n"))

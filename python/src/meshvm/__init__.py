@@ -6,7 +6,7 @@ runs it on a cluster.
 
 from meshvm._client import Client, Job, Record
 from meshvm._command import MeshvmError
-from meshvm._program import add, delete, get, get_many, hop, put, put_many, scan
+from meshvm._program import add, atomic, delete, get, get_many, hop, put, put_many, scan
 from meshvm._result import Result
 
 __all__ = [
@@ -16,6 +16,7 @@ __all__ = [
     "Record",
     "Result",
     "add",
+    "atomic",
     "delete",
     "get",
     "get_many",

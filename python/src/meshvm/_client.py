@@ -86,6 +86,7 @@ class Client:
         job_id: str | None = None,
         gas: int | None = None,
         max_hops: int | None = None,
+        max_attempts: int | None = None,
         rate: int | None = None,
         placement: Placement | None = None,
     ) -> Iterator[Result]:
@@ -95,7 +96,9 @@ class Client:
         and yields every result. Without `job_id` it resumes an identical job that was interrupted, if there is one.
         The keyword arguments are the options of `meshvm run`.
         """
-        options = format_options(job_id=job_id, gas=gas, max_hops=max_hops, rate=rate, placement=placement)
+        options = format_options(
+            job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
+        )
         with _open_as_file(inputs) as path:
             yield from self._stream_results("run", os.path.abspath(program), f"--inputs={path}", *options)
 
@@ -107,6 +110,7 @@ class Client:
         job_id: str | None = None,
         gas: int | None = None,
         max_hops: int | None = None,
+        max_attempts: int | None = None,
         rate: int | None = None,
         placement: Placement | None = None,
     ) -> "Job":
@@ -115,7 +119,9 @@ class Client:
         A call with the same `job_id` launches only what is missing. Without `job_id` each call starts a new job.
         """
         job = Job(self, f"job-{uuid.uuid4().hex}" if job_id is None else job_id)
-        options = format_options(job_id=job.id, gas=gas, max_hops=max_hops, rate=rate, placement=placement)
+        options = format_options(
+            job_id=job.id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
+        )
         with _open_as_file(inputs) as path:
             self._execute("run", os.path.abspath(program), f"--inputs={path}", "--detach", *options)
         return job

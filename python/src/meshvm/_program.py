@@ -4,14 +4,17 @@ On a cluster the VM implements them. Here they act on the in-memory store of the
 """
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 PARTITION_BYTES_MAX = 512
 KEY_BYTES_MAX = 1024
 INT_RANGE = range(-(2**63), 2**63)
+ATOMIC_ATTRIBUTE = "_meshvm_atomic"
+
+Main = TypeVar("Main", bound=Callable[..., Any])
 
 
 class HopsExhausted(BaseException):
@@ -66,6 +69,12 @@ def _parse_int(text: str) -> int:
 def encode_value(value: Any) -> str:
     """Return `value` as JSON text, or raise if a cluster cannot store it."""
     return json.dumps(json.loads(json.dumps(value, allow_nan=False), parse_int=_parse_int))
+
+
+def atomic(main: Main) -> Main:
+    """Make the whole program one serializable transaction: unless `main` returns, none of its writes is applied."""
+    setattr(main, ATOMIC_ATTRIBUTE, True)
+    return main
 
 
 def hop(partition: str) -> None:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, fields
 from typing import Any, Literal, Self
 
-Status = Literal["completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled"]
+Status = Literal["completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled", "conflict"]
 
 
 @dataclass(frozen=True)
@@ -13,7 +13,7 @@ class Result:
     id: str
     status: Status
     aborted: bool
-    """False if every write that the program executed is applied, whatever its status."""
+    """True if no write is applied: an `@atomic` program did not complete. Otherwise every executed write is."""
     value: Any
     """The return value of `main` if the program completed."""
     error: dict[str, Any] | None
@@ -23,6 +23,10 @@ class Result:
     write_count: int
     output: str = ""
     """What the program passed to `print`."""
+    attempt_count: int | None = None
+    """For an `@atomic` program, its attempts. The other counts are those of the last."""
+    total_gas_used: int | None = None
+    """For an `@atomic` program, the gas of all attempts."""
 
     @classmethod
     def from_json(cls, row: dict[str, Any]) -> Self:

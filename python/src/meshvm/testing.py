@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping
 from contextlib import redirect_stdout
 from typing import Any
 
-from meshvm._program import Execution, HopsExhausted, current_execution, encode_value
+from meshvm._program import ATOMIC_ATTRIBUTE, Execution, HopsExhausted, current_execution, encode_value
 from meshvm._result import Result, Status
 
 __all__ = ["Store"]
@@ -44,7 +44,7 @@ class Store:
         }
 
     def run(self, program: Program, request: Any = None, *, max_hops: int = DEFAULT_MAX_HOPS) -> Result:
-        """Run one program to its end. As on a cluster, the writes of a program that ends early remain.
+        """Run one program to its end. If it ends early, its writes remain unless it is `@atomic`.
 
         `program` is the path of a program file or its `main` function. Only a path gives each run fresh globals.
         """
@@ -52,11 +52,14 @@ class Store:
         request = json.loads(encode_value(request))
         output = io.StringIO()
         value = None
+        backup = None
         failure: BaseException | None = None
         token = current_execution.set(execution)
         try:
             with redirect_stdout(output):
                 main = program if callable(program) else runpy.run_path(os.fspath(program))["main"]
+                if hasattr(main, ATOMIC_ATTRIBUTE):
+                    backup = {partition: dict(records) for partition, records in self._partitions.items()}
                 value = json.loads(encode_value(main(request)))
         except (FileNotFoundError, SyntaxError):
             # A cluster refuses these before launch, so they are not results.
@@ -68,16 +71,20 @@ class Store:
 
         status: Status = "hops_exhausted" if execution.exhaustion else "failed" if failure else "completed"
         failure = execution.exhaustion or failure
+        if failure and backup is not None:
+            self._partitions = backup
         return Result(
             id="test",
             status=status,
-            aborted=False,
+            aborted=failure is not None and backup is not None,
             value=None if failure else value,
             error=_describe_failure(failure, execution) if failure else None,
             gas_used=0,
             hop_count=execution.hop_count,
             write_count=execution.write_count,
             output=output.getvalue(),
+            attempt_count=None if backup is None else 1,
+            total_gas_used=None if backup is None else 0,
         )
 
 
