@@ -17,7 +17,7 @@ use rand::rngs::SmallRng;
 use serde::de::DeserializeOwned;
 
 use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult, Record};
-use crate::workload::{Job, JobKind, PROGRAM_SOURCE, WARM_PARTITION_COUNT, Workload};
+use crate::workload::{Job, JobKind, WARM_PARTITION_COUNT, Workload, build_source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -49,10 +49,16 @@ struct Execution<T> {
     lines: Vec<(Duration, T)>,
 }
 
+fn get_program_file(is_atomic: bool) -> &'static str {
+    if is_atomic { "atomic.py" } else { "plain.py" }
+}
+
 impl Clients<'_> {
-    /// Writes the program file and imports the initial records.
+    /// Writes the program files and imports the initial records.
     pub(crate) fn prepare(&self, timeout: Duration) -> Result<()> {
-        std::fs::write(self.scope.directory().join("program.py"), PROGRAM_SOURCE)?;
+        for is_atomic in [false, true] {
+            std::fs::write(self.scope.directory().join(get_program_file(is_atomic)), build_source(is_atomic))?;
+        }
         let lines = self.workload.build_initial_records().map(|record| serde_json::json!(record).to_string());
         self.write_lines("records.jsonl", lines)?;
         let execution = self.execute::<serde_json::Value>(&["import", "--json", "records.jsonl"], Some(timeout))?;
@@ -97,8 +103,9 @@ impl Clients<'_> {
     ) -> Result<bool> {
         let job = &self.workload.jobs[job_index];
         let Job { id, budget: Budget { gas, hops }, placement, .. } = job;
+        let program = get_program_file(job.is_atomic());
         let launch = format!(
-            "run program.py --inputs {id}.jsonl --job-id {id} --gas {gas} --max-hops {hops} --placement {placement}"
+            "run {program} --inputs {id}.jsonl --job-id {id} --gas {gas} --max-hops {hops} --placement {placement}"
         );
         let command_line = match operation {
             Operation::Run => launch,

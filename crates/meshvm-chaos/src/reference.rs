@@ -1,15 +1,14 @@
 //! Uninterrupted execution: the VM over records in memory, with no network, replication or faults.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use meshvm_vm::{Budget, Host, Machine, Module, Outcome, RecordVisitor, State, Step, read_summary};
+use meshvm_vm::{Budget, Machine, Module, Outcome, State, Step, read_summary};
 use serde_json::Value;
 
 use crate::history::{ErrorSummary, Record, ResultLine};
-use crate::workload::{PROGRAM_SOURCE, Workload};
+use crate::workload::{Workload, build_source};
 
 type Partition = BTreeMap<String, Vec<u8>>;
 
@@ -20,7 +19,8 @@ pub(crate) enum Progress {
 }
 
 pub(crate) struct Reference {
-    module: Arc<Module>,
+    /// The plain program, then the atomic one.
+    modules: [Arc<Module>; 2],
     machine: Machine,
     partitions: BTreeMap<String, Partition>,
 }
@@ -28,41 +28,44 @@ pub(crate) struct Reference {
 impl Reference {
     /// Compiles the program and loads the initial records of `workload`.
     pub(crate) fn new(workload: &Workload) -> Result<Self> {
-        let bytecode = meshvm_compiler::compile(PROGRAM_SOURCE).map_err(|error| anyhow!("program.py: {error}"))?;
+        let load_module = |is_atomic| -> Result<_> {
+            let bytecode = meshvm_compiler::compile(&build_source(is_atomic));
+            Ok(Arc::new(Module::load(&bytecode.map_err(|error| anyhow!("program.py: {error}"))?)?))
+        };
         let mut partitions = BTreeMap::<_, Partition>::new();
         for Record { partition, key, value } in workload.build_initial_records() {
             partitions.entry(partition).or_default().insert(key, encode_document(&value.to_string())?);
         }
-        Ok(Self { module: Arc::new(Module::load(&bytecode)?), machine: Machine::new(), partitions })
+        Ok(Self { modules: [load_module(false)?, load_module(true)?], machine: Machine::new(), partitions })
     }
 
     /// Runs a program up to its first hop.
-    pub(crate) fn start_program(&mut self, input: &str, budget: Budget) -> Result<Progress> {
-        self.machine.start(&self.module, budget, encode_document(input)?.into())?;
+    pub(crate) fn start_program(&mut self, input: &str, budget: Budget, is_atomic: bool) -> Result<Progress> {
+        self.machine.start(&self.modules[usize::from(is_atomic)], budget, encode_document(input)?.into())?;
         Ok(finish_stop(&mut self.machine, &mut Partition::new()))
     }
 
-    pub(crate) fn run_stop(&mut self, state: &State, budget: Budget) -> Result<Progress> {
-        self.machine.resume(&self.module, budget, state)?;
+    pub(crate) fn run_stop(&mut self, state: &State, budget: Budget, is_atomic: bool) -> Result<Progress> {
+        self.machine.resume(&self.modules[usize::from(is_atomic)], budget, state)?;
         let partition = read_summary(&state.image)?.partition;
         let records = self.partitions.get_mut(partition).with_context(|| format!("hop to unknown {partition:?}"))?;
         Ok(finish_stop(&mut self.machine, records))
     }
 
     /// Runs a stop against a copy of its partition's head, and discards its writes.
-    pub(crate) fn preview_stop(&mut self, state: &State, budget: Budget) -> Result<Progress> {
-        self.machine.resume(&self.module, budget, state)?;
+    pub(crate) fn preview_stop(&mut self, state: &State, budget: Budget, is_atomic: bool) -> Result<Progress> {
+        self.machine.resume(&self.modules[usize::from(is_atomic)], budget, state)?;
         let records = self.partitions.get(read_summary(&state.image)?.partition);
         let head = records.and_then(|records| records.get_key_value("head"));
         let mut copy = head.map(|(key, value)| (key.clone(), value.clone())).into_iter().collect();
         Ok(finish_stop(&mut self.machine, &mut copy))
     }
 
-    pub(crate) fn run_alone(&mut self, input: &str, budget: Budget) -> Result<Outcome> {
-        let mut progress = self.start_program(input, budget)?;
+    pub(crate) fn run_alone(&mut self, input: &str, budget: Budget, is_atomic: bool) -> Result<Outcome> {
+        let mut progress = self.start_program(input, budget, is_atomic)?;
         loop {
             match progress {
-                Progress::Suspended(state) => progress = self.run_stop(&state, budget)?,
+                Progress::Suspended(state) => progress = self.run_stop(&state, budget, is_atomic)?,
                 Progress::Finished(outcome) => return Ok(outcome),
             }
         }
@@ -96,7 +99,7 @@ pub(crate) fn build_result_line(program_index: usize, outcome: Outcome) -> Resul
 
 fn finish_stop(machine: &mut Machine, records: &mut Partition) -> Progress {
     loop {
-        match machine.run(&mut PartitionHost(records), 1 << 32) {
+        match machine.run(records, 1 << 32) {
             Step::Yielded => {}
             Step::Hopped(state) => return Progress::Suspended(state),
             Step::Finished(outcome) => return Progress::Finished(outcome),
@@ -114,31 +117,4 @@ fn decode_document(document: &[u8]) -> Result<Value> {
     let mut json = Vec::new();
     meshvm_document::write_json(document, &mut json)?;
     Ok(serde_json::from_slice(&json)?)
-}
-
-struct PartitionHost<'a>(&'a mut Partition);
-
-impl Host for PartitionHost<'_> {
-    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
-        if let Some(document) = Partition::get(self.0, key) {
-            visit(document);
-        }
-    }
-
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
-        let _ = self
-            .0
-            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .filter(|(key, _)| Some(key.as_str()) > start_after)
-            .try_for_each(|(key, document)| visit(key.as_bytes(), document));
-    }
-
-    fn put(&mut self, key: &str, value: &[u8]) {
-        self.0.insert(key.to_owned(), value.to_vec());
-    }
-
-    fn delete(&mut self, key: &str) {
-        self.0.remove(key);
-    }
 }

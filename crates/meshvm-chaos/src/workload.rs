@@ -13,17 +13,20 @@ use serde_json::json;
 use crate::history::{Head, Record};
 use crate::reference::Reference;
 
-pub(crate) const PROGRAM_SOURCE: &str = include_str!("program.py");
+const PROGRAM_SOURCE: &str = include_str!("program.py");
 /// The partitions with these first indices get a fifth of all stops, and half of those go to partition 0.
 pub(crate) const WARM_PARTITION_COUNT: usize = 16;
 /// The median number of stops. Limited jobs get the budget for this many, so about half of their programs exhaust it.
 const MEDIAN_STOP_COUNT: u32 = 22;
+/// Atomic programs make 2 to 8 stops, since they hold their locks until the end. Those above this budget abort.
+const ATOMIC_HOP_BUDGET: u32 = 6;
 /// The jobs of one round and their shares of its programs. The first is the burst that the round's fault hits.
-const ROUND_JOBS: [(JobKind, usize); 7] = [
+const ROUND_JOBS: [(JobKind, usize); 8] = [
     (JobKind::Plain, 32),
     (JobKind::Plain, 6),
     (JobKind::Plain, 6),
-    (JobKind::Plain, 6),
+    (JobKind::Plain, 4),
+    (JobKind::Atomic, 2),
     (JobKind::GasLimited, 6),
     (JobKind::HopLimited, 6),
     (JobKind::Cancelled, 2),
@@ -35,6 +38,7 @@ pub(crate) enum JobKind {
     GasLimited,
     HopLimited,
     Cancelled,
+    Atomic,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -77,6 +81,18 @@ pub(crate) struct Workload {
     pub programs: Vec<Program>,
 }
 
+impl Job {
+    pub(crate) fn is_atomic(&self) -> bool {
+        self.kind == JobKind::Atomic
+    }
+}
+
+/// Returns the source of the program, as a plain program or as one transaction.
+pub(crate) fn build_source(is_atomic: bool) -> String {
+    let main = if is_atomic { "from meshvm import atomic\n@atomic\ndef main(" } else { "def main(" };
+    PROGRAM_SOURCE.replace("def main(", main)
+}
+
 impl Workload {
     pub(crate) fn generate(run_id: &str, seed: u64, program_count: usize, round_count: usize) -> Result<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -103,6 +119,7 @@ impl Workload {
                 let budget = match kind {
                     JobKind::GasLimited => Budget { gas: median_gas, ..Budget::default() },
                     JobKind::HopLimited => Budget { hops: MEDIAN_STOP_COUNT, ..Budget::default() },
+                    JobKind::Atomic => Budget { hops: ATOMIC_HOP_BUDGET, ..Budget::default() },
                     JobKind::Plain | JobKind::Cancelled => Budget::default(),
                 };
                 let is_detached = kind == JobKind::Cancelled || rng.random_ratio(3, 4);
@@ -116,7 +133,7 @@ impl Workload {
 
     fn measure_median_gas(&self, input_seed: u64) -> Result<u64> {
         let program = Program { job_index: 0, stop_count: MEDIAN_STOP_COUNT, ending: Ending::Return, input_seed };
-        let outcome = Reference::new(self)?.run_alone(&self.format_input(0, &program), Budget::default())?;
+        let outcome = Reference::new(self)?.run_alone(&self.format_input(0, &program), Budget::default(), false)?;
         Ok(outcome.usage.gas_used)
     }
 
@@ -169,10 +186,15 @@ impl Workload {
 }
 
 fn draw_program(rng: &mut SmallRng, job_index: usize, kind: JobKind) -> Program {
-    // Longer routes keep the programs of a cancelled job in flight until the cancellation arrives.
-    let stop_count = rng.random_range(5..=40) * if kind == JobKind::Cancelled { 5 } else { 1 };
+    let stop_count = match kind {
+        // Longer routes keep the programs in flight until the cancellation arrives.
+        JobKind::Cancelled => 5 * rng.random_range(5..=40),
+        JobKind::Atomic => rng.random_range(2..=8),
+        JobKind::Plain | JobKind::GasLimited | JobKind::HopLimited => rng.random_range(5..=40),
+    };
     let ending = match rng.random_range(0..100) {
         0..5 => Ending::Raise,
+        5..25 if kind == JobKind::Atomic => Ending::Raise,
         5..25 if kind == JobKind::GasLimited => Ending::Spin,
         _ => Ending::Return,
     };

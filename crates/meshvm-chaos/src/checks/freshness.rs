@@ -59,7 +59,9 @@ fn check_own_writes(evidence: &Evidence<'_>, journal: &Journal, verdict: &mut Ve
 fn check_real_time_order(evidence: &Evidence<'_>, journal: &Journal, verdict: &mut Verdict) {
     if journal.serial_order.len() < journal.stops.len() {
         let stop_count = journal.stops.len() - journal.serial_order.len();
-        verdict.report(format!("the orders of partitions and programs form a cycle, before {stop_count} stops"));
+        verdict.report(format!(
+            "the orders of partitions, programs and transactions form a cycle, before {stop_count} stops"
+        ));
     }
     let mut bounds: Vec<_> = journal
         .stops

@@ -32,7 +32,8 @@ pub(super) struct Journal {
     pub partition_stops: Vec<Vec<usize>>,
     /// Per program, in execution order.
     pub program_stops: Vec<Vec<usize>>,
-    /// An order that agrees with that of every partition and program. It omits the stops on and behind a cycle.
+    /// An order that agrees with that of every partition and program, and in which the stops of an atomic
+    /// program are adjacent. It omits the stops on and behind a cycle.
     pub serial_order: Vec<usize>,
 }
 
@@ -50,8 +51,40 @@ impl Journal {
         for list in &mut program_stops {
             list.sort_by_key(|&index| (stops[index].stop_index, stops[index].ticket));
         }
-        let serial_order = sort_topologically(stops.len(), [&partition_stops, &program_stops]);
-        Self { stops, partition_stops, program_stops, serial_order }
+        let mut journal = Self { stops, partition_stops, program_stops, serial_order: Vec::new() };
+        journal.serial_order = journal.sort_topologically(workload);
+        journal
+    }
+
+    /// Kahn's algorithm. All stops of an atomic program form one vertex, which its first stop names.
+    fn sort_topologically(&self, workload: &Workload) -> Vec<usize> {
+        let get_transaction = |index: usize| {
+            let program_index = self.stops[index].program_index;
+            workload.get_job(program_index).is_atomic().then(|| &self.program_stops[program_index])
+        };
+        let get_vertex = |index| get_transaction(index).map_or(index, |stops| stops[0]);
+        let mut successors = vec![Vec::new(); self.stops.len()];
+        let mut predecessor_counts = vec![0u32; self.stops.len()];
+        for pair in self.partition_stops.iter().chain(&self.program_stops).flat_map(|list| list.windows(2)) {
+            let (source, target) = (get_vertex(pair[0]), get_vertex(pair[1]));
+            if source != target {
+                successors[source].push(target);
+                predecessor_counts[target] += 1;
+            }
+        }
+        let is_ready = |&index: &usize| get_vertex(index) == index && predecessor_counts[index] == 0;
+        let mut ready: VecDeque<_> = (0..self.stops.len()).filter(is_ready).collect();
+        let mut order = Vec::with_capacity(self.stops.len());
+        while let Some(vertex) = ready.pop_front() {
+            order.extend(get_transaction(vertex).map_or(&[vertex][..], Vec::as_slice));
+            for &successor in &successors[vertex] {
+                predecessor_counts[successor] -= 1;
+                if predecessor_counts[successor] == 0 {
+                    ready.push_back(successor);
+                }
+            }
+        }
+        order
     }
 
     pub(super) fn get_stops<'a>(&'a self, list: &'a [usize]) -> impl Iterator<Item = &'a Stop> {
@@ -70,28 +103,4 @@ fn parse_stop(workload: &Workload, record: &Record) -> Option<Stop> {
         previous_digest,
         digest,
     })
-}
-
-/// Kahn's algorithm for a graph in which each stop is on one list of each of two groupings.
-fn sort_topologically(stop_count: usize, groupings: [&[Vec<usize>]; 2]) -> Vec<usize> {
-    let mut successors = vec![[None; 2]; stop_count];
-    let mut predecessor_counts = vec![0u8; stop_count];
-    for (grouping_index, lists) in groupings.into_iter().enumerate() {
-        for pair in lists.iter().flat_map(|list| list.windows(2)) {
-            successors[pair[0]][grouping_index] = Some(pair[1]);
-            predecessor_counts[pair[1]] += 1;
-        }
-    }
-    let mut ready: VecDeque<_> = (0..stop_count).filter(|&index| predecessor_counts[index] == 0).collect();
-    let mut order = Vec::with_capacity(stop_count);
-    while let Some(index) = ready.pop_front() {
-        order.push(index);
-        for successor in successors[index].into_iter().flatten() {
-            predecessor_counts[successor] -= 1;
-            if predecessor_counts[successor] == 0 {
-                ready.push_back(successor);
-            }
-        }
-    }
-    order
 }

@@ -102,7 +102,7 @@ pub(crate) fn check_history(workload: &Workload, history: &History) -> Result<Ve
     }
     let data = DataEvidence { replay: Replay::run(&evidence, &journal)?, journal };
     verdicts.extend([
-        writes::check_writes(&data, records),
+        writes::check_writes(&evidence, &data, records),
         results::check_results(&evidence, &data),
         freshness::check_freshness(&evidence, &data.journal),
         budgets::check_budgets(&evidence, &data.journal, records),

@@ -11,8 +11,8 @@ use crate::reference::{Progress, Reference, build_result_line};
 /// How far the journal takes a program.
 pub(super) enum ReplayEnd {
     Finished(ResultLine),
-    /// The program hopped, and the journal has no further stop. That is correct if it was cancelled, or if its gas
-    /// ran out before the next stop's first write.
+    /// The program hopped, and the journal has no further stop. That is correct if it was cancelled or aborted,
+    /// or if its gas ran out before the next stop's first write.
     Suspended {
         usage: Usage,
         exhausts_gas_in_next_stop: bool,
@@ -34,7 +34,8 @@ impl Replay {
         // A program starts at its first stop, so that only the states of overlapping programs are in memory.
         let mut progresses: Vec<Option<Result<Progress, String>>> = workload.programs.iter().map(|_| None).collect();
         let start = |reference: &mut Reference, program_index| {
-            reference.start_program(&workload.build_input(program_index), workload.get_job(program_index).budget)
+            let job = workload.get_job(program_index);
+            reference.start_program(&workload.build_input(program_index), job.budget, job.is_atomic())
         };
         for stop in journal.get_stops(&journal.serial_order) {
             let progress = match progresses[stop.program_index].take() {
@@ -44,7 +45,8 @@ impl Replay {
             let partition = workload.format_partition(stop.partition_index);
             progresses[stop.program_index] = Some(match progress {
                 Ok(Progress::Suspended(state)) if read_summary(&state.image)?.partition == partition => {
-                    Ok(reference.run_stop(&state, workload.get_job(stop.program_index).budget)?)
+                    let job = workload.get_job(stop.program_index);
+                    Ok(reference.run_stop(&state, job.budget, job.is_atomic())?)
                 }
                 Ok(_) => Err(format!("the uninterrupted run does not make {stop}")),
                 Err(divergence) => Err(divergence),
@@ -70,7 +72,8 @@ fn describe_suspension(
     program_index: usize,
     state: &State,
 ) -> Result<ReplayEnd> {
-    let preview = reference.preview_stop(state, evidence.workload.get_job(program_index).budget)?;
+    let job = evidence.workload.get_job(program_index);
+    let preview = reference.preview_stop(state, job.budget, job.is_atomic())?;
     let exhausts_gas_in_next_stop =
         matches!(preview, Progress::Finished(outcome) if outcome.status == Status::GasExhausted);
     Ok(ReplayEnd::Suspended { usage: read_summary(&state.image)?.usage, exhausts_gas_in_next_stop })

@@ -7,7 +7,7 @@ use meshvm_vm::{Status, Usage};
 use super::replay::ReplayEnd;
 use super::{DataEvidence, Evidence, Promise, Verdict};
 use crate::history::{CommandRun, ResultLine};
-use crate::workload::JobKind;
+use crate::workload::{Ending, JobKind};
 
 pub(super) fn check_results(evidence: &Evidence<'_>, data: &DataEvidence) -> Verdict {
     let mut verdict = Verdict::new(Promise::OneCorrectResult);
@@ -15,7 +15,7 @@ pub(super) fn check_results(evidence: &Evidence<'_>, data: &DataEvidence) -> Ver
     commands().for_each(|command| check_command(evidence, command, &mut verdict));
     for (program_index, result) in evidence.results() {
         let line = &result.line;
-        let is_cancellable = evidence.workload.get_job(program_index).kind == JobKind::Cancelled;
+        let (job, program) = (evidence.workload.get_job(program_index), &evidence.workload.programs[program_index]);
         let has_stops = !data.journal.program_stops[program_index].is_empty();
         let expected = match &data.replay.ends[program_index] {
             ReplayEnd::Finished(expected) if expected == line => continue,
@@ -24,15 +24,21 @@ pub(super) fn check_results(evidence: &Evidence<'_>, data: &DataEvidence) -> Ver
             &ReplayEnd::Suspended { usage, exhausts_gas_in_next_stop } => {
                 let is_expected = match line.status {
                     Status::Cancelled => {
-                        is_cancellable && (line.usage == usage || (!has_stops && line.usage == Usage::default()))
+                        job.kind == JobKind::Cancelled
+                            && (line.usage == usage || (!has_stops && line.usage == Usage::default()))
                     }
                     // The gas depends on the head that the last stop read, which no journal entry records.
                     Status::GasExhausted => {
                         exhausts_gas_in_next_stop && Usage { gas_used: usage.gas_used, ..line.usage } == usage
                     }
-                    _ => false,
+                    // An aborted program leaves no record of what it read, so only its plan can be checked.
+                    Status::HopsExhausted => job.is_atomic() && program.stop_count > job.budget.hops,
+                    Status::Failed => {
+                        job.is_atomic() && program.ending == Ending::Raise && line.usage.hop_count == program.stop_count
+                    }
+                    Status::Completed | Status::Conflict => false,
                 };
-                if is_expected && !line.aborted && line.value.is_null() {
+                if is_expected && line.aborted == job.is_atomic() && line.value.is_null() {
                     continue;
                 }
                 format!("a program that is suspended with {usage:?}")

@@ -27,9 +27,14 @@ fn simulate_history() -> History {
     for (job_index, job) in WORKLOAD.jobs.iter().enumerate() {
         let started_at = Duration::from_secs(10 * (job_index as u64 + 1));
         let ended_at = started_at + Duration::from_secs(1);
-        let start = |index| (index, reference.start_program(&WORKLOAD.build_input(index), job.budget).unwrap());
-        let mut running: Vec<_> = job.programs.clone().map(start).collect();
+        let start = |index| {
+            (index, reference.start_program(&WORKLOAD.build_input(index), job.budget, job.is_atomic()).unwrap())
+        };
+        let mut running: Vec<_> = job.programs.clone().filter(|_| !job.is_atomic()).map(start).collect();
         let mut results = Vec::new();
+        for index in job.programs.clone().filter(|_| job.is_atomic()) {
+            results.push(ReceivedResult { received_at: ended_at, line: run_transaction(&mut reference, index) });
+        }
         while !running.is_empty() {
             let line = match running.swap_remove(rng.random_range(0..running.len())) {
                 (index, Progress::Finished(outcome)) => build_result_line(index, outcome).unwrap(),
@@ -38,7 +43,7 @@ fn simulate_history() -> History {
                     ResultLine { id, status: Status::Cancelled, aborted: false, value: json!(null), error: None, usage }
                 }
                 (index, Progress::Suspended(state)) => {
-                    running.push((index, reference.run_stop(&state, job.budget).unwrap()));
+                    running.push((index, reference.run_stop(&state, job.budget, job.is_atomic()).unwrap()));
                     continue;
                 }
             };
@@ -65,6 +70,16 @@ fn simulate_history() -> History {
     history
 }
 
+fn run_transaction(reference: &mut Reference, program_index: usize) -> ResultLine {
+    let (input, budget) = (WORKLOAD.build_input(program_index), WORKLOAD.get_job(program_index).budget);
+    let mut outcome = Reference::new(&WORKLOAD).unwrap().run_alone(&input, budget, true).unwrap();
+    let aborted = outcome.status != Status::Completed;
+    if !aborted {
+        outcome = reference.run_alone(&input, budget, true).unwrap();
+    }
+    ResultLine { aborted, ..build_result_line(program_index, outcome).unwrap() }
+}
+
 fn get_records(history: &mut History) -> &mut Vec<Record> {
     history.final_records.as_mut().unwrap()
 }
@@ -77,7 +92,7 @@ fn find_record<'a>(history: &'a mut History, key_prefix: &str) -> &'a mut Record
 
 fn find_result(history: &mut History, status: Status) -> &mut ResultLine {
     let results = history.commands.iter_mut().flat_map(|command| &mut command.results);
-    results.map(|result| &mut result.line).find(|line| line.status == status).unwrap()
+    results.map(|result| &mut result.line).find(|line| line.status == status && !line.aborted).unwrap()
 }
 
 #[track_caller]
@@ -131,6 +146,23 @@ fn repeated_and_lost_writes_are_detected() {
         let copy = find_record(history, "head").clone();
         get_records(history).push(copy);
     });
+}
+
+#[test]
+fn broken_transactions_are_detected() {
+    assert_detected(Promise::WritesAppliedOnce, "reported aborted", |history| {
+        find_result(history, Status::Failed).aborted = true;
+    });
+    assert_detected(Promise::OneCorrectResult, "expected", |history| {
+        let mut results = history.commands.iter_mut().flat_map(|command| &mut command.results);
+        results.find(|result| result.line.aborted).unwrap().line.aborted = false;
+    });
+
+    // Plain programs interleave, which transactions must not.
+    let mut workload = WORKLOAD.clone();
+    workload.jobs[0].kind = JobKind::Atomic;
+    let verdicts = check_history(&workload, &CORRECT_HISTORY).unwrap();
+    assert!(verdicts[3].violations[0].contains("form a cycle"), "{verdicts:#?}");
 }
 
 #[test]

@@ -1,18 +1,29 @@
-//! Each write that a program executes is applied exactly once.
+//! Each write that a program executes is applied exactly once, or not at all if the program is reported aborted.
 
 use std::collections::HashMap;
 
 use super::journal::Journal;
-use super::{DataEvidence, Promise, Verdict};
+use super::{DataEvidence, Evidence, Promise, Verdict};
 use crate::history::Record;
 
-pub(super) fn check_writes(DataEvidence { journal, replay }: &DataEvidence, records: &[Record]) -> Verdict {
+pub(super) fn check_writes(
+    evidence: &Evidence<'_>,
+    DataEvidence { journal, replay }: &DataEvidence,
+    records: &[Record],
+) -> Verdict {
     let mut verdict = Verdict::new(Promise::WritesAppliedOnce);
     check_repeated_stops(journal, &mut verdict);
     for list in &journal.program_stops {
         if let Some((index, stop)) = journal.get_stops(list).enumerate().find(|(index, stop)| stop.stop_index > *index)
         {
             verdict.report(format!("stop {index} is missing before {stop}"));
+        }
+    }
+
+    let aborted_programs: Vec<_> = evidence.results().filter(|(_, result)| result.line.aborted).collect();
+    for &(program_index, _) in &aborted_programs {
+        if let Some(stop) = journal.get_stops(&journal.program_stops[program_index]).next() {
+            verdict.report(format!("{stop} is applied, but its program is reported aborted"));
         }
     }
 
@@ -28,7 +39,12 @@ pub(super) fn check_writes(DataEvidence { journal, replay }: &DataEvidence, reco
     for ((partition, key), expected) in expected_values {
         verdict.report(format!("{partition:?} {key:?} is missing, expected {expected}"));
     }
-    verdict.evidence = format!("{} stops, {} exported records", journal.stops.len(), records.len());
+    verdict.evidence = format!(
+        "{} stops, {} exported records, {} aborted programs",
+        journal.stops.len(),
+        records.len(),
+        aborted_programs.len()
+    );
     verdict
 }
 
