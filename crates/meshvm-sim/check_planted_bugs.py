@@ -87,12 +87,16 @@ BUGS = {
         "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
         "context.respond(id, Response::Records { records, has_more });",
     ),
-    "uncommitted-tail-not-read": plant("leader/stop_record.rs", "batch.overlay.absorb(writes);", ""),
+    "uncommitted-tail-not-read": plant("leader/stop_record.rs", "self.proposals.expose_writes(writes, context);", ""),
     "fetched-copy-not-invalidated": plant(
         "leader/stop_record.rs", "self.fetches.invalidate(arrival.get_queue_key());", ""
     ),
-    "links-collected-early": plant("leader/collector.rs", "finished_serials.contains(&link.serial)", "true"),
-    "links-never-collected": plant("leader/collector.rs", "finished_serials.contains(&link.serial)", "false"),
+    "links-collected-early": plant(
+        "leader/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"
+    ),
+    "links-never-collected": plant(
+        "leader/collector.rs", "contains(link.home, link.serial)", "contains(link.home, u64::MAX)"
+    ),
     "checkpoint-before-fsync": plant("checkpoint.rs", "if position <= context.synced_position", ""),
     "snapshot-acknowledged-before-checkpoint": plant(
         "replica.rs", "self.durability != Durability::Durable || !self.group.has_peer", "!self.group.has_peer"
@@ -112,8 +116,8 @@ BUGS = {
     ),
     "atomic-wound-answered-before-commit": plant(
         "leader/coordinator.rs",
-        "self.proposals.add_writes(writes, Completion::Wound(attempt));",
-        "self.proposals.add_writes(writes, Completion::Nothing); self.complete_wound(attempt, context);",
+        "self.proposals.add_writes(writes, Completion::Wound(attempt), context);",
+        "self.proposals.add_writes(writes, Completion::Nothing, context); self.complete_wound(attempt, context);",
     ),
     "atomic-no-wounds": plant("leader/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
     "atomic-locks-lost-in-failover": plant("leader/participant.rs", "shard.ledger.footprint_count > 0", "false"),
