@@ -8,7 +8,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use meshvm_client::{Inputs, JobStatus, RunOptions, parse_variant};
+use meshvm_client::{Inputs, JobStatus, ProgramTrace, RunOptions, parse_variant};
 use meshvm_protocol::{Budget, JobDefinition, Placement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -52,6 +52,12 @@ struct InputRow<'a> {
 pub(crate) struct ResultsQuery {
     #[serde(default)]
     status: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TraceQuery {
+    program: String,
 }
 
 /// Reads a JSON body of any content type and passes it to the CPU-bound `process`, as one of the admitted uploads.
@@ -99,6 +105,15 @@ pub(crate) async fn list_jobs(State(api): ApiState) -> Result<Json<Value>, ApiEr
 
 pub(crate) async fn get_job_status(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {
     Ok(Json(api.get_client().await?.get_job_status(&id?).await?))
+}
+
+pub(crate) async fn trace_program(
+    State(api): ApiState,
+    id: JobId,
+    query: Result<Query<TraceQuery>, QueryRejection>,
+) -> Result<Json<ProgramTrace>, ApiError> {
+    let (id, query) = (id?, query?);
+    Ok(Json(api.get_client().await?.trace_program(&id, &query.program).await?))
 }
 
 pub(crate) async fn cancel_job(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {

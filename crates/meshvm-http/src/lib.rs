@@ -1,6 +1,7 @@
 //! The HTTP/JSON API. It is an ordinary client of the cluster, so any node serves any request.
 
 mod access;
+mod dashboard;
 mod error;
 mod jobs;
 mod metrics;
@@ -18,6 +19,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::Stream;
+use futures_util::future::join_all;
 use meshvm_client::{Client, ClientError, ClientOptions, Credentials, query_node_status};
 use meshvm_protocol::NodeStatus;
 use serde_json::{Value, json};
@@ -35,6 +37,7 @@ const JSON_BODY_BYTES_MAX: usize = 32 << 20;
 const CONCURRENT_UPLOAD_COUNT_MAX: usize = 4;
 const UNACKNOWLEDGED_BYTES_MAX: u32 = 16 << 20;
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Keeps handlers off the threads that carry the node's own traffic. Started by the first request.
 static HANDLER_RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
@@ -72,10 +75,11 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
         ClientOptions { credentials, unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX, ..Default::default() };
     let uploads = Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX);
     let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads });
-    Router::new()
+    let router = Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/node", get(get_node))
+        .route("/v1/nodes", get(get_nodes))
         .route("/v1/cluster", get(get_cluster))
         .route("/v1/record", get(records::get_record))
         .route("/v1/records", get(records::read_records).post(records::import_records))
@@ -84,12 +88,14 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
         .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
+        .route("/v1/jobs/{id}/trace", get(jobs::trace_program))
         .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /openapi.json"))
         .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
         .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .layer(middleware::from_fn(run_on_handler_runtime))
         .layer(middleware::from_fn_with_state(api.clone(), access::check_access))
-        .with_state(api)
+        .with_state(api);
+    dashboard::add_routes(router)
 }
 
 async fn run_on_handler_runtime(request: Request, next: Next) -> Result<Response, ApiError> {
@@ -102,6 +108,15 @@ async fn run_on_handler_runtime(request: Request, next: Next) -> Result<Response
 
 async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
     Ok(Json(api.get_node_status().await?))
+}
+
+async fn get_nodes(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+    let client = api.get_client().await?;
+    let nodes = client.map().members.iter().map(async |(&id, member)| {
+        let status = client.query_member_status(id, NODE_STATUS_TIMEOUT).await;
+        json!({"id": id, "address": member.address, "status": status.as_ref().ok(), "error": status.as_ref().err()})
+    });
+    Ok(Json(json!({"data_shard_count": client.map().data_shard_count(), "nodes": join_all(nodes).await})))
 }
 
 async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, ApiError> {

@@ -132,6 +132,15 @@ impl Client {
         futures_util::future::join_all(requests).await;
     }
 
+    /// Asks the member `node` for its status, once. The error says why it did not answer within `time_limit`.
+    pub async fn query_member_status(&self, node: NodeId, time_limit: Duration) -> Result<NodeStatus, String> {
+        let links = self.0.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
+        match links.control.send_within(&Request::GetNodeStatus, time_limit).await? {
+            Response::NodeStatus(status) => Ok(status),
+            _ => Err(ClientError::unexpected_response("a node status").to_string()),
+        }
+    }
+
     pub fn map(&self) -> &ClusterMap {
         &self.0.map
     }
