@@ -1,17 +1,14 @@
 """The client against a local cluster. Needs the `meshvm` executable on PATH or in MESHVM_EXECUTABLE."""
 
-import json
 import re
 import runpy
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from meshvm import Client, MeshvmError, Record
-from meshvm._command import find_executable
+from meshvm import Client, MeshvmError, Partitions, Record
 from meshvm.testing import Store
 
 COUNTER_SOURCE = """
@@ -51,20 +48,6 @@ def main(request):
     print("errors:", len(errors))
     return [get("a"), get_many(["c", "d"]), scan(), scan("", "a", 5, "c"), errors]
 """
-
-
-@pytest.fixture(scope="module")
-def address(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
-    data_directory = tmp_path_factory.mktemp("cluster")
-
-    def run_cluster_command(*arguments: str) -> bytes:
-        return subprocess.check_output([find_executable(), "cluster", *arguments, f"--data-dir={data_directory}"])
-
-    try:
-        run_cluster_command("up", "--nodes=3")
-        yield json.loads(run_cluster_command("status", "--json"))["nodes"][0]["address"]
-    finally:
-        run_cluster_command("down")
 
 
 @pytest.fixture
@@ -133,6 +116,23 @@ def test_job_can_be_cancelled_and_deleted(client: Client, tmp_path: Path) -> Non
     job.delete()
     with pytest.raises(MeshvmError, match="deleted"):
         client.launch(program, build_inputs("cancel", [10**6]), job_id=job.id, max_hops=10**6)
+
+
+def test_pass_over_partitions_can_be_previewed_traced_and_retried(client: Client, tmp_path: Path) -> None:
+    client.import_records({"partition": f"-pass/{count}", "key": "count", "value": count} for count in (0, 2))
+    source = "from meshvm import get, hop, put\ndef main(r):\n hop(r['partition'])\n put('share', 8 // get('count'))"
+    program, partitions = write_program(tmp_path, source), Partitions("-pass/")
+    failure, success = client.dry_run(program, partitions)
+    assert failure.error is not None and (failure.error["partition"], failure.error["hop"]) == ("-pass/0", 1)
+    assert success.writes == [{"partition": "-pass/2", "key": "share", "value": 4}]
+    assert client.get("-pass/2", "share") is None
+
+    job = client.launch(program, partitions)
+    assert {result.id: result.error for result in job.stream_results()} == {"-pass/0": failure.error, "-pass/2": None}
+    assert [stop["partition"] for stop in job.trace_program("-pass/2")["stops"]] == [None, "-pass/2"]
+    client.import_records([{"partition": "-pass/0", "key": "count", "value": 1}])
+    (retried,) = client.run(program, partitions, retry_failed=job.id)
+    assert (retried.id, client.get("-pass/0", "share")) == ("-pass/0", 8)
 
 
 def test_in_memory_store_agrees_with_the_cluster(client: Client, tmp_path: Path) -> None:

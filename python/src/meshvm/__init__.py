@@ -4,7 +4,7 @@ A program imports `hop` and the data functions from this package. `meshvm.testin
 runs it on a cluster.
 """
 
-from meshvm._client import Client, Job, Record
+from meshvm._client import Client, Job, Partitions, Record
 from meshvm._command import MeshvmError
 from meshvm._program import add, atomic, delete, get, get_many, hop, put, put_many, scan
 from meshvm._result import Result
@@ -13,6 +13,7 @@ __all__ = [
     "Client",
     "Job",
     "MeshvmError",
+    "Partitions",
     "Record",
     "Result",
     "add",

@@ -15,6 +15,7 @@ from meshvm._result import Result
 FilePath = str | os.PathLike[str]
 Rows = FilePath | Iterable[Mapping[str, Any]]
 Placement = Literal["auto", "move", "fetch"]
+ColumnTypes = Mapping[str, Literal["str", "int", "float", "bool", "json"]]
 # Exit code 1 means that some programs did not complete, which their results report.
 RESULT_EXIT_CODES = (0, 1)
 
@@ -27,6 +28,13 @@ class Record(TypedDict):
     value: Any
 
 
+@dataclass(frozen=True)
+class Partitions:
+    """The inputs of a pass over stored data: `{"partition": name}`, with the id `name`, for each name with `prefix`."""
+
+    prefix: str = ""
+
+
 @contextmanager
 def _open_as_file(rows: Rows) -> Iterator[str]:
     """Yield the path of `rows`, after writing an iterable to a temporary JSON Lines file."""
@@ -37,6 +45,20 @@ def _open_as_file(rows: Rows) -> Iterator[str]:
         file.writelines(json.dumps(dict(row), allow_nan=False) + "\n" for row in rows)
         file.flush()
         yield file.name
+
+
+@contextmanager
+def _open_inputs(inputs: Rows | Partitions) -> Iterator[str]:
+    """Yield the option of `meshvm run` that names `inputs`."""
+    if isinstance(inputs, Partitions):
+        yield f"--partitions={inputs.prefix}"
+        return
+    with _open_as_file(inputs) as path:
+        yield f"--inputs={path}"
+
+
+def _format_types(column_types: ColumnTypes | None) -> list[str]:
+    return [f"--column-type={column}={type_name}" for column, type_name in (column_types or {}).items()]
 
 
 class Client:
@@ -56,11 +78,17 @@ class Client:
         self._execute("check", os.path.abspath(program))
 
     def import_records(
-        self, records: Rows, *, partition_column: str | None = None, key_column: str | None = None
+        self,
+        records: Rows,
+        *,
+        partition_column: str | None = None,
+        key_column: str | None = None,
+        column_types: ColumnTypes | None = None,
     ) -> None:
         """Store `records`: `Record` dicts, a JSON Lines file, or a CSV file with the two named columns."""
+        options = format_options(partition_column=partition_column, key_column=key_column) + _format_types(column_types)
         with _open_as_file(records) as path:
-            self._execute("import", *format_options(partition_column=partition_column, key_column=key_column), path)
+            self._execute("import", *options, path)
 
     def export_records(self) -> Iterator[Record]:
         """Stream every record of the cluster."""
@@ -81,7 +109,7 @@ class Client:
     def run(
         self,
         program: FilePath,
-        inputs: Rows,
+        inputs: Rows | Partitions,
         *,
         job_id: str | None = None,
         gas: int | None = None,
@@ -89,6 +117,9 @@ class Client:
         max_attempts: int | None = None,
         rate: int | None = None,
         placement: Placement | None = None,
+        retry_failed: str | None = None,
+        id_column: str | None = None,
+        column_types: ColumnTypes | None = None,
     ) -> Iterator[Result]:
         """Launch one program per `{"id", "input"}` row of `inputs`, and stream the results as they arrive.
 
@@ -99,13 +130,29 @@ class Client:
         options = format_options(
             job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
         )
-        with _open_as_file(inputs) as path:
-            yield from self._stream_results("run", os.path.abspath(program), f"--inputs={path}", *options)
+        with _open_inputs(inputs) as source:
+            options += format_options(retry_failed=retry_failed, id_column=id_column) + _format_types(column_types)
+            yield from self._stream_results("run", os.path.abspath(program), source, *options)
+
+    def dry_run(
+        self,
+        program: FilePath,
+        inputs: Rows | Partitions,
+        *,
+        gas: int | None = None,
+        max_hops: int | None = None,
+        id_column: str | None = None,
+        column_types: ColumnTypes | None = None,
+    ) -> Iterator[Result]:
+        """Run each program against the current records, and stream its result with `writes`. No write is applied."""
+        options = format_options(gas=gas, max_hops=max_hops, id_column=id_column) + _format_types(column_types)
+        with _open_inputs(inputs) as source:
+            yield from self._stream_results("run", os.path.abspath(program), source, "--dry-run", *options)
 
     def launch(
         self,
         program: FilePath,
-        inputs: Rows,
+        inputs: Rows | Partitions,
         *,
         job_id: str | None = None,
         gas: int | None = None,
@@ -113,6 +160,9 @@ class Client:
         max_attempts: int | None = None,
         rate: int | None = None,
         placement: Placement | None = None,
+        retry_failed: str | None = None,
+        id_column: str | None = None,
+        column_types: ColumnTypes | None = None,
     ) -> "Job":
         """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
 
@@ -122,8 +172,9 @@ class Client:
         options = format_options(
             job_id=job.id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
         )
-        with _open_as_file(inputs) as path:
-            self._execute("run", os.path.abspath(program), f"--inputs={path}", "--detach", *options)
+        with _open_inputs(inputs) as source:
+            options += format_options(retry_failed=retry_failed, id_column=id_column) + _format_types(column_types)
+            self._execute("run", os.path.abspath(program), source, "--detach", *options)
         return job
 
     def get_job(self, job_id: str) -> "Job":
@@ -170,6 +221,13 @@ class Job:
         """Return the output of `meshvm job status --json`."""
         status: dict[str, Any] = json.loads(self.client._execute("job", "status", "--json", "--", self.id))
         return status
+
+    def trace_program(self, program_id: str) -> dict[str, Any]:
+        """Return the output of `meshvm program trace --json`."""
+        trace: dict[str, Any] = json.loads(
+            self.client._execute("program", "trace", "--json", "--", self.id, program_id)
+        )
+        return trace
 
     def cancel(self) -> None:
         """End each unfinished program at its next stop, with the status `cancelled`. Its earlier writes remain."""

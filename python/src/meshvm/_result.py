@@ -17,7 +17,7 @@ class Result:
     value: Any
     """The return value of `main` if the program completed."""
     error: dict[str, Any] | None
-    """The type, message and traceback of an uncaught exception or an exhausted budget."""
+    """The type, message, traceback, partition and hop of an uncaught exception or an exhausted budget."""
     gas_used: int
     hop_count: int
     write_count: int
@@ -27,6 +27,8 @@ class Result:
     """For an `@atomic` program, its attempts. The other counts are those of the last."""
     total_gas_used: int | None = None
     """For an `@atomic` program, the gas of all attempts."""
+    writes: list[dict[str, Any]] | None = None
+    """In a dry run, `partition`, `key` and either `value` or `deleted` for each record that the program wrote."""
 
     @classmethod
     def from_json(cls, row: dict[str, Any]) -> Self:

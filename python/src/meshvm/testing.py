@@ -100,4 +100,5 @@ def _describe_failure(failure: BaseException, execution: Execution) -> dict[str,
         "traceback": [{"function": frame.name, "line": frame.lineno} for frame in frames],
         "limit": execution.max_hops if execution.exhaustion else None,
         "partition": execution.partition,
+        "hop": execution.hop_count,
     }

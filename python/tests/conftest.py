@@ -1,0 +1,38 @@
+"""Fixtures that need the `meshvm` executable on PATH or in MESHVM_EXECUTABLE."""
+
+import json
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import Any
+
+import pytest
+
+from meshvm._command import find_executable
+
+StartCluster = Callable[..., list[dict[str, Any]]]
+
+
+@pytest.fixture(scope="module")
+def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
+    """Yield a function that starts 3 nodes with further options of `cluster up`, and returns their descriptions."""
+    with ExitStack() as cleanup:
+
+        def start(*options: str) -> list[dict[str, Any]]:
+            data_directory = tmp_path_factory.mktemp("cluster")
+
+            def run_cluster_command(*arguments: str) -> bytes:
+                command = [find_executable(), "cluster", *arguments, f"--data-dir={data_directory}", *options]
+                return subprocess.check_output(command)
+
+            cleanup.callback(run_cluster_command, "down")
+            run_cluster_command("up", "--nodes=3")
+            nodes: list[dict[str, Any]] = json.loads(run_cluster_command("status", "--json"))["nodes"]
+            return nodes
+
+        yield start
+
+
+@pytest.fixture(scope="module")
+def address(start_cluster: StartCluster) -> str:
+    return str(start_cluster()[0]["address"])
