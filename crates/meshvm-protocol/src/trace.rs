@@ -11,6 +11,7 @@ use crate::{Epoch, LockWait, NodeId, ShardId};
 const TRACE_BYTES_MAX: usize = 4096;
 /// The length of the beginning and of the end that then remain, at least.
 const KEPT_BYTES: usize = 1024;
+const MICROSECONDS_PER_TICK: i64 = 100;
 const START_TIME_BYTES: usize = size_of::<u64>();
 
 /// A committed stop, or the arrival of the result at the home shard.
@@ -48,7 +49,7 @@ pub fn append_trace_entry(buffer: &mut Vec<u8>, start: usize, unix_microseconds:
     }
     let start_time = buffer[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
     // The clocks of two nodes differ, so the offset is signed.
-    let offset = unix_microseconds.wrapping_sub(start_time) as i64;
+    let offset = unix_microseconds.wrapping_sub(start_time) as i64 / MICROSECONDS_PER_TICK;
     postcard::to_io(&(offset, entry), &mut *buffer).expect("an entry is serializable");
     if buffer.len() - start > TRACE_BYTES_MAX {
         let length = buffer.len() - start;
@@ -72,7 +73,11 @@ fn iterate_entries(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>, u
     std::iter::from_fn(move || {
         let ((offset, entry), after) = postcard::take_from_bytes::<(i64, TraceEntry<'_>)>(rest).ok()?;
         rest = after;
-        Some((u64::from_le_bytes(*start_time).wrapping_add_signed(offset), entry, rest.len()))
+        Some((
+            u64::from_le_bytes(*start_time).wrapping_add_signed(offset.wrapping_mul(MICROSECONDS_PER_TICK)),
+            entry,
+            rest.len(),
+        ))
     })
 }
 
@@ -160,11 +165,12 @@ mod tests {
                 let (node, epoch, exit) = (NodeId(1), Epoch(2), StopExit::Hop(&partition));
                 let entry =
                     TraceEntry { stop_index, node, epoch, source_epoch: epoch, gas_used: 5, write_count: 0, exit };
-                append_trace_entry(&mut buffer, 5, 9000 - u64::from(stop_index), &entry);
+                append_trace_entry(&mut buffer, 5, 900_000 - 100 * u64::from(stop_index), &entry);
                 assert!(buffer.len() - 5 <= TRACE_BYTES_MAX && buffer.starts_with(b"image"));
             }
             let entries: Vec<_> = read_trace(&buffer[5..]).map(|(time, entry)| (time, entry.stop_index)).collect();
-            assert!(entries.starts_with(&[(9000, 0), (8999, 1)]) && entries.ends_with(&[(8002, 998), (8001, 999)]));
+            assert!(entries.starts_with(&[(900_000, 0), (899_900, 1)]));
+            assert!(entries.ends_with(&[(800_200, 998), (800_100, 999)]));
             assert_eq!(entries.windows(2).filter(|pair| pair[1].1 != pair[0].1 + 1).count(), 1);
         }
     }

@@ -53,9 +53,9 @@ pub(crate) fn build_link(predecessor: Option<Predecessor<'_>>, image: &[u8], sta
         let (previous_image, previous_trace) = split_trace(previous_image);
         let delta = encode_delta(previous_image, image);
         let delta_bytes = chain.delta_bytes as usize + delta.len();
-        if delta.len() < image.len() && delta_bytes <= state_bytes.max(DELTA_ALLOWANCE_BYTES) {
+        let kept_bytes = if trace.starts_with(previous_trace) { previous_trace.len() } else { 0 };
+        if delta.len() < image.len() + kept_bytes && delta_bytes <= state_bytes.max(DELTA_ALLOWANCE_BYTES) {
             let chain = ChainSize { delta_count: chain.delta_count + 1, delta_bytes: delta_bytes as u32 };
-            let kept_bytes = if trace.starts_with(previous_trace) { previous_trace.len() } else { 0 };
             return (encode_link(Some(link), &delta, (kept_bytes, Slice(&trace[kept_bytes..]))), chain);
         }
     }

@@ -13,6 +13,8 @@ use crate::token::{LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, h
 /// made this many stops. Other links wait for the program's result, which costs no message per link.
 const EARLY_COLLECTION_BYTES_MIN: usize = 8 << 10;
 const EARLY_COLLECTION_STOP_COUNT_MIN: u32 = 64;
+/// The deltas of a chain that ends in a result may add up to this.
+const RESULT_CHAIN_BYTES_MAX: usize = 32 << 10;
 
 pub(crate) enum Ending {
     Hopped(State),
@@ -66,7 +68,9 @@ impl PreparedStop {
                         Some(AttemptSummary { attempt_count: attempt.number, total_gas_used: attempt.total_gas });
                 }
                 let state = State { image: ProgramResult::pack_outcome(&outcome), input: Bytes::new() };
-                (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), None)
+                // A result continues a chain of small links, so that it need not log the trace again.
+                let inbound = inbound.filter(|(_, image)| image.len() < EARLY_COLLECTION_BYTES_MIN);
+                (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), inbound)
             }
         };
         let is_hop = matches!(kind, TransferKind::Hop { .. });
@@ -76,7 +80,8 @@ impl PreparedStop {
         let state_bytes = measure_state(&state);
         let predecessor =
             inbound.map(|(token, image)| Predecessor { link: token.get_link(), image, chain: token.transfer.chain });
-        let (link, chain) = build_link(predecessor, &state.image, state_bytes);
+        let allowance_bytes = if is_hop { state_bytes } else { RESULT_CHAIN_BYTES_MAX };
+        let (link, chain) = build_link(predecessor, &state.image, allowance_bytes);
         let is_long_program = stop_index >= EARLY_COLLECTION_STOP_COUNT_MIN;
         let superseded_link = inbound
             .filter(|(_, image)| {

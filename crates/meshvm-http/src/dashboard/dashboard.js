@@ -143,7 +143,7 @@ async function refreshCluster() {
   const totals = {
     "Programs per second": formatCount(sum(answering, (node) => node.resultRate)),
     "Stops per second": formatCount(stopRate),
-    "Unacknowledged transfers": formatCount(sum(shards, (shard) => shard.outbox_length)),
+    "Open transfers": formatCount(sum(shards, (shard) => shard.outbox_length)),
     "Ghost bytes": formatBytes(sum(answering, (node) => node.status.gauges.ghost_bytes)),
     "Revived transfers": formatCount(sum(answering, (node) => node.status.counters.transfers_revived)),
     "Fenced messages": formatCount(sum(answering, (node) => countFenced(node.status))),
@@ -172,7 +172,7 @@ function describeJob(job) {
   const link = createElement("a", { href: `#${new URLSearchParams({ job: job.id })}`, title: job.id }, job.id);
   const bar = createBar(["good", completedCount / total], ["bad", failedCount / total], ["active", job.running_count / total]);
   bar.title = `${job.running_count} running, ${job.queued_count} queued`;
-  const state = job.phase !== "open" ? job.phase : isFinished(job) ? "done" : job.is_launch_complete ? "running" : "launching";
+  const state = job.phase !== "open" ? job.phase : isFinished(job) ? "done" : job.is_launch_complete ? "running" : "partly launched";
   const finished = `${formatCount(job.finished_count)} / ${formatCount(job.launched_count)}`;
   const failed = createLabel(failedCount ? "bad" : "", formatCount(failedCount));
   return [link, state, bar, finished, failed, formatCount(isFinished(job) ? null : job.rate)];
