@@ -53,6 +53,9 @@ fn latency_and_memory_cases_report_their_figures() {
         ("isolation", "bystander_p99_ms_on_idle_cluster"),
         ("memory", "largest_node_with_pause_anonymous_bytes"),
         ("dense", "ratio_to_default_node_count"),
+        ("atomic", "ratio_to_plain"),
+        ("atomic-counter", "ratio_to_plain"),
+        ("atomic-conflict", "ratio_to_best"),
     ] {
         let report = run_case(&sandbox, case, 30, "--nodes 4 --duration 1");
         assert!(report["details"][figure].as_f64() > Some(0.0), "{report}");

@@ -7,12 +7,14 @@ mod python;
 mod replay;
 mod shapes;
 mod store;
+mod transfers;
 mod verdict;
 
 pub use generator::{Dataset, DatasetOptions, Generator, generate_dataset};
 pub use python::{get_workload_directory, run_python_script};
 pub use replay::{Replay, Requests, verify_run};
 pub use shapes::Shape;
+pub use transfers::{Transfer, TransferLedger, TransferOptions};
 pub use verdict::Verdict;
 
 /// The source of `workload/reconcile.py`.

@@ -20,7 +20,6 @@ use super::meter::{Meter, NodeUsage, measure_nodes};
 use super::report::{Figures, WorkSummary, compute_percentile_ms};
 use super::session::Session;
 use crate::commands::compile_file;
-use crate::options::GlobalOptions;
 
 /// A closed loop holds between 95% and 100% of its programs in flight.
 const JOBS_IN_CLOSED_LOOP: usize = 20;
@@ -54,12 +53,7 @@ impl<'a> Load<'a> {
     /// Splits `inputs_path` into jobs of `job_size` programs.
     pub(super) fn prepare(session: &'a Session, inputs_path: &Path, job_size: usize) -> Result<Self> {
         let runtime = Runtime::new()?;
-        let options = GlobalOptions {
-            address: session.cluster.nodes().iter().take(3).map(|node| node.address.clone()).collect(),
-            credentials: session.cluster.options().credentials.clone(),
-            ..Default::default()
-        };
-        let client = runtime.block_on(options.connect())?;
+        let client = runtime.block_on(session.connect())?;
         let mut lines = BufReader::new(fs_err::File::open(inputs_path)?).lines().peekable();
         let mut parts = Vec::new();
         while lines.peek().is_some() {

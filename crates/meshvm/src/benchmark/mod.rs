@@ -36,7 +36,8 @@ pub(crate) struct Settings {
     /// The number of programs in the job, or in flight [default: by case, mostly 50000]
     #[arg(long = "programs", value_name = "N")]
     pub(crate) program_count: Option<NonZeroUsize>,
-    /// The length of the load (sustained: 1800, pauses: 120, failover: 60), pause (memory: 5) or idle time (dense: 10)
+    /// The length of the load (sustained: 1800, pauses: 120, failover: 60, atomic-conflict: 3 per level), pause
+    /// (memory: 5) or idle time (dense: 10)
     #[arg(long = "duration", value_name = "SECONDS")]
     pub(crate) duration_seconds: Option<NonZeroU32>,
     /// Launch the job at this many programs per second instead of all at once

@@ -34,7 +34,7 @@ pub(super) struct Figures {
     pub(super) latency_p99_ms: f64,
     node_cpu_seconds: f64,
     client_cpu_seconds: f64,
-    cpu_microseconds_per_stop: f64,
+    pub(super) cpu_microseconds_per_stop: f64,
     /// Log records, and the keys and values of checkpoints, on all replicas.
     disk_bytes_per_stop: f64,
     /// What the nodes sent, which excludes the client's launches.

@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use meshvm_client::Client;
 use meshvm_harness::workload::{
     Dataset, DatasetOptions, RECONCILE_SOURCE, Shape, Verdict, generate_dataset, verify_run,
 };
@@ -16,6 +17,7 @@ use super::client_process::{ClientUsage, run_client};
 use super::meter::{Meter, NodeUsage, measure_nodes};
 use super::report::{Figures, Report, WorkSummary};
 use super::target::Target;
+use crate::options::GlobalOptions;
 
 const DATASET_OPTIONS_FILE: &str = "options.json";
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,6 +61,15 @@ impl Session {
         let mut session = Self::start(settings, options, shape)?;
         session.import_records()?;
         Ok(session)
+    }
+
+    pub(super) async fn connect(&self) -> Result<Client> {
+        let options = GlobalOptions {
+            address: self.cluster.nodes().iter().take(3).map(|node| node.address.clone()).collect(),
+            credentials: self.cluster.options().credentials.clone(),
+            ..Default::default()
+        };
+        options.connect().await
     }
 
     /// Returns the leader of the data shard that has applied the most stops, and its shard.

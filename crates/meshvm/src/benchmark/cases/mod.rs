@@ -1,5 +1,6 @@
 //! The benchmark cases: their data, and which module measures them.
 
+mod atomic;
 mod dense;
 mod failover;
 mod isolation;
@@ -60,6 +61,12 @@ pub(crate) enum Case {
     LargeState,
     /// The state is two values
     TinyState,
+    /// 200,000 @atomic transfers between accounts of their own, against the same as plain programs
+    Atomic,
+    /// `atomic`, where each transfer also adds to one shared counter
+    AtomicCounter,
+    /// @atomic transfers among 16 accounts, with 1 to 50,000 in flight
+    AtomicConflict,
 }
 
 impl Case {
@@ -93,6 +100,10 @@ impl Case {
             Self::Isolation => isolation::run(settings, &options),
             Self::Memory => memory::run(settings, &options),
             Self::Dense => dense::run(settings, &options),
+            Self::Atomic | Self::AtomicCounter => {
+                atomic::compare_with_plain(settings, options.seed, options.program_count, self == Self::AtomicCounter)
+            }
+            Self::AtomicConflict => atomic::measure_conflict(settings, options.seed, options.program_count),
             _ => run_single_job(settings, &options, self.get_shape()),
         };
         Ok(Report { case: Some(self), ..report? })
@@ -113,6 +124,7 @@ impl Case {
     fn choose_dataset(self, settings: &Settings) -> DatasetOptions {
         let default_program_count = match self {
             Self::Lone => 200,
+            Self::Atomic | Self::AtomicCounter => 200_000,
             Self::LargeState => 4_000,
             Self::Scan | Self::ReadMostly | Self::RewrittenState => 10_000,
             _ => 50_000,
