@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from meshvm import add, delete, get, get_many, hop, put, put_many, scan
+from meshvm import add, atomic, delete, get, get_many, hop, put, put_many, scan
 from meshvm.testing import Store
 
 
@@ -25,6 +25,20 @@ def test_program_reads_and_writes_the_current_partition() -> None:
     assert (result.status, result.value, result.output) == ("completed", [None, {"cents": 3}], "done\n")
     assert (result.hop_count, result.write_count) == (2, 4)
     assert store.to_dict() == {"a": {"copy": [1, "x"]}, "b": {"totals": {"cents": 3}}}
+
+
+def test_atomic_program_keeps_its_writes_only_if_it_completes() -> None:
+    @atomic
+    def main(request: int) -> int:
+        hop("a")
+        add("totals", "count", 1)
+        return 1 // request
+
+    store = Store()
+    completed, failed = store.run(main, 1), store.run(main, 0)
+    assert (completed.aborted, failed.aborted, failed.attempt_count) == (False, True, 1)
+    assert failed.error is not None and [frame["function"] for frame in failed.error["traceback"]] == ["main"]
+    assert store.to_dict() == {"a": {"totals": {"count": 1}}}
 
 
 @pytest.mark.parametrize(
