@@ -4,17 +4,21 @@
 //! A shard is an atomic replicated log with an epoch: Raft and disks are left to `meshvm-sim`. A leader holds at most
 //! one uncommitted stop, and after an election the former leader keeps its stop as a zombie and tries to commit it.
 //! The network loses, duplicates and reorders messages any number of times, and holds a bounded number at once.
+//!
+//! [`AtomicModel`] builds on what this model establishes.
 
+mod atomic;
 mod fetch;
 mod properties;
 mod reachability;
 mod state;
 mod transitions;
 
+pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY_IS_SERIALIZABLE, Mode};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
 };
-pub use reachability::find_stuck_state;
+pub use reachability::{find_stuck_state, search_stuck_state};
 pub use state::{Action, Cluster};
 
 /// The bounds of the search, and the mechanism to leave out.

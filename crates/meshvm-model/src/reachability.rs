@@ -1,15 +1,25 @@
 //! Checks that completion stays reachable. Stateright's `eventually` cannot, because retries make the graph cyclic.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::rc::Rc;
 
 use stateright::Model;
 
-use crate::{Cluster, CustodyModel};
+use crate::{Action, Cluster, CustodyModel};
 
 /// Returns a reachable state from which no sequence of protocol steps finishes the program and collects all that it
 /// stored.
 pub fn find_stuck_state(model: &CustodyModel) -> Option<Cluster> {
+    search_stuck_state(model, Action::is_protocol_step, Cluster::is_finished)
+}
+
+/// Returns a reachable state from which no sequence of protocol steps leads to a finished state.
+pub fn search_stuck_state<M: Model<State: Clone + Eq + Hash>>(
+    model: &M,
+    is_protocol_step: fn(&M::Action) -> bool,
+    is_finished: fn(&M::State) -> bool,
+) -> Option<M::State> {
     let mut states: Vec<_> = model.init_states().into_iter().map(Rc::new).collect();
     let mut indices: HashMap<_, _> = states.iter().cloned().zip(0..).collect();
     let mut predecessors = vec![Vec::new(); states.len()];
@@ -21,7 +31,7 @@ pub fn find_stuck_state(model: &CustodyModel) -> Option<Cluster> {
                 predecessors.push(Vec::new());
                 states.len() - 1
             });
-            if action.is_protocol_step() {
+            if is_protocol_step(&action) {
                 predecessors[successor_index].push(index);
             }
         }
@@ -29,11 +39,11 @@ pub fn find_stuck_state(model: &CustodyModel) -> Option<Cluster> {
     }
 
     let mut can_finish = vec![false; states.len()];
-    let mut frontier: Vec<_> = (0..states.len()).filter(|&index| states[index].is_finished()).collect();
+    let mut frontier: Vec<_> = (0..states.len()).filter(|&index| is_finished(&states[index])).collect();
     while let Some(index) = frontier.pop() {
         if !std::mem::replace(&mut can_finish[index], true) {
             frontier.append(&mut predecessors[index]);
         }
     }
-    can_finish.iter().position(|can_finish| !can_finish).map(|index| Cluster::clone(&states[index]))
+    can_finish.iter().position(|can_finish| !can_finish).map(|index| M::State::clone(&states[index]))
 }
