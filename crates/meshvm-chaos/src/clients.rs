@@ -17,18 +17,20 @@ use rand::rngs::SmallRng;
 use serde::de::DeserializeOwned;
 
 use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult, Record};
+use crate::transactions::Transactions;
 use crate::workload::{Job, JobKind, WARM_PARTITION_COUNT, Workload, build_source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-const READ_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const READ_INTERVAL: Duration = Duration::from_millis(20);
 /// A read that waits for an unavailable node is abandoned, so that the next can observe the failover.
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const KILL_PROBABILITY: f64 = 0.2;
 const KILL_DELAY_MAX: Duration = Duration::from_millis(300);
 
 pub(crate) struct Clients<'a> {
     pub workload: &'a Workload,
+    pub transactions: &'a Transactions,
     pub executable: PathBuf,
     pub addresses: Vec<String>,
     pub credentials: Option<PathBuf>,
@@ -42,11 +44,11 @@ pub(crate) struct Clients<'a> {
 }
 
 /// The parsed standard output of a process, with the arrival time of each line.
-struct Execution<T> {
-    started_at: Duration,
-    ended_at: Duration,
-    exit_code: Option<i32>,
-    lines: Vec<(Duration, T)>,
+pub(crate) struct Execution<T> {
+    pub started_at: Duration,
+    pub ended_at: Duration,
+    pub exit_code: Option<i32>,
+    pub lines: Vec<(Duration, T)>,
 }
 
 fn get_program_file(is_atomic: bool) -> &'static str {
@@ -59,7 +61,8 @@ impl Clients<'_> {
         for is_atomic in [false, true] {
             std::fs::write(self.scope.directory().join(get_program_file(is_atomic)), build_source(is_atomic))?;
         }
-        let lines = self.workload.build_initial_records().map(|record| serde_json::json!(record).to_string());
+        let records = self.workload.build_initial_records().chain(self.transactions.prepare(self)?);
+        let lines = records.map(|record| serde_json::json!(record).to_string());
         self.write_lines("records.jsonl", lines)?;
         let execution = self.execute::<serde_json::Value>(&["import", "--json", "records.jsonl"], Some(timeout))?;
         if execution.exit_code != Some(0) {
@@ -181,11 +184,11 @@ impl Clients<'_> {
         *self.deadline.lock().expect("no thread panics") = Some(Instant::now() + timeout);
     }
 
-    fn is_past_deadline(&self) -> bool {
+    pub(crate) fn is_past_deadline(&self) -> bool {
         self.deadline.lock().expect("no thread panics").is_some_and(|deadline| Instant::now() > deadline)
     }
 
-    fn write_lines(&self, file_name: &str, mut lines: impl Iterator<Item = String>) -> Result<()> {
+    pub(crate) fn write_lines(&self, file_name: &str, mut lines: impl Iterator<Item = String>) -> Result<()> {
         let path = self.scope.directory().join(file_name);
         let mut file = BufWriter::new(File::create(&path)?);
         let outcome = lines.try_for_each(|line| writeln!(file, "{line}")).and_then(|()| file.flush());
@@ -193,7 +196,7 @@ impl Clients<'_> {
     }
 
     /// Runs `meshvm ARGUMENTS`, and kills it after `kill_delay` or at the deadline.
-    fn execute<T>(&self, arguments: &[&str], kill_delay: Option<Duration>) -> Result<Execution<T>>
+    pub(crate) fn execute<T>(&self, arguments: &[&str], kill_delay: Option<Duration>) -> Result<Execution<T>>
     where
         T: DeserializeOwned + Send,
     {

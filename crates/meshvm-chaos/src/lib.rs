@@ -12,6 +12,7 @@ mod history;
 mod load;
 mod reference;
 mod report;
+mod transactions;
 mod workload;
 
 use std::io::{BufWriter, Write};
@@ -29,8 +30,8 @@ use crate::clients::Clients;
 use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
-use crate::history::History;
 pub use crate::report::Report;
+use crate::transactions::Transactions;
 use crate::workload::Workload;
 
 pub enum Target {
@@ -60,6 +61,7 @@ pub struct ChaosOptions {
 pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let run_id = format!("chaos-{:08x}", rand::random::<u32>());
     let workload = Workload::generate(&run_id, options.seed, options.program_count, options.round_count)?;
+    let transactions = Transactions::generate(&run_id, options.seed, options.program_count, options.round_count);
     let scope = TemporaryScope::new()?;
     let (cluster, addresses, credentials) = match &options.target {
         Target::Local { node_count, node_arguments } => {
@@ -77,6 +79,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         Monitor::new(addresses.clone(), credentials.as_deref().map(Credentials::load_for_client).transpose()?)?;
     let clients = Clients {
         workload: &workload,
+        transactions: &transactions,
         executable: options.executable.clone(),
         addresses,
         credentials,
@@ -92,6 +95,8 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let history = clients.lock_history();
     report.summarize_history(&workload, &history);
     report.verdicts = checks::check_history(&workload, &history)?;
+    clients.set_timeout(options.timeout);
+    report.verdicts.push(transactions.check(&clients));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {
@@ -99,7 +104,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     }
     if let Some(directory) = &report.log_directory {
         let node_logs = cluster.iter().flat_map(LocalCluster::nodes).map(|node| node.log_path.clone());
-        save_logs(directory, node_logs.chain([clients.get_log_path()]), &workload, &history)?;
+        save_logs(directory, node_logs.chain([clients.get_log_path()]), &(&workload, &*history, &transactions))?;
     }
     Ok(report)
 }
@@ -139,6 +144,10 @@ fn record_history(
     clients.lock_history().final_records = final_records;
     if let Some(cluster) = cluster {
         report.problems.extend(cluster.wait_until_healthy(options.timeout).err().map(|error| format!("{error:#}")));
+        let is_unlocked =
+            || Ok(cluster.get_health().nodes.iter().all(|node| node.gauges.get("stored_footprints") == Some(&0)));
+        let outcome = meshvm_harness::wait_until("every lock is released", options.timeout, is_unlocked);
+        report.problems.extend(outcome.err().map(|error| format!("{error:#}")));
     }
     Ok(report)
 }
@@ -146,14 +155,13 @@ fn record_history(
 fn save_logs(
     directory: &Path,
     log_paths: impl Iterator<Item = PathBuf>,
-    workload: &Workload,
-    history: &History,
+    history: &impl serde::Serialize,
 ) -> Result<()> {
     fs_err::create_dir_all(directory)?;
     for path in log_paths {
         fs_err::copy(&path, directory.join(path.file_name().expect("a log is a file")))?;
     }
     let mut file = BufWriter::new(fs_err::File::create(directory.join("history.json"))?);
-    serde_json::to_writer(&mut file, &(workload, history))?;
+    serde_json::to_writer(&mut file, history)?;
     Ok(file.flush()?)
 }

@@ -35,10 +35,12 @@ pub(crate) fn run_load(
     let is_finished = AtomicBool::new(false);
     let launch_flags: Vec<_> = clients.workload.jobs.iter().map(|_| AtomicBool::new(false)).collect();
     thread::scope(|scope| {
-        let readers: Vec<_> = (0..HEAD_READER_COUNT)
+        let mut readers: Vec<_> = (0..HEAD_READER_COUNT)
             .map(|_| (SmallRng::from_rng(&mut rng), &is_finished))
             .map(|(rng, is_finished)| scope.spawn(move || clients.read_heads(rng, is_finished)))
             .collect();
+        let (log_rng, is_finished) = (SmallRng::from_rng(&mut rng), &is_finished);
+        readers.push(scope.spawn(move || clients.transactions.read_logs(clients, log_rng, is_finished)));
         let started_at = Instant::now();
         let jobs = Rounds { clients, options, launch_flags: &launch_flags, injector, rng, report }.run(scope);
         let rounds_ended_at = Instant::now();
@@ -132,6 +134,10 @@ impl<'a> Rounds<'a, '_> {
                 thread::sleep(delay);
                 clients.run_job(job_index, rng, &launch_flags[job_index])
             }));
+        }
+        for job in clients.transactions.jobs.iter().filter(|job| job.round_index == round_index) {
+            let rng = SmallRng::from_rng(&mut self.rng);
+            threads.push(scope.spawn(move || job.run(clients, rng)));
         }
 
         let title = format!("round {} of {}", round_index + 1, self.options.round_count);

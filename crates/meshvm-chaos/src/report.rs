@@ -76,6 +76,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::OneCorrectResult => "One result, as in an uninterrupted run",
         Promise::FreshReads => "Own and committed writes are visible",
         Promise::BudgetsEnforced => "Gas and hop budgets hold",
+        Promise::SerializableTransactions => "Atomic programs are serializable",
     }
 }
 

@@ -30,6 +30,7 @@ pub enum Promise {
     OneCorrectResult,
     FreshReads,
     BudgetsEnforced,
+    SerializableTransactions,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -43,11 +44,11 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    fn new(promise: Promise) -> Self {
+    pub(crate) fn new(promise: Promise) -> Self {
         Self { promise, evidence: String::new(), violation_count: 0, violations: Vec::new() }
     }
 
-    fn report(&mut self, violation: String) {
+    pub(crate) fn report(&mut self, violation: String) {
         self.violation_count += 1;
         if self.violations.len() < EXAMPLE_COUNT_MAX {
             self.violations.push(violation);
@@ -83,7 +84,7 @@ impl<'a> Evidence<'a> {
     }
 }
 
-/// Returns one verdict per promise, in the order of [`Promise`].
+/// Returns one verdict per promise about plain programs, in the order of [`Promise`].
 pub(crate) fn check_history(workload: &Workload, history: &History) -> Result<Vec<Verdict>> {
     let evidence = Evidence::new(workload, history);
     let mut verdicts = vec![launches::check_launches(&evidence)];
