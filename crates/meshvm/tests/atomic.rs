@@ -115,6 +115,36 @@ fn status_shows_who_waits_for_whom_and_cancel_rolls_back() {
 }
 
 #[test]
+fn adds_share_a_lock_unless_they_could_overflow() {
+    let cluster = start_cluster();
+    let source = "from meshvm import add, atomic, hop\n@atomic\ndef main(is_endless):\n hop('p')\n add('k', 'n', 1)\n \
+                  while is_endless: hop('q')";
+    cluster.sandbox.write_file("adder.py", source);
+    cluster
+        .sandbox
+        .write_file("counter.jsonl", json!({"partition": "p", "key": "k", "value": {"n": i64::MAX - 11}}).to_string());
+    run_command(&cluster, "import counter.jsonl").assert_success();
+    run_command(
+        &cluster,
+        "run adder.py --input true --job-id holder --detach --max-hops 4000000000 --gas 1000000000000",
+    );
+    let count_locks =
+        || cluster.cluster.get_health().nodes.iter().map(|node| node.gauges["stored_footprints"]).sum::<u64>();
+    wait_until("the holder has its lock", TIMEOUT, || Ok(count_locks() > 0)).unwrap();
+    write_inputs(&cluster, "adds.jsonl", (0..10).map(|_| json!(false)));
+    run_command(&cluster, "run adder.py --inputs adds.jsonl").assert_success();
+
+    // Whether the next add overflows depends on the holder's outcome.
+    run_command(&cluster, "run adder.py --inputs adds.jsonl --job-id late --detach").assert_success();
+    let is_waiting = || Ok(run_command(&cluster, "job status late --json").parse_json()["lock_waits"] != json!([]));
+    wait_until("an add waits", TIMEOUT, is_waiting).unwrap();
+    run_command(&cluster, "job cancel holder").assert_success();
+    let results = run_command(&cluster, "job results late").parse_json_lines();
+    assert_eq!(results.iter().filter(|result| result["error"]["type"] == "OverflowError").count(), 9);
+    assert_eq!(export_records(&cluster)[0]["value"]["n"], i64::MAX);
+}
+
+#[test]
 fn example_conserves_the_total_under_contention() {
     let cluster = start_cluster();
     run_command(&cluster, "import records.jsonl").assert_success();

@@ -152,6 +152,7 @@ impl Leader {
             || self.inbox.needs_tick()
             || self.executor.needs_tick()
             || self.rebuilder.needs_tick()
+            || self.participant.needs_tick()
             || self.waiters.needs_tick()
             || self.launcher.queued_count() > 0
             || !self.result_readers.is_empty()
@@ -321,6 +322,7 @@ impl Leader {
         self.fetches.expire(context.now);
         self.tick_executor(shard.id, context);
         self.tick_waiters(context);
+        self.participant.expire_reads(context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
         self.sweep_links(shard, context)?;

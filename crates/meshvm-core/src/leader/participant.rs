@@ -2,16 +2,17 @@
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{Outcome, ProgramError, RecordQuery, Status};
 
-use super::Leader;
 use super::inbox::{Arrival, Origin};
 use super::proposals::{Completion, Inbound};
+use super::{Leader, create_busy_error};
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::RequestId;
+use crate::io::{RequestId, Timestamp};
 use crate::locks::{Access, Footprint, FootprintRecord, Holder, LockTable, Owner};
 use crate::memory::Reservation;
 use crate::state::{Command, Shard};
@@ -21,6 +22,8 @@ use crate::token::{AttemptId, QueueKey};
 
 /// The limit on the footprints of one attempt. It bounds the leaders' memory and the log entry that commits them.
 const FOOTPRINT_BYTES_MAX: usize = 16 << 20;
+/// After this, a blocked read is refused with the reason, and its client tries again.
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The end of an attempt, as a participant learns it.
 pub(super) struct Release {
@@ -35,6 +38,7 @@ struct BlockedRead {
     request: RequestId,
     query: RecordQuery,
     attempts: Vec<AttemptId>,
+    deadline: Timestamp,
     _reservation: Reservation,
 }
 
@@ -45,6 +49,19 @@ pub(super) struct Participant {
 }
 
 impl Participant {
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.blocked_reads.is_empty()
+    }
+
+    pub(super) fn expire_reads(&mut self, context: &mut Context) {
+        let now = context.now;
+        for read in self.blocked_reads.extract_if(.., |read| read.deadline <= now) {
+            let reason =
+                "an atomic program that is still running has locked records of this read; see `meshvm job list`";
+            context.refuse(read.request, create_busy_error(reason));
+        }
+    }
+
     pub(super) fn into_requests(self) -> impl Iterator<Item = RequestId> {
         self.blocked_reads.into_iter().map(|read| read.request)
     }
@@ -179,7 +196,13 @@ impl Leader {
         }
         let bytes = size_of::<BlockedRead>() + prefix.len() + size_of_val(&attempts[..]);
         let reservation = context.memory.uncommitted_requests.reserve(bytes);
-        self.participant.blocked_reads.push(BlockedRead { request, query, attempts, _reservation: reservation });
+        self.participant.blocked_reads.push(BlockedRead {
+            request,
+            query,
+            attempts,
+            deadline: context.now + READ_TIMEOUT,
+            _reservation: reservation,
+        });
         None
     }
 
