@@ -1,0 +1,108 @@
+# The deterministic simulator
+
+## Problem
+
+The promises must hold under interleavings that real processes reach once in thousands of runs and never twice. The core has no
+clock, socket, file or thread, so `crates/meshvm-sim` runs it in virtual time from a seed.
+
+```sh
+cargo run --release -p meshvm-sim -- --count 2000 --threads 8   # a range of seeds
+cargo run --release -p meshvm-sim -- --seed 7 --trace           # one seed, every event
+crates/meshvm-sim/check_planted_bugs.py                         # each planted bug must be caught
+```
+
+A seed reproduces a run only on the same commit.
+
+## Decisions
+
+| Question | Option | Outcome |
+|---|---|---|
+| Oracle | Invariants on the nodes' internal state | Not built. It would share the core's assumptions and change with every refactoring. |
+| | Only what clients sent and received | Chosen. Every writing stop takes a ticket and records itself under it, so the export gives the order of the stops, also for failed and deleted programs. Each program then runs again on a reference store in that order; results, gas, intermediate reads and final records must be equal. |
+| Clients | Hand-written state machines | Not built. Futures polled by the event loop read like the real client, and a client crash is a dropped future. |
+| Liveness | Finish within 90 s of the healing | Wrong: a 6 KB memory budget with 400 ms checkpoints needed 145 s, committing throughout. |
+| | No commit for 30 s | Chosen. It reports a deadlock sooner and does not depend on the scenario's speed. |
+| Healing | End every fault, then require completion | Not enough: 12,000 seeds passed while three bugs stalled the cluster for as long as one node stayed faulty. |
+| | Also keep one node faulty until the clients finish | Chosen for a quarter of the seeds. |
+| Planted bugs | Switches in the core | Not built: they would ship. A script edits a scratch copy, and checks that the failing seed passes unedited. An early version lacked that control and credited an unrelated failure to a planted bug. |
+
+## Results
+
+All on 8 threads of a 32-core machine that other work had overloaded.
+
+| Commit | Seeds | Failed | Simulated | Wall time |
+|---|---|---|---|---|
+| `255d012`, plain programs | 200,000 to 299,999 | 0 | 356 h | 769 s, 62 ms per seed and thread |
+| `6c445bb`, with atomic programs | 400,000 to 469,999 | 1 | 259 h | 803 s |
+| `a794792` | 500,000 to 509,999 | 0 | 37 h | 139 s |
+| `a794792`, `--beyond-promise` | 600,000 to 602,999; 1,186 stalled | 0 | 33 h | 100 s on 6 threads |
+
+The failure, seed 469573, is the serializability checker's: the VM cuts an exception's message at 4,096 bytes, and the checker parses
+that message.
+
+What the 100,000 seeds reached:
+
+| Event | Count | Seeds |
+|---|---|---|
+| Stops committed | 21,284,922 | 95,598 |
+| Of those, fetched | 925,764 | 31,508 |
+| Crashes | 581,046 | 84,208 |
+| Disks wiped, rolled back, or cut at a corrupt record | 92,356 | about 22,000 each |
+| Node stops after a read error | 55,552 | 22,414 |
+| Transfers revived | 1,224,081 | 68,083 |
+| Ghosts evicted | 4,917,569 | 34,697 |
+| States rebuilt from the chain | 2,872,730 | 70,407 |
+| Checkpoints | 8,516,654 | 70,915 |
+| Snapshots installed | 209,422 | 43,924 |
+| Zombie log entries, stops and offers fenced | 118,788, 52,932 and 10,757 | 21,966, 14,812 and 4,831 |
+
+## Bugs found in the core
+
+| # | Found by | Bug | Fix |
+|---|---|---|---|
+| 1 | 2 of 20,000 seeds | A new replica was reported as a follower before its first vote was durable. A power loss then left it blank, so one disk loss in a cluster that looked healthy stalled the shard for ever. | It is recovering until the vote is synced. |
+| 2 | 4 of 1,000 seeds beyond the promise | A shard whose three disks were wiped looked new. It started empty, without its deduplication state, and **ran retried launches again**. | A node starts new shards only if none of its other shards shows a lost quorum. |
+| 3 | 1 of 1,500 | A node kept serving a cached snapshot older than its own log, after it had installed a newer one. The receiver copied it for ever. | Such uploads are dropped. |
+| 4 | 2 of 1,000 | A node that could send but not receive kept routes pointing at it, because its heartbeats counted as answers. | Only transfer messages count. |
+| 5 | 4 of 8,000 | The same node's pre-votes postponed the campaigns of both healthy replicas for ever. | A replica defers once per epoch. |
+| 6 | 5 of about 26,000 | A leader with a stalled disk resigns when followers commit without it. With full memtables it proposed nothing, so it never did. | It proposes an empty entry each second. |
+| 7 | A counter, in 3 of 100,000 passing seeds | A delayed link from one shard was taken for another shard's link with the same log index. The state hash caught it and the rebuild was repeated. | Requests name the shard, and the counter now fails a seed. |
+| 8 | 10 of 8,957 with atomic programs | With the token and lock pools full, plain stops that waited for a lock took the only free slot in turn, and the holder's token was never admitted. | Tokens of programs that may hold locks or claims are always kept. |
+
+Only bug 2 gave a wrong answer. The first failures of all were the simulator's own: its log discarded the record that contained the
+discard position.
+
+## Planted bugs
+
+Seeds run from 0 on several threads, so the first to be reported varies a little. The script also has the bugs of atomic programs.
+
+| Bug | Seed | Violation |
+|---|---|---|
+| `no-deduplication` | 2 | An outbox entry remains |
+| `no-epoch-check` | 1 | A program is lost |
+| `offer-before-commit` | 2 | A stop takes two tickets |
+| `acknowledgement-before-fsync` (lying disks) | 3 | An imported record is missing |
+| `voting-after-disk-loss` | 15 | A program is lost |
+| `voting-before-catching-up` | 340 | The cluster stalls |
+| `import-applied-again` | 17 | A read is stale |
+| `import-within-a-stop` | 59 | The records differ from the replay |
+| `read-without-quorum` | 101 | A stop is seen with two tickets |
+| `uncommitted-tail-not-read` | 0 | No uninterrupted run gives the ticket order |
+| `fetched-copy-not-invalidated` | 5 | The same |
+| `links-collected-early` | 1 | A program is lost |
+| `links-never-collected` | 0 | Links remain |
+| `checkpoint-before-fsync` | 38 | Replay starts beyond the log's end |
+| `snapshot-acknowledged-before-checkpoint` | 182 | Replay finds a gap |
+
+`no-epoch-check` lets followers take a deposed leader's entries. The receiver's check of an offer's epoch has no planted bug: a zombie
+offers only committed transfers, so deduplication alone keeps them safe, and the check only ends the zombie sooner.
+
+## Limits
+
+- A disk loss is within the promise only once every other node has recovered from its last start. A node that has just started cannot
+  tell that its own disk is current, so a loss in that window is a second failure and may stall the shard.
+- `--beyond-promise` leaves one replica of each shard its disk and rolls none back. The loss of all three disks is a scripted test. It is
+  noticed through the nodes' other shards, so not in a cluster of three nodes, nor if six or more neighbours on the ring are wiped
+  together. Two disks rolled back together cannot be told from an earlier power loss.
+- A lasting cut of one link is not among the lasting faults: two leaders that cannot reach each other wait until they can.
+- The real log, store and transport are replaced, and clusters have 3 to 7 nodes.
