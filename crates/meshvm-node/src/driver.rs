@@ -94,7 +94,18 @@ impl Driver {
         let mut timer = pin!(tokio::time::sleep_until(self.clock_origin.into()));
         while load_meter.choose_mode() == mode {
             let deadline = self.node.step(self.read_clock(), &mut effects)?;
+            let can_sync_inline = self.submit_unless_inline(mode);
+            let has_output = !effects.messages.is_empty() || !effects.responses.is_empty();
             self.dispatch_effects(&mut effects)?;
+            if can_sync_inline {
+                if has_output {
+                    // The followers get their entries before this thread blocks.
+                    tokio::task::yield_now().await;
+                }
+                let is_idle = deadline > self.read_clock() && receiver.is_empty();
+                let mut log = self.log.0.borrow_mut();
+                if is_idle { log.submit_inline() } else { log.submit() }
+            }
             if deadline > self.read_clock() && receiver.is_empty() {
                 let deadline = (self.clock_origin + deadline.0).into();
                 if timer.deadline() != deadline {
@@ -117,9 +128,19 @@ impl Driver {
                 }
             }
             // Entries that a follower has just appended reach the disk while the step runs.
-            self.log.0.borrow_mut().submit();
+            self.submit_unless_inline(mode);
         }
         Ok(Some(load_meter.choose_mode()))
+    }
+
+    /// Hands the appended records to the log's thread, or keeps them and returns true if this thread may sync them.
+    fn submit_unless_inline(&self, mode: IoMode) -> bool {
+        let mut log = self.log.0.borrow_mut();
+        let can_sync_inline = mode == IoMode::Inline && log.can_submit_inline();
+        if !can_sync_inline {
+            log.submit();
+        }
+        can_sync_inline
     }
 
     fn read_clock(&self) -> Timestamp {
@@ -150,7 +171,6 @@ impl Driver {
     }
 
     fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
-        self.log.0.borrow_mut().submit();
         self.links.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {
             if let Response::NodeStatus(status) = &mut response {

@@ -60,6 +60,35 @@ fn parse_start(path: &Path) -> u64 {
     path.file_stem().unwrap().to_str().unwrap().parse().unwrap()
 }
 
+#[test]
+fn inline_and_background_syncs_keep_the_order_of_records_and_reports() {
+    let directory = TempDir::new().unwrap();
+    let mut log = TestLog::open(directory.path(), 0);
+    log.append(Bytes::from_static(b"a new log is idle"));
+    assert!(log.appender.can_submit_inline());
+    log.appender.submit_inline();
+    assert_eq!(log.syncs.try_recv().unwrap().unwrap(), log.appender.end());
+
+    let mut random = StdRng::seed_from_u64(1);
+    for index in 0..200 {
+        log.append(vec![index; 20].into());
+        if random.random() {
+            log.appender.submit_inline()
+        } else {
+            log.appender.submit()
+        }
+        std::thread::sleep(std::time::Duration::from_micros(random.random_range(0..1500)));
+    }
+    log.append(vec![0; 1 << 20].into());
+    assert!(!log.appender.can_submit_inline());
+    log.appender.submit_inline();
+    let end = log.appender.end();
+    drop(log.appender);
+    let positions: Vec<_> = log.syncs.iter().map(Result::unwrap).collect();
+    assert!(positions.is_sorted() && positions.last() == Some(&end), "{positions:?}");
+    assert!(TestLog::open(directory.path(), 0).records == log.records);
+}
+
 /// Damages a log of several segments at each offset in turn.
 fn check_every_offset(damage: impl Fn(&mut Vec<u8>, usize)) {
     let original = TempDir::new().unwrap();

@@ -1,13 +1,13 @@
-//! The caller's side of the log. It assigns positions and never blocks on the disk.
+//! The caller's side of the log. It assigns positions and blocks on the disk only in `submit_inline`.
 
 use std::io;
 use std::mem;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 
-use super::writer::{Batch, LogStatistics, Writer};
+use super::writer::{Batch, Committer, LogStatistics, Writer, commit_submitted_batches};
 use super::{LogReader, PREFIX_BYTES, RECORD_BYTES_MAX};
 
 /// Dropping it waits until the submitted records are written.
@@ -16,6 +16,7 @@ pub struct LogAppender {
     statistics: Arc<LogStatistics>,
     batch: Batch,
     end: u64,
+    committer: Arc<Mutex<Committer>>,
     batches: Option<mpsc::Sender<Batch>>,
     writer_thread: Option<JoinHandle<()>>,
     removal_threads: Vec<JoinHandle<()>>,
@@ -25,13 +26,17 @@ impl LogAppender {
     pub(super) fn start(writer: Writer, report_sync: impl FnMut(io::Result<u64>) + Send + 'static) -> io::Result<Self> {
         let (batches, receiver) = mpsc::channel();
         let (reader, statistics, end) = (writer.reader.clone(), writer.statistics.clone(), writer.position);
-        let thread = thread::Builder::new().name("log".into()).spawn(move || writer.run(&receiver, report_sync))?;
+        let committer = Arc::new(Mutex::new(Committer::new(writer, report_sync)));
+        let thread_committer = committer.clone();
+        let run_thread = move || commit_submitted_batches(&thread_committer, &receiver);
+        let thread = thread::Builder::new().name("log".into()).spawn(run_thread)?;
         let (batches, writer_thread) = (Some(batches), Some(thread));
         Ok(Self {
             reader,
             statistics,
             batch: Batch::default(),
             end,
+            committer,
             batches,
             writer_thread,
             removal_threads: Vec::new(),
@@ -52,9 +57,27 @@ impl LogAppender {
     /// Hands the queued records to the writer thread.
     pub fn submit(&mut self) {
         if let Some(batches) = self.batches.as_ref().filter(|_| self.batch.length > 0) {
-            // The thread is gone only after it has reported an error.
+            // The thread ends only when `batches` is dropped.
             let _ = batches.send(mem::take(&mut self.batch));
         }
+    }
+
+    /// Whether the queued records are few, all earlier ones are synced, and the disk has been idle and fast.
+    pub fn can_submit_inline(&self) -> bool {
+        let start = self.end - self.batch.length as u64;
+        start < self.end
+            && self.committer.try_lock().is_ok_and(|committer| committer.allows_inline_commit(start, self.end))
+    }
+
+    /// Like [`Self::submit`], but if [`Self::can_submit_inline`], writes, syncs and reports on the calling thread,
+    /// which saves two thread wake-ups.
+    pub fn submit_inline(&mut self) {
+        if self.can_submit_inline()
+            && let Ok(mut committer) = self.committer.lock()
+        {
+            committer.commit_batches(&mut [mem::take(&mut self.batch)]);
+        }
+        self.submit();
     }
 
     /// The position after the last appended record.

@@ -2,7 +2,8 @@
 
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -14,6 +15,11 @@ use crate::files::IoContext;
 const GROUP_BYTES_MAX: usize = 8 << 20;
 const PREALLOCATION_BYTES_MIN: u64 = 1 << 20;
 const PREALLOCATION_BYTES_MAX: u64 = 16 << 20;
+/// The longest batch that the appender's own thread may write.
+const INLINE_BYTES_MAX: usize = 64 << 10;
+/// A slower sync of such a batch suspends inline syncs for `SUSPENSION_FACTOR` times its duration.
+const INLINE_DURATION_MAX: Duration = Duration::from_millis(2);
+const SUSPENSION_FACTOR: u32 = 50;
 
 #[derive(Debug, Default)]
 pub struct LogStatistics {
@@ -51,6 +57,59 @@ impl Batch {
     }
 }
 
+type ReportSync = Box<dyn FnMut(io::Result<u64>) + Send>;
+
+/// The writer as the log's thread and the appender share it. Syncs are reported under the lock, and so in order.
+pub(super) struct Committer {
+    /// `None` after an error. The kernel may have dropped the dirty pages, so a retry would prove nothing.
+    writer: Option<(Writer, ReportSync)>,
+    inline_allowed_at: Instant,
+}
+
+impl Committer {
+    pub(super) fn new(writer: Writer, report_sync: impl FnMut(io::Result<u64>) + Send + 'static) -> Self {
+        Self { writer: Some((writer, Box::new(report_sync))), inline_allowed_at: Instant::now() }
+    }
+
+    /// Whether the bytes from `start` to `end` are few, are the next to be written, and meet an idle, fast disk.
+    pub(super) fn allows_inline_commit(&self, start: u64, end: u64) -> bool {
+        end - start <= INLINE_BYTES_MAX as u64
+            && self.writer.as_ref().is_some_and(|(writer, _)| writer.position == start)
+            && Instant::now() >= self.inline_allowed_at
+    }
+
+    pub(super) fn commit_batches(&mut self, group: &mut [Batch]) {
+        let Some((mut writer, mut report_sync)) = self.writer.take() else { return };
+        let (start, length) = (Instant::now(), group.iter().map(|batch| batch.length).sum::<usize>());
+        let result = writer.commit_group(group, length as u64).map(|()| writer.position);
+        let duration = start.elapsed();
+        let is_slow = length <= INLINE_BYTES_MAX && duration > INLINE_DURATION_MAX;
+        self.inline_allowed_at = start + duration + if is_slow { duration * SUSPENSION_FACTOR } else { duration / 2 };
+        let is_synced = result.is_ok();
+        report_sync(result);
+        self.writer = is_synced.then_some((writer, report_sync));
+    }
+}
+
+/// The body of the log's thread.
+pub(super) fn commit_submitted_batches(committer: &Mutex<Committer>, batches: &mpsc::Receiver<Batch>) {
+    let mut group = Vec::new();
+    while let Ok(first_batch) = batches.recv() {
+        let mut length = first_batch.length;
+        group.push(first_batch);
+        while length < GROUP_BYTES_MAX
+            && let Ok(batch) = batches.try_recv()
+        {
+            length += batch.length;
+            group.push(batch);
+        }
+        let Ok(mut committer) = committer.lock() else { return };
+        committer.commit_batches(&mut group);
+        drop(committer);
+        group.clear();
+    }
+}
+
 pub(super) struct Writer {
     pub(super) reader: LogReader,
     pub(super) statistics: Arc<LogStatistics>,
@@ -75,26 +134,6 @@ impl Writer {
             allocated_end: position,
             initial_position: position,
         })
-    }
-
-    pub(super) fn run(mut self, batches: &mpsc::Receiver<Batch>, mut report_sync: impl FnMut(io::Result<u64>)) {
-        let mut group = Vec::new();
-        while let Ok(first_batch) = batches.recv() {
-            let mut length = first_batch.length;
-            group.push(first_batch);
-            while length < GROUP_BYTES_MAX
-                && let Ok(batch) = batches.try_recv()
-            {
-                length += batch.length;
-                group.push(batch);
-            }
-            // After a failed sync the kernel may have dropped the dirty pages, so a retry would prove nothing.
-            if let Err(error) = self.commit_group(&mut group, length as u64) {
-                return report_sync(Err(error));
-            }
-            report_sync(Ok(self.position));
-            group.clear();
-        }
     }
 
     fn commit_group(&mut self, group: &mut [Batch], length: u64) -> io::Result<()> {
