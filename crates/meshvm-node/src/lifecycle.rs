@@ -135,7 +135,18 @@ fn serve(
     forward_stop_request(stop_request.cloned(), inbox.clone())?;
     // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.
     let listener = socket.listen(LISTEN_BACKLOG).map_err(describe)?;
-    tokio::spawn(listener::accept_connections(listener, options.clone(), inbox, driver.metrics(), runtime.spawner()));
+    let report_fallback = |error| tracing::info!("local connections use TCP, because a Unix socket failed: {error}");
+    let local_listener = (options.credentials.is_none() && !options.is_tcp_only)
+        .then(|| listener.local_addr().and_then(meshvm_transport::listen_locally).map_err(report_fallback).ok())
+        .flatten();
+    tokio::spawn(listener::accept_connections(
+        listener,
+        local_listener,
+        options.clone(),
+        inbox,
+        driver.metrics(),
+        runtime.spawner(),
+    ));
     tracing::info!("node {} of cluster {} listens on {address}", options.node, options.map.cluster_id);
     driver.run(&runtime, &mut events)
 }

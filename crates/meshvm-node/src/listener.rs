@@ -1,11 +1,11 @@
-//! Accepts connections on the node's one port, and receives the messages of peers.
+//! Accepts connections on the node's one port and its Unix socket, and receives the messages of peers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use meshvm_protocol::ClusterMap;
-use meshvm_transport::{Accepted, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept};
-use tokio::net::{TcpListener, TcpStream};
+use meshvm_transport::{Accepted, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept, accept_local};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
 use crate::NodeOptions;
 use crate::clients::ClientServer;
@@ -20,6 +20,11 @@ use crate::quota::InboundQuota;
 const LANE_BYTES_MAX: usize = 8 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+enum Socket {
+    Tcp(TcpStream),
+    Local(UnixStream),
+}
+
 struct Server {
     identity: ServerIdentity,
     map: ClusterMap,
@@ -31,6 +36,7 @@ struct Server {
 
 pub(crate) async fn accept_connections(
     listener: TcpListener,
+    local_listener: Option<UnixListener>,
     options: NodeOptions,
     inbox: Inbox,
     metrics: Arc<Metrics>,
@@ -49,7 +55,13 @@ pub(crate) async fn accept_connections(
         lane_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(LANE_BYTES_MAX)),
     });
     loop {
-        match listener.accept().await {
+        let accepted = tokio::select! {
+            result = listener.accept() => result.map(|(socket, address)| (Socket::Tcp(socket), address.to_string())),
+            Some(result) = async { Some(local_listener.as_ref()?.accept().await) } => {
+                result.map(|(socket, _)| (Socket::Local(socket), "a local process".to_owned()))
+            }
+        };
+        match accepted {
             Ok((socket, address)) => {
                 let server = server.clone();
                 spawner.spawn(async move {
@@ -72,8 +84,12 @@ pub(crate) async fn accept_connections(
 
 impl Server {
     // The futures are boxed so that the task of a peer's connection, of which there are thousands, stays small.
-    async fn serve_connection(&self, socket: TcpStream) -> Result<(), TransportError> {
-        match Box::pin(accept(socket, &self.identity)).await? {
+    async fn serve_connection(&self, socket: Socket) -> Result<(), TransportError> {
+        let accepted = match socket {
+            Socket::Tcp(socket) => Box::pin(accept(socket, &self.identity)).await?,
+            Socket::Local(socket) => Box::pin(accept_local(socket, &self.identity)).await?,
+        };
+        match accepted {
             // Dropping the writer would shut the connection down.
             Accepted::Frames(Role::Peer(hello), reader, _writer) => self.receive_messages(hello, reader).await,
             Accepted::Frames(Role::Client, reader, writer) => Box::pin(self.clients.serve(reader, writer)).await,

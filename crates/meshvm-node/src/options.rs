@@ -27,6 +27,8 @@ pub struct NodeOptions {
     pub io_thread_count: Option<usize>,
     /// In a cluster of more nodes than this, pairs that exchange few messages use a relay (journal/scale.md).
     pub relay_threshold: usize,
+    /// Without credentials, processes of the same user connect through a Unix socket, unless this is set.
+    pub is_tcp_only: bool,
     /// Off by default; fault tests turn it on to cut links without privileges (journal/transport.md). Messages to the
     /// node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
     #[doc(hidden)]
@@ -45,6 +47,7 @@ impl NodeOptions {
             http_router: None,
             io_thread_count: None,
             relay_threshold: DEFAULT_RELAY_THRESHOLD,
+            is_tcp_only: false,
             blocked_peers_file: None,
         }
     }

@@ -10,9 +10,10 @@ use meshvm_protocol::{ClusterId, NodeId, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
+use crate::local::{connect_locally, split_local_socket};
 use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, TransportError, WriteHalf};
 
 /// The first byte starts neither an HTTP request nor a TLS record.
@@ -88,25 +89,32 @@ pub(crate) async fn connect_to_cluster(
         }
         Role::Peer(hello) => Hello::Peer(hello),
     };
+    if credentials.is_none()
+        && let Some(halves) = connect_locally(address).await
+    {
+        return run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", send_hello(halves, hello)).await?;
+    }
     let socket = run_with_timeout(TCP_CONNECT_TIMEOUT, "connecting", TcpStream::connect(address)).await??;
     configure_socket(&socket)?;
     #[cfg(target_os = "linux")]
     if role != Role::Client {
         SockRef::from(&socket).set_tcp_user_timeout(Some(PEER_ACKNOWLEDGEMENT_TIMEOUT))?;
     }
-    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", send_hello(socket, hello, credentials)).await?
+    let handshake = async {
+        let halves = match credentials {
+            // Boxing keeps the TLS state out of every caller's future.
+            Some(credentials) => split_stream(Box::pin(credentials.connect(socket)).await?),
+            None => split_socket(socket),
+        };
+        send_hello(halves, hello).await
+    };
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await?
 }
 
 async fn send_hello(
-    socket: TcpStream,
+    (read_half, write_half): (ReadHalf, WriteHalf),
     hello: Hello,
-    credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
-    let (read_half, write_half) = match credentials {
-        // Boxing keeps the TLS state out of every caller's future.
-        Some(credentials) => split_stream(Box::pin(credentials.connect(socket)).await?),
-        None => split_socket(socket),
-    };
     let (mut reader, mut writer) = (FrameReader::new(read_half), FrameWriter::new(write_half));
     writer.push_unframed(&[MAGIC, WIRE_VERSION.to_le_bytes()].concat());
     writer.send(&hello).await?;
@@ -122,12 +130,21 @@ async fn send_hello(
 /// Identifies the protocol on `socket` and completes the handshake, or times out.
 pub async fn accept(socket: TcpStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
     configure_socket(&socket)?;
-    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", receive_hello(socket, identity)).await?
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", accept_tcp(socket, identity)).await?
 }
 
-async fn receive_hello(socket: TcpStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
+/// Like [`accept`], for a connection from [`crate::listen_locally`]. A node with credentials accepts none.
+pub async fn accept_local(socket: UnixStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
+    if identity.credentials.is_some() {
+        return Err(TransportError::Refused("a node with credentials accepts only TLS over TCP".to_owned()));
+    }
+    let handshake = receive_hello(split_local_socket(socket)?, identity, false);
+    run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await?
+}
+
+async fn accept_tcp(socket: TcpStream, identity: &ServerIdentity) -> Result<Accepted, TransportError> {
     let mut has_node_certificate = false;
-    let (mut read_half, write_half) = if let Some(credentials) = &identity.credentials {
+    let halves = if let Some(credentials) = &identity.credentials {
         let mut first_byte = [0];
         if socket.peek(&mut first_byte).await? == 0 {
             return Err(TransportError::Closed);
@@ -141,7 +158,14 @@ async fn receive_hello(socket: TcpStream, identity: &ServerIdentity) -> Result<A
     } else {
         split_socket(socket)
     };
+    receive_hello(halves, identity, has_node_certificate).await
+}
 
+async fn receive_hello(
+    (mut read_half, write_half): (ReadHalf, WriteHalf),
+    identity: &ServerIdentity,
+    has_node_certificate: bool,
+) -> Result<Accepted, TransportError> {
     let first_byte = read_half.read_u8().await?;
     if first_byte.is_ascii_uppercase() {
         let read_half: ReadHalf = Box::new(Cursor::new([first_byte]).chain(read_half));

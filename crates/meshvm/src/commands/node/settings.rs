@@ -36,6 +36,9 @@ pub(super) struct Settings {
     /// In a cluster of more nodes than this, nodes that exchange few messages use a relay [default: 512]
     #[arg(long, value_name = "NODES")]
     pub(super) relay_threshold: Option<usize>,
+    /// Do not accept a Unix socket in place of loopback TCP, for example to apply firewall rules or delays
+    #[arg(long = "tcp-only", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub(super) is_tcp_only: Option<bool>,
     #[arg(skip)]
     pub(super) credentials_directory: Option<PathBuf>,
 }
@@ -72,6 +75,7 @@ impl Settings {
     pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {
         options.listen_address = self.listen.clone();
         options.relay_threshold = self.relay_threshold.unwrap_or(options.relay_threshold);
+        options.is_tcp_only = self.is_tcp_only.unwrap_or_default();
         options.io_thread_count = self.io_thread_count.map(usize::from);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
