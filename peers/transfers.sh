@@ -5,6 +5,7 @@ set -euo pipefail
 # shellcheck source=servers.sh
 source "$(dirname "$(realpath "$0")")/servers.sh"
 
+export PGDATABASE=postgres
 readonly ACCOUNT_COUNT=400000 CONFLICT_ACCOUNT_COUNT=16
 : "${DURATION_SECONDS:=3}" "${CONNECTION_COUNTS:=4 16 64 256}"
 
