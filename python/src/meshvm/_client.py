@@ -15,7 +15,7 @@ from meshvm._result import Result
 FilePath = str | os.PathLike[str]
 Rows = FilePath | Iterable[Mapping[str, Any]]
 Placement = Literal["auto", "move", "fetch"]
-ColumnTypes = Mapping[str, Literal["str", "int", "float", "bool", "json"]]
+ColumnTypes = Mapping[str, Literal["str", "int", "float", "decimal", "bool", "json"]]
 # Exit code 1 means that some programs did not complete, which their results report.
 RESULT_EXIT_CODES = (0, 1)
 

@@ -13,14 +13,17 @@ pub enum ColumnType {
     Bool,
     /// Each cell is JSON text. Never inferred.
     Json,
+    /// A number as text that `decimal.Decimal` accepts, with all its digits. Never inferred.
+    Decimal,
 }
 
-const TYPE_NAMES: [(ColumnType, &str); 5] = [
+const TYPE_NAMES: [(ColumnType, &str); 6] = [
     (ColumnType::Str, "str"),
     (ColumnType::Int, "int"),
     (ColumnType::Float, "float"),
     (ColumnType::Bool, "bool"),
     (ColumnType::Json, "json"),
+    (ColumnType::Decimal, "decimal"),
 ];
 
 impl FromStr for ColumnType {
@@ -28,7 +31,9 @@ impl FromStr for ColumnType {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let entry = TYPE_NAMES.iter().find(|(_, name)| name.eq_ignore_ascii_case(text.trim()));
-        entry.map(|entry| entry.0).ok_or_else(|| format!("the type {text:?} is not str, int, float, bool or json"))
+        entry
+            .map(|entry| entry.0)
+            .ok_or_else(|| format!("the type {text:?} is not str, int, float, decimal, bool or json"))
     }
 }
 
@@ -95,7 +100,7 @@ impl CellFormat {
         let create = |column_type, decimal_separator| Self { column_type, decimal_separator, is_declared };
         let default_separator = declared_separator.unwrap_or(DecimalSeparator::Point);
         match declared_type {
-            Some(ColumnType::Int | ColumnType::Float) => {}
+            Some(ColumnType::Int | ColumnType::Float | ColumnType::Decimal) => {}
             Some(column_type) => return Ok(create(column_type, default_separator)),
             None if cells.is_empty() => return Ok(Self::STR),
             None if cells.iter().all(|cell| parse_bool(cell).is_some()) => {
@@ -136,6 +141,7 @@ impl CellFormat {
             ColumnType::Str => write_member(b"", cell, output),
             _ if cell.is_empty() => output.extend_from_slice(b"null"),
             ColumnType::Bool => write_member(b"", &parse_bool(cell)?, output),
+            ColumnType::Decimal => write_member(b"", &normalize_number(cell, self.decimal_separator, true)?, output),
             ColumnType::Json => {
                 let mut document = Vec::new();
                 meshvm_document::encode_json(cell.as_bytes(), &mut document).ok()?;
@@ -165,9 +171,18 @@ fn parse_bool(cell: &str) -> Option<bool> {
     [true, false].into_iter().find(|&value| cell.eq_ignore_ascii_case(if value { "true" } else { "false" }))
 }
 
-/// Parses a decimal number with optional groups of thousands. Unless `is_declared`, text that a number would not
-/// preserve or that is typical of a code (`007`, `+4912`, `12E3`) is refused.
 fn parse_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> Option<Number> {
+    let literal = normalize_number(cell, separator, is_declared)?;
+    if literal.contains(['.', 'e']) {
+        literal.parse().ok().filter(|value: &f64| value.is_finite()).map(Number::Float)
+    } else {
+        literal.parse().ok().map(Number::Int)
+    }
+}
+
+/// Rewrites a decimal number with optional groups of thousands in Python's notation. Unless `is_declared`, text
+/// that a number would not preserve or that is typical of a code (`007`, `+4912`, `12E3`) is refused.
+fn normalize_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> Option<String> {
     let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let (sign, unsigned) = match cell.strip_prefix(['-', '\u{2212}']) {
@@ -184,16 +199,15 @@ fn parse_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> O
     let is_valid = (is_digits(first_group) || integer.is_empty() && fraction.is_some())
         && (!is_grouped || first_group.len() <= 3 && !has_leading_zero)
         && groups.all(|group| group.len() == 3 && is_digits(group))
-        && fraction.is_none_or(is_digits);
+        && fraction.is_none_or(is_digits)
+        && exponent.is_none_or(|exponent| is_digits(exponent.strip_prefix(['+', '-']).unwrap_or(exponent)));
     let is_code = has_leading_zero || exponent.is_some_and(is_digits) && fraction.is_none();
     if !is_valid || is_code && !is_declared {
         return None;
     }
     let mut literal = sign.to_owned();
     literal.extend(integer.chars().filter(char::is_ascii_digit));
-    if fraction.is_none() && exponent.is_none() {
-        return literal.parse().ok().map(Number::Int);
-    }
-    literal.extend([".", fraction.unwrap_or("0"), "e", exponent.unwrap_or("0")]);
-    literal.parse().ok().filter(|value: &f64| value.is_finite()).map(Number::Float)
+    literal.extend(fraction.into_iter().flat_map(|fraction| [".", fraction]));
+    literal.extend(exponent.into_iter().flat_map(|exponent| ["e", exponent]));
+    Some(literal)
 }

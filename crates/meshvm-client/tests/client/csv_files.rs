@@ -41,6 +41,16 @@ async fn saved_forms_give_the_same_records() {
 }
 
 #[tokio::test]
+async fn decimal_column_keeps_every_digit() {
+    let options = CsvOptions { column_types: vec![("x".into(), ColumnType::Decimal)], ..Default::default() };
+    let values = convert_column(';', &["1.234,50", "", "-0,10", "7", "90071992547409,93"], &options).await;
+    assert_eq!(values.as_deref(), Ok(r#""1234.50" null "-0.10" "7" "90071992547409.93""#));
+    for cells in [["1,234", "5"], ["1.50", "n/a"], ["1.50", "1e"]] {
+        assert!(convert_column(';', &cells, &options).await.is_err(), "{cells:?}");
+    }
+}
+
+#[tokio::test]
 async fn column_has_one_inferred_type() {
     let cases: [(char, &[&str], &str); 11] = [
         (',', &["12", "", "-3"], "12 null -3"),

@@ -59,7 +59,10 @@ impl Encoder<'_> {
             (Kind::List | Kind::Tuple | Kind::Dict, _) => self.write_container(value, depth)?,
             _ => {
                 let name = self.heap.get_type_name(value);
-                return Err(exception!(TypeError, "Object of type {name} is not JSON serializable"));
+                return Err(exception!(
+                    TypeError,
+                    "Object of type {name} is not JSON serializable; convert it, such as with str() or list()"
+                ));
             }
         }
         Ok(())
