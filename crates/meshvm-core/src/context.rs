@@ -115,7 +115,7 @@ impl Context {
             tables,
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
-            liveness: Liveness::new(&config, now),
+            liveness: Liveness::new(identity.node, &config, now),
             pacer: Pacer::default(),
             routes: Routes::default(),
             modules: ModuleCache::default(),
@@ -143,12 +143,11 @@ impl Context {
         self.last_sync_progress = self.now;
     }
 
-    /// Moves the clock forward. `was_paused` means that the node could not notice syncs meanwhile.
-    pub(crate) fn set_clock(&mut self, now: Timestamp, was_paused: bool) {
+    /// Moves the clock forward. During `pause` the node could not notice syncs.
+    pub(crate) fn set_clock(&mut self, now: Timestamp, pause: Duration) {
         self.now = now;
-        if was_paused || self.synced_position >= self.log.end() {
-            self.last_sync_progress = now;
-        }
+        self.last_sync_progress =
+            if self.synced_position >= self.log.end() { now } else { self.last_sync_progress + pause };
     }
 
     /// How long log records have been waiting without any sync finishing.

@@ -13,34 +13,37 @@ const DELAY_SAMPLE_MAX: Duration = Duration::from_secs(1);
 const DELAY_DECAY_TIME: Duration = Duration::from_secs(3);
 /// Electing a leader on a machine that is this overloaded would only add load.
 const DELAY_TIMEOUT_FACTOR: u32 = 3;
-/// A single pause of this node says little about the next moment, so it counts for no more than this.
-const OWN_DELAY_SAMPLE_MAX: Duration = Duration::from_millis(200);
+/// Delays up to this are normal under load, and the base timeout covers them.
+const TOLERATED_DELAY: Duration = Duration::from_millis(50);
 
 struct Peer {
     boot_id: u64,
     last_heard: Timestamp,
     /// The start of the period in which the peer has not been silent for a timeout.
     stable_since: Timestamp,
-    /// When its last late heartbeat arrived, and by how much it was late.
-    lateness: (Timestamp, Duration),
 }
 
 pub(crate) struct Liveness {
     peers: FxHashMap<NodeId, Peer>,
     base_timeout: Duration,
     heartbeat_interval: Duration,
-    /// How late this node's own steps, or the heartbeats of several peers, have been recently.
+    /// How late at least two nodes have been recently, beyond `TOLERATED_DELAY`.
     scheduling_delay: Duration,
+    /// By node, this one included: when it was last late, and by how much.
+    lateness: FxHashMap<NodeId, (Timestamp, Duration)>,
+    node: NodeId,
     last_step: Timestamp,
 }
 
 impl Liveness {
-    pub(crate) fn new(config: &Config, now: Timestamp) -> Self {
+    pub(crate) fn new(node: NodeId, config: &Config, now: Timestamp) -> Self {
         Self {
             peers: FxHashMap::default(),
             base_timeout: config.election_timeout,
             heartbeat_interval: config.heartbeat_interval,
             scheduling_delay: Duration::ZERO,
+            lateness: FxHashMap::default(),
+            node,
             last_step: now,
         }
     }
@@ -50,41 +53,42 @@ impl Liveness {
         self.base_timeout + DELAY_TIMEOUT_FACTOR * self.scheduling_delay
     }
 
-    /// Records a step that was due at `deadline`, and returns whether the node was paused.
-    pub(crate) fn record_step(&mut self, now: Timestamp, deadline: Timestamp) -> bool {
+    /// Records a step that was due at `deadline`. If it is late, returns for how long the node could not listen.
+    pub(crate) fn record_step(&mut self, now: Timestamp, deadline: Timestamp) -> Option<Duration> {
         let decay = (now - self.last_step).div_duration_f64(DELAY_DECAY_TIME);
         let delay = now - deadline.max(self.last_step);
-        self.scheduling_delay = self.scheduling_delay.div_f64(1.0 + decay).max(delay.min(OWN_DELAY_SAMPLE_MAX));
+        self.scheduling_delay = self.scheduling_delay.div_f64(1.0 + decay);
         self.last_step = now;
-        let was_paused = delay > self.base_timeout / 2;
-        if was_paused {
+        self.record_lateness(self.node, delay, now);
+        (delay > TOLERATED_DELAY).then(|| {
             self.peers.values_mut().for_each(|peer| peer.last_heard = peer.last_heard + delay);
+            delay
+        })
+    }
+
+    /// One late node was probably paused. Two at about the same time mean overload.
+    fn record_lateness(&mut self, node: NodeId, lateness: Duration, now: Timestamp) {
+        let excess = lateness.saturating_sub(TOLERATED_DELAY).min(DELAY_SAMPLE_MAX);
+        if !excess.is_zero() {
+            self.lateness.retain(|&other, (time, _)| other != node && now - *time < DELAY_DECAY_TIME / 3);
+            let confirmed = self.lateness.values().map(|&(_, other)| other.min(excess)).max().unwrap_or_default();
+            self.scheduling_delay = self.scheduling_delay.max(confirmed);
+            self.lateness.insert(node, (now, excess));
         }
-        was_paused
     }
 
     /// Records a consensus message, and returns whether the peer's previous message had another boot id.
     pub(crate) fn record_message(&mut self, node: NodeId, boot_id: u64, now: Timestamp) -> bool {
         let timeout = self.get_timeout();
-        let peer = self.peers.entry(node).or_insert(Peer {
-            boot_id,
-            last_heard: now,
-            stable_since: now,
-            lateness: Default::default(),
-        });
+        let peer = self.peers.entry(node).or_insert(Peer { boot_id, last_heard: now, stable_since: now });
         let has_restarted = peer.boot_id != boot_id;
         if has_restarted || now - peer.last_heard > timeout {
             peer.stable_since = now;
         }
         let lateness = (now - peer.last_heard).saturating_sub(self.heartbeat_interval);
         (peer.boot_id, peer.last_heard) = (boot_id, now);
-        if !has_restarted && lateness > self.heartbeat_interval / 2 {
-            peer.lateness = (now, lateness);
-            // One late peer was probably paused. Two at about the same time mean overload.
-            let others =
-                self.peers.iter().filter(|(id, peer)| **id != node && now - peer.lateness.0 < DELAY_DECAY_TIME / 3);
-            let confirmed = others.map(|(_, peer)| peer.lateness.1.min(lateness)).max().unwrap_or_default();
-            self.scheduling_delay = self.scheduling_delay.max(confirmed.min(DELAY_SAMPLE_MAX));
+        if !has_restarted {
+            self.record_lateness(node, lateness, now);
         }
         has_restarted
     }

@@ -104,27 +104,27 @@ impl Memory {
     pub(crate) fn new(budget_bytes: usize) -> Self {
         let share = |divisor: usize| (budget_bytes / divisor).max(1);
         Self {
-            inbox: Pool::new(share(8)),
-            requested_states: Pool::new(share(8)),
+            inbox: Pool::new(share(10)),
+            requested_states: Pool::new(share(10)),
             partition_limit: share(48),
             waiting_tokens: Pool::new(share(32)),
             suspended_stops: Pool::new(share(16)),
-            uncommitted_stops: Pool::new(share(6)),
+            uncommitted_stops: Pool::new(share(10)),
             uncommitted_requests: Pool::new(share(16)),
-            moving_ghosts: Pool::new(share(8)),
-            waiting_ghosts: Pool::new(share(6)),
-            delegated_states: Pool::new(share(6)),
+            moving_ghosts: Pool::new(share(12)),
+            waiting_ghosts: Pool::new(share(8)),
+            delegated_states: Pool::new(share(12)),
             rebuilds: Pool::new(share(32)),
-            partition_copies: Pool::new(share(12)),
-            launch_inputs: Pool::new(share(16)),
+            partition_copies: Pool::new(share(16)),
+            launch_inputs: Pool::new(share(32)),
             locks: Pool::new(share(8)),
             blocked_states: Pool::new(share(32)),
             start_limit: share(24),
             job_delay_limit: share(128),
-            memtable_limit: share(5),
+            memtable_limit: share(7),
             memtable_bytes: 0,
             link_count: 0,
-            log_backlog_limit: share(4) as u64,
+            log_backlog_limit: share(8) as u64,
         }
     }
 

@@ -142,10 +142,10 @@ impl Node {
 
     fn advance_clock(&mut self, now: Timestamp) {
         if now > self.context.now {
-            let was_paused = self.context.liveness.record_step(now, self.deadline);
-            self.context.set_clock(now, was_paused);
-            if was_paused {
-                self.replicas.values_mut().for_each(|replica| replica.group.restart_timeouts(now));
+            let pause = self.context.liveness.record_step(now, self.deadline);
+            self.context.set_clock(now, pause.unwrap_or_default());
+            if let Some(pause) = pause {
+                self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
             }
         }
     }

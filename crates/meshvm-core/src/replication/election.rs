@@ -14,7 +14,7 @@ use crate::io::Timestamp;
 const FAILOVER_STAGGER: Duration = Duration::from_millis(40);
 /// The same after a start, long enough for the preferred replica to win.
 const STARTUP_STAGGER: Duration = Duration::from_millis(400);
-const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(60);
+const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(40);
 const BACKOFF_DOUBLING_COUNT_MAX: u32 = 4;
 /// How long a log sync may take, while followers commit, before the leader gives up.
 const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,6 +53,12 @@ impl Group {
         context.map.get_replicas(self.shard).iter().take_while(|&&replica| replica != node).count() as u32
     }
 
+    /// Like `get_rank` for this node, without counting the last leader.
+    fn get_successor_rank(&self, context: &Context) -> u32 {
+        let rank = self.get_rank(context.node, context);
+        rank - u32::from(self.get_rank(NodeId(self.raw.raft.leader_id as u32), context) < rank)
+    }
+
     fn get_leader_silence(&self, now: Timestamp) -> Duration {
         self.election.last_leader_contact.map_or(Duration::MAX, |contact| now - contact)
     }
@@ -71,13 +77,13 @@ impl Group {
     /// Skips the timeout if `node` is the leader, because it has stopped or resigned.
     pub(crate) fn suspect_node(&mut self, node: NodeId, context: &Context) {
         if self.raw.raft.leader_id == u64::from(node.0) && self.election.last_leader_contact.take().is_some() {
-            self.election.next_campaign = context.now + FAILOVER_STAGGER * self.get_rank(context.node, context);
+            self.election.next_campaign = context.now + FAILOVER_STAGGER * self.get_successor_rank(context);
         }
     }
 
     /// This node could not hear the leader while it was paused, so the silence proves nothing.
-    pub(crate) fn restart_timeouts(&mut self, now: Timestamp) {
-        self.election.last_leader_contact = self.election.last_leader_contact.map(|_| now);
+    pub(crate) fn discount_pause(&mut self, pause: Duration) {
+        self.election.last_leader_contact = self.election.last_leader_contact.map(|contact| contact + pause);
     }
 
     pub(super) fn may_campaign(&self, context: &Context) -> bool {
@@ -121,7 +127,7 @@ impl Group {
             self.tick_handover(is_drained, context);
             return self.check_leader_health(context);
         }
-        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * self.get_rank(context.node, context);
+        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * self.get_successor_rank(context);
         if self.get_leader_silence(context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)
@@ -140,6 +146,7 @@ impl Group {
         self.election.handover_deadline = None;
         match role.1 {
             StateRole::Candidate => {
+                tracing::info!(shard = %self.shard, epoch = %role.0, "campaigning");
                 context.counters.elections_started += 1;
                 // Votes wait for two disks, and a retry discards them, so the timeout grows until it is enough.
                 let factor = 1 << self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);

@@ -27,7 +27,7 @@ pub(super) struct Settings {
     /// The growth of the log that triggers a checkpoint [default: 1GiB]
     #[arg(long = "checkpoint-log-size", value_name = "SIZE", value_parser = parse_byte_count)]
     pub(super) checkpoint_log_bytes: Option<u64>,
-    /// How long a follower waits for its leader before it starts an election [default: 350]
+    /// How long a follower waits for its leader before it starts an election [default: 300]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(20..=60_000))]
     pub(super) election_timeout_ms: Option<u32>,
     /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
