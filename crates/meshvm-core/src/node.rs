@@ -309,7 +309,10 @@ impl Node {
     /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
     fn run_programs(&mut self) -> Result<bool, FatalError> {
         let context = &mut self.context;
-        context.pacer.begin_step(self.replicas.values().map(|replica| replica.shard.stop_count).sum(), context.now);
+        context.pacer.begin_step(
+            self.replicas.values_mut().filter_map(|replica| replica.shard.last_stop_job.take()),
+            context.now,
+        );
         let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
         let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
         leaders.rotate_left(first_index);

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use meshvm_protocol::JobNumber;
+
 use crate::io::Timestamp;
 
 /// The time that other work gets for each unit of gas beyond the tolerance. A unit takes 1 to 5 ns.
@@ -15,7 +17,7 @@ const IDLE_PAUSE_DIVISOR: u32 = 32;
 /// A slice may use this multiple of its gas without a pause.
 const TOLERANCE_FACTOR: u64 = 4;
 const PAUSE_MAX: Duration = Duration::from_secs(2);
-/// Other work counts as present for this long after the node has applied a stop.
+/// Other work counts as present for this long after the node has applied a stop of another job.
 const ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -24,7 +26,8 @@ pub(crate) struct Pacer {
     overrun_gas: u64,
     pause_start: Timestamp,
     pause: Duration,
-    stop_count: u64,
+    /// The job that ran such a stop last. Its own stops are not other work.
+    pub overrunning_job: Option<JobNumber>,
     active_until: Timestamp,
 }
 
@@ -36,10 +39,12 @@ impl Pacer {
         overrun_gas > 0
     }
 
-    /// Call before each step, with the number of stops that all replicas of the node have applied.
-    pub(crate) fn begin_step(&mut self, stop_count: u64, now: Timestamp) {
-        if std::mem::replace(&mut self.stop_count, stop_count) != stop_count {
-            self.active_until = now + ACTIVITY_DURATION;
+    /// Call before each step, with the jobs whose stops the node's replicas have applied since the last call.
+    pub(crate) fn begin_step(&mut self, applied_jobs: impl IntoIterator<Item = JobNumber>, now: Timestamp) {
+        for job in applied_jobs {
+            if Some(job) != self.overrunning_job {
+                self.active_until = now + ACTIVITY_DURATION;
+            }
         }
         if self.overrun_gas > 0 {
             let nanoseconds = std::mem::take(&mut self.overrun_gas).saturating_mul(PAUSE_NANOSECONDS_PER_GAS);
@@ -63,17 +68,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn overrun_pauses_long_stops_in_full_only_if_other_stops_are_applied() {
+    fn overrun_pauses_long_stops_in_full_only_if_another_job_is_active() {
         let at_ms = |milliseconds| Timestamp(Duration::from_millis(milliseconds));
-        let mut pacer = Pacer::default();
+        let mut pacer = Pacer { overrunning_job: Some(JobNumber(1)), ..Pacer::default() };
         pacer.record_slice(1000 * TOLERANCE_FACTOR, 1000);
         assert!(!pacer.is_paused(at_ms(0)));
 
         pacer.record_slice(1000 * TOLERANCE_FACTOR + 320_000_000 / PAUSE_NANOSECONDS_PER_GAS, 1000);
         assert!(pacer.is_paused(at_ms(0)));
-        pacer.begin_step(0, at_ms(100));
+        pacer.begin_step([JobNumber(1)], at_ms(100));
         assert!(pacer.is_paused(at_ms(100)) && !pacer.is_paused(at_ms(200)));
-        pacer.begin_step(1, at_ms(101));
+        pacer.begin_step([JobNumber(2)], at_ms(101));
         assert!(pacer.is_paused(at_ms(419)) && !pacer.is_paused(at_ms(420)));
     }
 }

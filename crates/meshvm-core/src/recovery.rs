@@ -47,7 +47,7 @@ impl Recovery {
                 }
                 None => (tables.create(), EntryId::default(), None, Ledger::default()),
             };
-            let shard = Shard { id, applied, ledger, table, stop_count: 0 };
+            let shard = Shard { id, applied, ledger, table, stop_count: 0, last_stop_job: None };
             replicas.insert(id, RecoveringReplica { shard, entries: RaftLog::new(applied), vote });
         }
         Ok(Self { identity, config, tables, replay_position: manifest.log_position, replicas })

@@ -199,6 +199,9 @@ impl Leader {
             execution.job_scanned_bytes.set(execution.stop.scanned_bytes);
         }
         let gas = execution.stop.slice_gas_used;
+        if execution.stop.has_overrun {
+            context.pacer.overrunning_job = Some(execution.arrival.get_program().job);
+        }
         if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
             let Execution { arrival, stop, attempt, .. } = execution;
             drop(stop.into_writes(context));

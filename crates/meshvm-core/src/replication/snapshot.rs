@@ -168,7 +168,14 @@ impl Snapshots {
             return None;
         };
         let table = self.end_download(context)?;
-        Some(Shard { id: shard.id, applied: chunk.applied, ledger: *ledger, table, stop_count: shard.stop_count })
+        Some(Shard {
+            id: shard.id,
+            applied: chunk.applied,
+            ledger: *ledger,
+            table,
+            stop_count: shard.stop_count,
+            last_stop_job: None,
+        })
     }
 
     pub(crate) fn tick(&mut self, shard: ShardId, context: &mut Context) {

@@ -100,6 +100,7 @@ impl Shard {
         if !has_custody {
             return Ok(Applied::Fenced);
         }
+        self.last_stop_job = Some(program.job);
         self.stop_count += u64::from(stop.inbound.is_some());
         self.table.apply_writes(stop.writes)?;
 

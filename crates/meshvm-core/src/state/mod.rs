@@ -31,6 +31,8 @@ pub(crate) struct Shard {
     pub table: Table,
     /// The stops applied since this process started.
     pub stop_count: u64,
+    /// The job of the stop that was applied last, until the node's pacer takes it.
+    pub last_stop_job: Option<JobNumber>,
 }
 
 /// The part of the state that is small and changes with every stop. A checkpoint or snapshot stores it whole.
