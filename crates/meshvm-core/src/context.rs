@@ -107,6 +107,7 @@ impl Context {
         Self {
             node: identity.node,
             boot_id: identity.boot_id,
+            routes: Routes::new(&identity.map),
             map: identity.map,
             now,
             synced_position: log.end(),
@@ -117,7 +118,6 @@ impl Context {
             counters: Counters::default(),
             liveness: Liveness::new(identity.node, &config, now),
             pacer: Pacer::default(),
-            routes: Routes::default(),
             modules: ModuleCache::default(),
             finished_programs: FinishedPrograms::default(),
             spare_machine: None,

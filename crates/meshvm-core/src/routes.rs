@@ -13,6 +13,11 @@ use crate::io::Timestamp;
 
 /// The least silence of a presumed leader after which the shard's replicas are asked for the leader.
 const SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(150);
+/// All nodes retry at a slow node, so in a large cluster each must retry less often (journal/scale.md).
+const SILENCE_TIMEOUT_PER_NODE: Duration = Duration::from_micros(1250);
+const LARGE_CLUSTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For the same reason, the interval between the queries of a watch grows up to this.
+const QUERY_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 /// Timeouts are multiples of the hop latency, so that retries do not add to an overload.
 const LATENCY_TIMEOUT_FACTOR: u32 = 3;
 /// One slow hop, such as one that met a failover, cannot move the estimate by more than this factor allows.
@@ -48,11 +53,16 @@ pub(crate) struct Routes {
     changed: Vec<ShardId>,
     /// A moving average of the time from an offer to its acknowledgement.
     hop_latency: Duration,
+    node_count: u32,
     round_end: Timestamp,
     round_query_count: usize,
 }
 
 impl Routes {
+    pub(crate) fn new(map: &ClusterMap) -> Self {
+        Self { node_count: map.members.len() as u32, ..Self::default() }
+    }
+
     pub(crate) fn record_hop_latency(&mut self, latency: Duration) {
         let sample = latency.min(self.get_timeout() * LATENCY_SAMPLE_FACTOR_MAX).min(LATENCY_MAX);
         self.hop_latency = (self.hop_latency * (LATENCY_SMOOTHING_DIVISOR - 1) + sample) / LATENCY_SMOOTHING_DIVISOR;
@@ -60,7 +70,9 @@ impl Routes {
 
     /// The time after which an answer from another shard is late.
     pub(crate) fn get_timeout(&self) -> Duration {
-        SILENCE_TIMEOUT_MIN.max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)
+        let floor =
+            (SILENCE_TIMEOUT_PER_NODE * self.node_count).clamp(SILENCE_TIMEOUT_MIN, LARGE_CLUSTER_SILENCE_TIMEOUT);
+        floor.max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)
     }
 
     /// Lets the estimate fall while nothing is measured. Call once per heartbeat interval.
@@ -133,7 +145,8 @@ impl Routes {
         self.round_query_count += due_watches.len();
         for (_, shard) in &due_watches {
             let watch = watches.get_mut(shard).expect("due watches are retained");
-            (watch.next_query, watch.query_count) = (now + interval, watch.query_count + 1);
+            let backoff = ((now - watch.started) / 2).min(QUERY_INTERVAL_PER_NODE * self.node_count);
+            (watch.next_query, watch.query_count) = (now + interval.max(backoff), watch.query_count + 1);
         }
         self.watches = watches;
         due_watches.into_iter().map(|(_, shard)| shard).collect()

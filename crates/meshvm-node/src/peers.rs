@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use meshvm_core::{Lane, PeerMessage};
 use meshvm_protocol::{ClusterMap, NodeId};
-use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello, Role, TransportError, connect};
+use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello, TransportError, connect_to_peer};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at, sleep};
@@ -26,6 +26,13 @@ use crate::relay::{PeerFrame, RelayRouter};
 pub(crate) const LANE_COUNT: usize = 2;
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
 const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(200);
+/// How long data may stay unacknowledged before the connection is replaced, to end TCP's retransmission backoff.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// On the transfer lane, both grow by their own value per this many nodes, up to `BACKOFF_FACTOR_MAX`. Otherwise the
+/// handshakes of all its peers keep an overloaded node from recovering (journal/scale.md).
+const NODES_PER_BACKOFF_FACTOR: usize = 32;
+const BACKOFF_FACTOR_MAX: usize = 10;
+const TRANSFER_LANE: u8 = 1;
 /// A connection is closed after it has been unused for one to two of these intervals.
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -84,8 +91,8 @@ impl PeerLinks {
 
     /// Returns the message in `frame` and its source, if it is for this node. The next `send` passes on the rest.
     pub(crate) fn receive(&mut self, sender: NodeId, frame: PeerFrame) -> Option<(NodeId, PeerMessage)> {
-        if let Some(router) = self.router.as_mut().filter(|_| get_lane(&frame) == Lane::Transfer) {
-            router.record_frame(sender, std::time::Instant::now());
+        if let Some(router) = &mut self.router {
+            router.record_frame(sender, get_lane(&frame), std::time::Instant::now());
         }
         match frame {
             PeerFrame::Message(message) => return Some((sender, message)),
@@ -103,7 +110,7 @@ impl PeerLinks {
     fn enqueue(&mut self, peer: NodeId, frame: PeerFrame) {
         let lane = match get_lane(&frame) {
             Lane::Consensus => 0,
-            Lane::Transfer => 1,
+            Lane::Transfer => TRANSFER_LANE,
         };
         let limits = &self.lane_limits[usize::from(lane)];
         let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane, limits));
@@ -184,9 +191,15 @@ impl LinkTask {
                 }
             };
             self.report_failure(&error, failure_count);
-            sleep((RECONNECT_DELAY_MIN * (1 << failure_count.min(8))).min(RECONNECT_DELAY_MAX)).await;
+            let delay = (RECONNECT_DELAY_MIN * (1 << failure_count.min(8))).min(RECONNECT_DELAY_MAX);
+            sleep(delay * self.get_backoff_factor()).await;
             failure_count += 1;
         }
+    }
+
+    fn get_backoff_factor(&self) -> u32 {
+        let factor = (self.context.map.members.len() / NODES_PER_BACKOFF_FACTOR).clamp(1, BACKOFF_FACTOR_MAX);
+        if self.lane == TRANSFER_LANE { factor as u32 } else { 1 }
     }
 
     async fn open_connection(&self) -> Result<(FrameReader, FrameWriter), TransportError> {
@@ -194,7 +207,8 @@ impl LinkTask {
         let unknown_peer = || TransportError::Refused(format!("node {} is not a member of the cluster", self.peer));
         let address = &map.members.get(&self.peer).ok_or_else(unknown_peer)?.address;
         let hello = PeerHello { cluster_id: map.cluster_id, source: *node, destination: self.peer, lane: self.lane };
-        let connection = Box::pin(connect(address, Role::Peer(hello), credentials.as_ref())).await?;
+        let timeout = ACKNOWLEDGEMENT_TIMEOUT * self.get_backoff_factor();
+        let connection = Box::pin(connect_to_peer(address, hello, timeout, credentials.as_ref())).await?;
         metrics.peer_connections_opened.add(1);
         Ok(connection)
     }

@@ -7,7 +7,7 @@
 use std::mem;
 use std::time::{Duration, Instant};
 
-use meshvm_core::PeerMessage;
+use meshvm_core::{Lane, PeerMessage};
 use meshvm_protocol::NodeId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -18,13 +18,15 @@ const WIDTH_MULTIPLE: u32 = 4;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// After this wait for a pong, the other relay is preferred.
 const PONG_TIMEOUT: Duration = Duration::from_millis(250);
-/// After this wait at both relays, messages go directly.
+/// After this wait at both relays, messages go directly, unless all other nodes are silent too.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Relaying a message costs as much as copying this many bytes.
 const MESSAGE_COST_BYTES: usize = 32 << 10;
-/// Relaying this much costs more than opening a connection. Retries count too, so they get round a broken second leg.
+/// Relaying this much costs more than opening a connection.
 const CONNECTION_COST_BYTES: usize = 2 << 20;
 const TRAFFIC_WINDOW: Duration = Duration::from_secs(30);
+/// The two relays take turns, so that retries get round a relay that cannot reach the destination.
+const TURN_SECONDS: u64 = 3;
 
 /// What a connection between two nodes carries.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +71,8 @@ pub(crate) struct RelayRouter {
     /// The cost of the messages to each destination, in this window and in the previous one.
     traffic: [FxHashMap<NodeId, usize>; 2],
     window_start: Instant,
+    /// The last frame from any node, heartbeats included.
+    last_frame: Instant,
     /// The relays that the caller must ping.
     pub(crate) due_pings: Vec<NodeId>,
 }
@@ -77,20 +81,24 @@ impl RelayRouter {
     pub(crate) fn new(node: NodeId, node_count: u32, now: Instant) -> Self {
         let width = node_count.isqrt().next_multiple_of(WIDTH_MULTIPLE);
         let (relays, traffic, due_pings) = Default::default();
-        Self { node, node_count, width, relays, traffic, window_start: now, due_pings }
+        Self { node, node_count, width, relays, traffic, window_start: now, last_frame: now, due_pings }
     }
 
-    /// Records a frame of the transfer lane from `sender`.
-    pub(crate) fn record_frame(&mut self, sender: NodeId, now: Instant) {
-        self.relays.insert(sender, RelayHealth { last_contact: Some(now), first_unanswered_ping: None });
+    pub(crate) fn record_frame(&mut self, sender: NodeId, lane: Lane, now: Instant) {
+        self.last_frame = now;
+        // A heartbeat does not show that its sender receives anything.
+        if lane == Lane::Transfer {
+            self.relays.insert(sender, RelayHealth { last_contact: Some(now), first_unanswered_ping: None });
+        }
     }
 
     /// Returns the relay for a message of `byte_count` bytes, or `None` if it goes directly.
     pub(crate) fn choose_relay(&mut self, destination: NodeId, byte_count: usize, now: Instant) -> Option<NodeId> {
-        let candidates = [self.find_corner(self.node, destination), self.find_corner(destination, self.node)];
+        let mut candidates = [self.find_corner(self.node, destination), self.find_corner(destination, self.node)];
         if candidates.contains(&destination) || self.record_traffic(destination, byte_count, now) {
             return None;
         }
+        candidates.rotate_left(((now - self.window_start).as_secs() / TURN_SECONDS % 2) as usize);
         let mut best = None;
         for relay in candidates.into_iter().filter(|relay| relay.0 <= self.node_count) {
             let health = self.relays.entry(relay).or_default();
@@ -105,7 +113,7 @@ impl RelayRouter {
             }
             best = best.into_iter().chain([(wait, relay)]).min();
         }
-        best.filter(|&(wait, _)| wait < RELAY_TIMEOUT).map(|(_, relay)| relay)
+        best.filter(|&(wait, _)| wait < RELAY_TIMEOUT || now - self.last_frame >= PING_INTERVAL).map(|(_, relay)| relay)
     }
 
     /// Returns the id in the row of `row_node` and the column of `column_node`. The last row may lack it.
@@ -157,10 +165,23 @@ mod tests {
         assert_eq!(router.choose_relay(NodeId(6), 0, start + PONG_TIMEOUT), Some(NodeId(5)));
         assert_eq!(mem::take(&mut router.due_pings), [NodeId(2), NodeId(5)]);
         let later = start + PONG_TIMEOUT + RELAY_TIMEOUT;
+        assert!(router.choose_relay(NodeId(6), 0, later).is_some());
+        assert_eq!(router.due_pings, [NodeId(5), NodeId(2)]);
+        router.record_frame(NodeId(3), Lane::Consensus, later);
         assert_eq!(router.choose_relay(NodeId(6), 0, later), None);
-        assert_eq!(router.due_pings, [NodeId(2), NodeId(5)]);
-        router.record_frame(NodeId(2), later);
+        router.record_frame(NodeId(2), Lane::Transfer, later);
         assert_eq!(router.choose_relay(NodeId(6), 0, later), Some(NodeId(2)));
+    }
+
+    #[test]
+    fn two_answering_relays_take_turns() {
+        let start = Instant::now();
+        let mut router = RelayRouter::new(NodeId(1), 16, start);
+        for (turn, expected) in [(0, NodeId(2)), (1, NodeId(5)), (2, NodeId(2))] {
+            let now = start + Duration::from_secs(turn * TURN_SECONDS);
+            assert_eq!(router.choose_relay(NodeId(6), 0, now), Some(expected));
+            router.record_frame(expected, Lane::Transfer, now);
+        }
     }
 
     #[test]

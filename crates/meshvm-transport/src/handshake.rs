@@ -23,9 +23,6 @@ const HELLO_BYTES_MAX: usize = 4096;
 /// Allows one retransmitted SYN. A fresh attempt then notices a healed partition sooner than TCP's backoff does.
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long data for a peer may stay unacknowledged before the connection is replaced.
-#[cfg(target_os = "linux")]
-const PEER_ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const REFUSAL_LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 const PLAINTEXT_HTTP_REFUSAL: &[u8] =
@@ -89,6 +86,25 @@ pub(crate) async fn connect_to_cluster(
         }
         Role::Peer(hello) => Hello::Peer(hello),
     };
+    open_connection(address, hello, None, credentials).await
+}
+
+/// Like [`connect`]. On Linux, the connection fails when data stays unacknowledged for `acknowledgement_timeout`.
+pub async fn connect_to_peer(
+    address: &str,
+    hello: PeerHello,
+    acknowledgement_timeout: Duration,
+    credentials: Option<&Credentials>,
+) -> Result<(FrameReader, FrameWriter), TransportError> {
+    open_connection(address, Hello::Peer(hello), Some(acknowledgement_timeout), credentials).await
+}
+
+async fn open_connection(
+    address: &str,
+    hello: Hello,
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))] acknowledgement_timeout: Option<Duration>,
+    credentials: Option<&Credentials>,
+) -> Result<(FrameReader, FrameWriter), TransportError> {
     if credentials.is_none()
         && let Some(halves) = connect_locally(address).await
     {
@@ -97,9 +113,7 @@ pub(crate) async fn connect_to_cluster(
     let socket = run_with_timeout(TCP_CONNECT_TIMEOUT, "connecting", TcpStream::connect(address)).await??;
     configure_socket(&socket)?;
     #[cfg(target_os = "linux")]
-    if role != Role::Client {
-        SockRef::from(&socket).set_tcp_user_timeout(Some(PEER_ACKNOWLEDGEMENT_TIMEOUT))?;
-    }
+    SockRef::from(&socket).set_tcp_user_timeout(acknowledgement_timeout)?;
     let handshake = async {
         let halves = match credentials {
             // Boxing keeps the TLS state out of every caller's future.

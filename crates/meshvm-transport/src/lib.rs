@@ -14,5 +14,7 @@ pub use client::{CallId, Connection};
 pub use credentials::{Credentials, CredentialsError, create_credentials};
 pub use error::TransportError;
 pub use frame::{FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, WriteHalf};
-pub use handshake::{Accepted, HttpStream, PeerHello, Role, ServerIdentity, accept, accept_local, connect};
+pub use handshake::{
+    Accepted, HttpStream, PeerHello, Role, ServerIdentity, accept, accept_local, connect, connect_to_peer,
+};
 pub use local::listen_locally;
