@@ -29,8 +29,10 @@ pub(crate) struct Holder {
 pub(crate) struct LockTable {
     holders: FxHashMap<AttemptId, Holder>,
     held: AccessIndex,
-    /// What waiting stops need. A younger stop does not overtake a claim, so no stop starves.
-    claimed: AccessIndex,
+    /// What waiting stops of atomic programs need. A younger stop does not overtake a claim, so no stop starves.
+    atomic_claims: AccessIndex,
+    /// The same for plain stops. They take no locks, so they may overtake each other, and a release wakes them all.
+    plain_claims: AccessIndex,
     /// By partition, the number of footprints and waiting stops.
     use_counts: FxHashMap<QueueKey, u64>,
     /// By key, the sum of the magnitudes of all pending adds.
@@ -79,9 +81,16 @@ impl LockTable {
         sets.flat_map(move |owners| owners.range(owner..).copied().filter(move |&other| other != owner))
     }
 
+    fn get_claims(&mut self, owner: Owner) -> &mut AccessIndex {
+        if owner.id.is_atomic() { &mut self.atomic_claims } else { &mut self.plain_claims }
+    }
+
     /// Returns the youngest of the older waiting stops that `owner` must not overtake with `access`.
     pub(crate) fn find_older_claimant(&self, access: &Access, owner: Owner) -> Option<Owner> {
-        let claims = self.claimed.find_conflicts(access);
+        let mut claims = self.atomic_claims.find_conflicts(access);
+        if owner.id.is_atomic() {
+            claims.extend(self.plain_claims.find_conflicts(access));
+        }
         let claimant = claims.iter().filter_map(|owners| owners.range(..owner).next_back().copied()).max();
         // A holder that queued behind a stop that waits for it would only delay that stop.
         claimant.filter(|_| !self.held.has_overlap(access, owner))
@@ -127,13 +136,13 @@ impl LockTable {
 
     /// Returns whether the claim is new.
     pub(crate) fn add_claim(&mut self, access: Access, owner: Owner, partition: QueueKey) -> bool {
-        let is_new = self.claimed.insert(access, owner);
+        let is_new = self.get_claims(owner).insert(access, owner);
         increase(&mut self.use_counts, partition, is_new.into());
         is_new
     }
 
     pub(crate) fn remove_claim(&mut self, access: Access, owner: Owner, partition: QueueKey) {
-        self.claimed.remove(access, owner);
+        self.get_claims(owner).remove(access, owner);
         decrease(&mut self.use_counts, partition, 1);
     }
 }
