@@ -5,6 +5,9 @@ from typing import Any
 
 from meshvm import add, atomic, delete, get, hop, put, scan
 
+# The VM truncates a longer exception message.
+MESSAGE_LENGTH_MAX = 4000
+
 
 def run_operation(operation: dict[str, Any], tally: dict[str, Any]) -> Any:
     kind, key = operation["kind"], operation.get("key", "")
@@ -44,5 +47,7 @@ def main(request: dict[str, Any]) -> list[list[Any]]:
         if not request["is_read_only"]:
             put(f"log/{request['index']}/{index}", outputs[-1])
         if stop["fails"] or tally["cents"] < stop["cents_min"] or tally["record_count"] > stop["record_count_max"]:
-            raise ValueError(json.dumps(outputs))
+            message = json.dumps(outputs)
+            if len(message) <= MESSAGE_LENGTH_MAX:
+                raise ValueError(message)
     return outputs

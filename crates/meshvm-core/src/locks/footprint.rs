@@ -75,7 +75,11 @@ impl Footprint {
     /// Adds the modifications of a later stop, and returns the pending adds that its writes supersede.
     pub(super) fn absorb_modifications(&mut self, later: Self) -> Vec<(Key, PendingAdds)> {
         let superseded = later.writes.iter_from(&[]).filter_map(|(key, _)| self.adds.remove_entry(key)).collect();
-        self.writes.absorb(later.writes);
+        if self.writes.is_empty() {
+            self.writes = later.writes;
+        } else {
+            self.writes.absorb(later.writes);
+        }
         for (key, adds) in later.adds {
             let total = self.adds.entry(key).or_default();
             let magnitude = total.magnitude + adds.magnitude;
