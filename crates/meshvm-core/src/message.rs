@@ -112,23 +112,14 @@ pub(crate) enum CustodyMessage {
     },
     /// A later checkpoint is committed, so this link and its predecessors are garbage.
     DropLink(LinkId),
-    /// To a home: `reply_to` wants to know if `attempt` is doomed.
+    /// To a home: `reply_to` is waiting for `attempt`, or has it waiting. With `wounds`, the attempt must not commit.
     AttemptQuery {
         attempt: AttemptId,
-        reason: QueryReason,
+        wounds: bool,
         reply_to: ShardId,
     },
     /// The home has committed that the attempt will abort.
     AttemptDoomed(AttemptId),
-}
-
-/// Why a shard asks a home about an attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum QueryReason {
-    Waits,
-    BlocksYoungerStop,
-    /// A request to wound it.
-    BlocksOlderStop,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,8 +3,6 @@
 //! Only one attempt of a program travels at a time. A wound only marks it as doomed; it still comes home as a result,
 //! which names its participants. The home then commits or aborts it, and sends each participant the decision.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use meshvm_protocol::{AttemptSummary, Outcome, ProgramError, ProgramResult, ShardId, Status};
 use rustc_hash::FxHashMap;
@@ -15,16 +13,11 @@ use super::Leader;
 use super::proposals::{Completion, Inbound};
 use crate::context::Context;
 use crate::error::{FatalError, Result, decode, encode};
-use crate::io::Timestamp;
-use crate::message::{CustodyMessage, QueryReason};
+use crate::message::CustodyMessage;
 use crate::state::{Command, Decision, Shard};
 use crate::stop::{Attempt, Tracer, strip_trace};
 use crate::store::{Memtable, TableReader, encode_writes, keys};
 use crate::token::{AttemptId, FencingToken, ProgramKey};
-
-/// An attempt that has not waited itself is in no deadlock and likely to finish soon, so it is wounded only if a
-/// request is repeated this long after the first (see `journal/atomic.md`).
-const WOUND_DELAY: Duration = Duration::from_millis(50);
 
 /// Stored for an unfinished program from its first wound on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,18 +37,10 @@ fn is_doomed(reader: &TableReader<'_>, attempt: AttemptId) -> Result<bool> {
     Ok(read_record(reader, attempt.serial)?.is_some_and(|record| record.doomed_number >= attempt.number))
 }
 
-/// What the queries have told about a travelling attempt.
-#[derive(Default)]
-struct Contention {
-    /// The shards that are told if the attempt is doomed.
-    watchers: SmallVec<[ShardId; 4]>,
-    has_waited: bool,
-    first_wound_request: Option<Timestamp>,
-}
-
 #[derive(Default)]
 pub(super) struct Coordinator {
-    contentions: FxHashMap<AttemptId, Contention>,
+    /// The shards that are told if a travelling attempt is doomed.
+    watchers: FxHashMap<AttemptId, SmallVec<[ShardId; 4]>>,
 }
 
 pub(super) struct DecisionCompletion {
@@ -95,7 +80,7 @@ impl Leader {
     pub(super) fn handle_attempt_query(
         &mut self,
         attempt: AttemptId,
-        reason: QueryReason,
+        wounds: bool,
         reply_to: ShardId,
         shard: &Shard,
         context: &mut Context,
@@ -111,17 +96,10 @@ impl Leader {
         if is_finished {
             return Ok(());
         }
-        let Contention { watchers, has_waited, first_wound_request } =
-            self.coordinator.contentions.entry(attempt).or_default();
+        let watchers = self.coordinator.watchers.entry(attempt).or_default();
         if !watchers.contains(&reply_to) {
             watchers.push(reply_to);
         }
-        match reason {
-            QueryReason::Waits => *has_waited = true,
-            QueryReason::BlocksOlderStop => *first_wound_request = first_wound_request.or(Some(context.now)),
-            QueryReason::BlocksYoungerStop => {}
-        }
-        let wounds = first_wound_request.is_some_and(|time| *has_waited || context.now >= time + WOUND_DELAY);
         if wounds && !is_wounded {
             context.counters.attempts_wounded += 1;
             let mut writes = Memtable::default();
@@ -133,7 +111,7 @@ impl Leader {
     }
 
     pub(super) fn complete_wound(&mut self, attempt: AttemptId, context: &mut Context) {
-        for watcher in self.coordinator.contentions.remove(&attempt).unwrap_or_default().watchers {
+        for watcher in self.coordinator.watchers.remove(&attempt).unwrap_or_default() {
             context.send_to_leader(watcher, CustodyMessage::AttemptDoomed(attempt));
         }
     }
@@ -203,7 +181,7 @@ impl Leader {
         let DecisionCompletion { inbound, decision, is_final, has_waited } = completion;
         let program = decision.program;
         self.acknowledge_inbound(inbound, context);
-        self.coordinator.contentions.remove(&program.get_attempt_id(decision.attempt));
+        self.coordinator.watchers.remove(&program.get_attempt_id(decision.attempt));
         for key in decision.participants.iter().copied().zip(sequences) {
             self.outbox.offer_token(key, decision.to_transfer(), context);
         }

@@ -198,8 +198,8 @@ impl Leader {
                 }
             }
             CustodyMessage::DropLink(link) => self.collect_superseded(link, shard, context)?,
-            CustodyMessage::AttemptQuery { attempt, reason, reply_to } => {
-                self.handle_attempt_query(attempt, reason, reply_to, shard, context)?;
+            CustodyMessage::AttemptQuery { attempt, wounds, reply_to } => {
+                self.handle_attempt_query(attempt, wounds, reply_to, shard, context)?;
             }
             CustodyMessage::AttemptDoomed(attempt) => self.handle_doomed_attempt(attempt, context),
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meshvm_protocol::{JobNumber, LOCK_WAIT_COUNT_MAX, LockWait};
 use meshvm_vm::State;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::Leader;
 use super::inbox::{Arrival, Origin};
@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::io::Timestamp;
 use crate::locks::{Access, Owner};
 use crate::memory::Reservation;
-use crate::message::{CustodyMessage, QueryReason};
+use crate::message::CustodyMessage;
 use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
 
 /// Queries are repeated after this, in case they or their answers were lost.
@@ -52,8 +52,8 @@ pub(super) struct Waiters {
     waiters: FxHashMap<AttemptId, Waiter>,
     /// By blocker. May include waiters that have another blocker by now.
     dependents: FxHashMap<AttemptId, Vec<AttemptId>>,
-    /// The attempts whose homes were queried in this interval.
-    recent_queries: FxHashSet<(AttemptId, QueryReason)>,
+    /// The attempts whose homes were queried in this interval, and whether with a wound.
+    recent_queries: FxHashMap<AttemptId, bool>,
     next_queries: Timestamp,
 }
 
@@ -133,15 +133,16 @@ impl Leader {
         if blocker.replace(next_blocker.id) != Some(next_blocker.id) {
             self.waiters.dependents.entry(next_blocker.id).or_default().push(id);
         }
-        let mut queries = Vec::from_iter(waiter.has_locks.then_some((id, QueryReason::Waits)));
+        let mut queries = Vec::from_iter(waiter.has_locks.then_some((id, false)));
         if claimant.is_none() {
             let younger_holders = claims.iter().flat_map(|access| locks.iter_younger_holders(access, owner));
-            queries.extend(younger_holders.map(|holder| (holder.id, QueryReason::BlocksOlderStop)));
-            queries.extend((next_blocker < owner).then_some((next_blocker.id, QueryReason::BlocksYoungerStop)));
+            queries.extend(younger_holders.map(|holder| (holder.id, true)));
+            queries.push((next_blocker.id, false));
         }
-        for (attempt, reason) in queries {
-            if self.waiters.recent_queries.insert((attempt, reason)) {
-                let query = CustodyMessage::AttemptQuery { attempt, reason, reply_to: self.shard };
+        for (attempt, wounds) in queries {
+            if self.waiters.recent_queries.get(&attempt).is_none_or(|&has_wounded| wounds && !has_wounded) {
+                self.waiters.recent_queries.insert(attempt, wounds);
+                let query = CustodyMessage::AttemptQuery { attempt, wounds, reply_to: self.shard };
                 context.send_to_leader(attempt.home, query);
             }
         }
