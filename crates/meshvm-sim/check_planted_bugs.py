@@ -127,7 +127,7 @@ BUGS = {
     "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
     "atomic-import-ignores-locks": plant("leader/requests.rs", "self.is_locked(partition, &table_key)", "false"),
     "atomic-export-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
-    "atomic-claims-never-dropped": plant("locks/table.rs", "self.claimed.remove(access, owner);", ""),
+    "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner);", ""),
 }
 
 
