@@ -51,6 +51,9 @@ No run showed a lost, repeated or wrong write or result. It found these:
    after the locks were gone: 150 to 300 hot stops/s, and 4,631 of 10,000 programs done after 44 s, without any node
    fault. When plain stops may overtake each other, all finish in 14 s. The mix stays slow under faults:
    50,000 programs took 122 s, 84 s of it after the last fault, against 67 s and 28 s without atomic programs.
+   **Open:** with seed 4, at a machine load above 110, it had not finished 150 s after the last fault, so that history
+   was not checked. The cluster was healthy and advancing, with 25,000 blocked stops, and had rebuilt 115,000 states for
+   62,000 committed stops. Probably each release wakes all plain waiters, which are rebuilt only to meet the next lock.
 5. **One long builtin call delayed its neighbours.** Beside 24 programs on 3 nodes, a 10-hop program (16 ms alone) took
    62 ms if they looped, 238 ms if they ran into the memory limit, 1.4 s if each wrote 16 MB, and 4.5 s if they sorted
    a million ints in a loop. No election took place. Stops that overrun their slice are now paced: beside the
