@@ -42,6 +42,17 @@ gain is in the compression of inputs.
 (load average 100, 12 s of CPU, 499 MB). The guess that mimalloc's huge pages cost time was not confirmed: turning them
 off saves memory, multiplies the page faults by about eight and gains no CPU time.
 
+## Compression without a match search
+
+No gain, because the time is in the Huffman coder. Mean of 2,000 lines of the main job, two runs on a busy machine;
+every setting compressed to 63.0%.
+
+| zstd, Huffman literals on | Compress, µs | Decompress, µs |
+|---|---|---|
+| level 1 (kept) | 46.0, 32.8 | 21.6, 17.3 |
+| level -7 | 31.5, 36.6 | 17.4, 19.2 |
+| level -1000 | 30.6, 35.4 | 17.3, 19.2 |
+
 ## Polling for results
 
 One long poll per shard would cost one request per result in a large job. A shard's task therefore sleeps 100 µs for

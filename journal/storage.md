@@ -32,6 +32,24 @@ the machine, and each cell is one run, so only large ratios count. `O_DIRECT` wr
 Chosen: buffered writes after `fallocate`, in steps that grow from 1 to 16 MiB with the bytes written. A whole
 64 MiB segment at once would reserve 25 GB for 400 idle nodes.
 
+## Which thread syncs
+
+The log's thread costs a lone hop two wake-ups on each replica. So the core's thread writes and syncs a batch itself if
+it has nothing else to do, the batch has at most 64 KiB, and the disk has been idle for half the duration of its last
+sync. Such a batch that takes over 2 ms suspends this for 50 times its duration. The price: a disk that hangs during an
+inline sync blocks the node, which its peers then treat as paused.
+
+`lone --programs 100` over TCP, 16 nodes, an otherwise idle 32-core VM, alternating runs:
+
+| | p50 per hop, ms | CPU per stop, ms |
+|---|---|---|
+| always the log's thread (`b5245d3`) | 1.34, 1.26, 1.29 | 2.73, 2.56, 2.69 |
+| inline when idle (`ce963fa`) | 1.22, 1.30, 1.18 | 2.37, 2.48, 2.33 |
+
+The CPU time is lower in every run; the latencies overlap. Writing zeros ahead of the log was not built: with a pause
+of 1.5 ms between 700-byte appends, on a busy machine, the 10th percentile of a sync was 340 µs after `fallocate`, 366 µs
+over written blocks, and 302 µs with `O_DIRECT | O_DSYNC` over written blocks (medians 878, 811 and 592 µs).
+
 ## Replay
 
 A torn write can lose record n and keep record n+1. If the new record n has the same length, the old n+1 follows it

@@ -30,6 +30,27 @@ TLS adds about 17 µs per hop, or 19 CPU-seconds per main job.
   reported to the core as a dead peer; a refusal or a reset is.
 - A node binds its port at once but listens only after recovery, so callers are refused and move on.
 
+## Unix sockets on one host
+
+CPU time to write and read one message, in a C loop over 200 connections on a busy machine, two runs:
+
+| | 500 B, µs | 34 KB, µs |
+|---|---|---|
+| loopback TCP, Reno | 9.6, 10.5 | 19.6, 16.9 |
+| Unix socket | 2.6, 2.6 | 8.8, 7.9 |
+
+So a node without credentials also listens on an abstract Unix socket. Both sides require the same user id, which is
+stricter than loopback TCP. `ce963fa`, 16 nodes, three alternating rounds on an otherwise idle 32-core VM whose host was
+contended in the first two:
+
+| | `--tcp-only` | Unix sockets |
+|---|---|---|
+| `lone --programs 100`: p50 per hop, ms | 1.22, 1.30, 1.18 | 1.05, 1.16, 1.02 |
+| `main`: wall time, s | 8.34, 7.57, 7.31 | 8.14, 7.73, 6.89 |
+| `main`: CPU per stop, µs | 164, 141, 140 | 146, 142, 135 |
+
+The gain in `lone` is clear. That in `main` is within the noise. Valkey was measured over TCP.
+
 ## Partitions in tests
 
 Firewall rules need privileges, and a proxy per link changes the path under test. So a hidden option names a file of
@@ -79,3 +100,14 @@ One profile of the first version: core thread 57%, I/O threads 34%, log 4%, chec
 
 Huge pages cost memory and saved no time. jemalloc needs `make` to build, for no clear gain. Never returning memory to
 the system raised the largest node to 565 MB, also for no clear gain.
+
+Repeated in the three rounds of the Unix socket comparison, at `ce963fa`:
+
+| | Wall time, s | CPU per stop, µs | Peak RSS of all nodes, GB |
+|---|---|---|---|
+| no huge pages, purge after 1 s (chosen) | 8.14, 7.73, 6.89 | 146, 142, 135 | 3.9, 3.9, 4.0 |
+| huge pages | 8.31, 7.70, 6.88 | 146, 137, 133 | 4.5, 4.3, 4.5 |
+| purge after 10 s | 8.21, 7.87, 7.13 | 144, 143, 141 | 4.7, 4.8, 4.9 |
+| both | 7.35, 7.50, 6.83 | 135, 139, 128 | 5.2, 5.1, 5.4 |
+
+Neither helps alone. Together they save 2 to 8% of the CPU time for a third more memory, so they are not used.
