@@ -1,0 +1,64 @@
+# Atomic programs
+
+**Problem.** A program must be able to write on many shards, all or nothing and serializably, without slowing plain
+programs and without collapsing under contention.
+
+Wall times below are from a 32-core machine that other builds kept at a load average of 55 to 110, so only ratios of
+alternating runs mean anything, and those are noisy. Simulated times are virtual and have no noise.
+
+## The protocol
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| What happens to a wounded attempt? | It is marked as doomed and still comes home. Its result names its participants. | Starting the next attempt at once: two attempts would travel, links would need the attempt in their key, and locks would need a sweep, because the home does not know where an attempt has been. |
+| Priority | A Lamport clock, read at the first start | (job, serial, home): a long job would starve every later job, and a home with low serials would wound attempts that are almost finished. |
+| Unit of replication | One footprint per stop | One per attempt and partition: a program that returns to a partition n times would log O(n²) bytes. |
+| Conflict check | At each access. While a stop has its partition, locks there can only disappear. | At each yield: O(accesses) per slice. |
+| A release during a long stop | The stop continues, because what it has accessed does not conflict with the released locks. | Restarting it: thousands of adders would restart it thousands of times. |
+| Waking | Each waiter depends on one blocker | Scanning a partition's waiters: quadratic without a bound, and lost wake-ups with one. |
+| When do adds commute? | While the value plus the magnitudes of all pending amounts fits in 63 bits | Fixed bounds on the value and the amount: large amounts would queue for no reason. |
+| Limit on footprints | 16 MiB per attempt | Per shard: the outcome would depend on the placement. |
+
+## Admission and wounds
+
+3,000 transfers among 16 accounts, launched at once in the simulator on 4 nodes without faults. Each cell has the virtual
+seconds and the repeated attempts. A window starts at 4 per home and grows by 1 for each attempt that met no lock.
+
+| Homes | Wound at once, window shrinks by 2 (chosen) | Deferred wounds, shrinks by 2 | Deferred wounds, never shrinks |
+|---|---|---|---|
+| 2 | 22.0, 364 | 19.2, 123 | 17.1, 1,948 |
+| 8 | 16.0, 856 | 14.6, 413 | 15.2, 2,178 |
+| 16 | 13.9, 1,279 | 13.9, 814 | 14.7, 2,480 |
+| 32 | 14.7, 2,052 | 15.8, 1,670 | |
+| 64 | 15.7, 2,992 | 17.0, 2,578 | 17.9, 3,151 |
+
+- *Deferred wounds* (commit "Wound only attempts that wait themselves or block for long") spare a holder that has not
+  waited itself for 50 ms. I expected a gain everywhere. They lose 7 to 8% with many homes, which is the usual case and
+  the one in which the window cannot help, so they were removed. Alternating real runs could not tell the two apart.
+- Shrinking the window saves most of the repeated work with few homes, but costs time with two. Most of the protection
+  comes from not growing it, and from waiters that hold nothing.
+- The minimum of one program per home is a floor on the concurrency. Real runs with 512 homes did not collapse
+  (119 and 185 transfers/s with 4,096 in flight, against a best of 158 and 225). A window below 1 was not tried.
+
+## Cost without conflicts
+
+A transfer has two stops that do almost nothing, so it is the worst case: to the plain program's launch, three stop
+records and result, it adds two footprints and two decisions, each with its transfer and acknowledgement. The CPU ratio
+of plain to atomic was 0.56 to 0.62 in every round. The profile is flat: granting and releasing locks is 3% of the samples
+of a run of both kinds, and the rest of the difference is in applying, encoding and sending the additional records.
+Not tried: one message for all decisions to a node, and keeping footprints out of the followers' memtables.
+
+## Failures
+
+- **Starvation with a full inbox**, in 10 of 8,957 seeds. When the lock pool is full, a plain stop that meets a lock is
+  dropped and offered again. Such stops then took every free token slot, ahead of the lock's holder, for ever. Tokens of
+  atomic programs and of waiters are now never dropped.
+- **A convoy of plain stops**, found by `meshvm chaos`. Plain waiters queued behind each other's claims and woke one at a
+  time. They take no locks, so their claims now bind only atomic programs.
+- **The first model was infinite** (29 GB before it was stopped). A holder may overtake a claim on its key, so under an
+  unfair scheduler it can be wounded any number of times. In the model only first attempts overtake. With that, one
+  workload of three atomic programs still did not finish in 30 s, and was reduced to two.
+- **A false alarm of the checker**, in 1 of 70,000 seeds: the VM truncates exception messages, which carried the reads of
+  failed programs.
+
+All 15 planted bugs of `check_planted_bugs.py` that concern atomic programs were caught, each within 500 seeds.
