@@ -33,7 +33,7 @@ def main(request: dict[str, Any]) -> dict[str, Any]:
     notes: list[str] = []
     scratch = ""
     for hop_index in range(1, request["stop_count"] + 1):
-        hop("p" + str(digest % request["partition_count"]))
+        hop("p" + str(request["first_partition"] + digest % request["partition_count"]))
         if hop_index in request["read_only_hops"]:
             digest = (digest * 17 + get("constant")) % MODULUS
             continue

@@ -200,6 +200,7 @@ impl Generator {
         ProgramInput {
             id,
             stop_count,
+            first_partition: 0,
             partition_count,
             long_hop: draw_shape(1..=6),
             failing_hop: draw_shape(1..=20),

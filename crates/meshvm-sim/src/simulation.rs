@@ -19,12 +19,15 @@ use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
 use crate::{Fault, FaultKind, Scenario, Violation, checks};
 
-/// After the healing, a cluster that commits no launch, stop or result for this long has stalled. There is no tighter
-/// bound on the total, because a scenario may pair a memory budget of kilobytes with a slow disk.
+/// After the healing, a cluster that commits no launch, stop or result for this long has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-const PROGRESS_COUNTERS: [&str; 3] = ["programs_launched", "stops_committed", "results_committed"];
-/// Ends a run in which a defect keeps programs running for ever.
-const RUN_DURATION_MAX: Duration = Duration::from_secs(3600);
+const PROGRESS_COUNTERS: &[&str] = &["programs_launched", "stops_committed", "results_committed"];
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after the healing the clients may take, whatever is committed. Poll intervals with a checkpoint do not
+/// count, because a scenario may pair a memory budget of kilobytes with a slow disk.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(90);
+/// The same limit, including the intervals with a checkpoint.
+const RUN_DURATION_MAX: Duration = Duration::from_secs(900);
 /// How long after the deletion of all jobs the nodes may take to release what they hold.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,6 +51,10 @@ pub struct Report {
     /// A hash of the time and the content of every message and response.
     pub trace_hash: u64,
     pub virtual_duration: Duration,
+    /// The encoded size of all messages between nodes.
+    pub peer_message_bytes: u64,
+    /// By program id: when its result first reached a client.
+    pub result_times: BTreeMap<String, Duration>,
 }
 
 /// Runs `scenario`. With `is_tracing`, prints every fault, message, request and response.
@@ -74,7 +81,15 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     }
     let statuses = checks::count_statuses(&context.history.borrow());
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
-    Ok(Report { counters, trace_hash: simulation.trace_hasher.finish(), virtual_duration: context.get_time() })
+    let programs = &context.history.borrow().programs;
+    let result_times = programs.iter().filter_map(|(id, program)| Some((id.clone(), program.results.first()?.time)));
+    Ok(Report {
+        counters,
+        trace_hash: simulation.trace_hasher.finish(),
+        virtual_duration: context.get_time(),
+        peer_message_bytes: simulation.peer_message_bytes,
+        result_times: result_times.collect(),
+    })
 }
 
 pub(crate) struct Simulation<'a> {
@@ -87,6 +102,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) has_exceeded_promise: bool,
     pub(crate) phase: Phase,
     counters: BTreeMap<String, u64>,
+    peer_message_bytes: u64,
     trace_hasher: XxHash3_64,
 }
 
@@ -109,6 +125,7 @@ impl<'a> Simulation<'a> {
             has_exceeded_promise: false,
             phase: Phase::Faulty,
             counters: BTreeMap::new(),
+            peer_message_bytes: 0,
             trace_hasher: XxHash3_64::new(),
         }
     }
@@ -130,21 +147,33 @@ impl<'a> Simulation<'a> {
         checks::check_history(scenario, &context.history.borrow())
     }
 
-    /// Returns `None` if the cluster stalls.
+    /// Returns `None` if the cluster stalls or exceeds a completion timeout.
     fn run_workload(&mut self) -> Result<Option<Result<(), Violation>>, Violation> {
         let (scenario, context) = (self.scenario, self.context);
         let mut workload = pin!(context.run_workload(scenario));
-        let (mut deadline, mut last_progress) = (scenario.heal_time, None);
-        loop {
-            let result = self.run_clients(workload.as_mut(), deadline)?;
-            let statuses = self.list_statuses();
-            let progress: u64 =
-                statuses.iter().flat_map(|status| PROGRESS_COUNTERS.map(|name| status.counters[name])).sum();
-            if result.is_some() || last_progress.replace(progress) == Some(progress) || deadline > RUN_DURATION_MAX {
-                return Ok(result);
+        let mut now = scenario.heal_time;
+        let (mut stall_deadline, mut completion_deadline) = (now + STALL_TIMEOUT, now + COMPLETION_TIMEOUT);
+        let (mut last_commit_count, mut last_checkpoint_count) = (0, 0);
+        while now <= stall_deadline.min(completion_deadline).min(scenario.heal_time + RUN_DURATION_MAX) {
+            if let Some(result) = self.run_clients(workload.as_mut(), now)? {
+                return Ok(Some(result));
             }
-            deadline += STALL_TIMEOUT;
+            let statuses = self.list_statuses();
+            let sum_counters = |names: &[&str]| -> u64 {
+                statuses.iter().flat_map(|status| names.iter().map(|&name| status.counters[name])).sum()
+            };
+            let (commit_count, checkpoint_count) =
+                (sum_counters(PROGRESS_COUNTERS), sum_counters(&["checkpoints_written"]));
+            if commit_count != last_commit_count {
+                stall_deadline = now + STALL_TIMEOUT;
+            }
+            if checkpoint_count > last_checkpoint_count {
+                completion_deadline += PROGRESS_POLL_INTERVAL;
+            }
+            (last_commit_count, last_checkpoint_count) = (commit_count, checkpoint_count);
+            now += PROGRESS_POLL_INTERVAL;
         }
+        Ok(None)
     }
 
     /// Runs events until `clients` finishes, or returns `None` at `deadline`.
@@ -277,6 +306,7 @@ impl<'a> Simulation<'a> {
                 self.trigger_faults(sender, recipient);
             }
             let encoded = self.encode_and_hash(&message);
+            self.peer_message_bytes += encoded.len() as u64;
             let scheduler = &mut *self.context.get_scheduler();
             for delay in network.draw_delays(scheduler) {
                 scheduler.schedule_event(delay, Event::Message { sender, recipient, encoded: encoded.clone() });

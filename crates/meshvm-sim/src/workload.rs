@@ -61,6 +61,8 @@ pub struct ProgramInput {
     pub id: String,
     pub seed: u32,
     pub stop_count: u32,
+    /// The program visits `partition_count` partitions from this index.
+    pub first_partition: u32,
     pub partition_count: u32,
     pub read_only_hops: Vec<u32>,
     /// The stop that loops `spin_count` times between two writes.

@@ -1,6 +1,8 @@
 //! Failures that users have reported of similar systems. Every run passes through all checkers; the assertions here
 //! add that the run reached the situation in question.
 
+mod placement;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -244,4 +246,14 @@ fn rebuild_ignores_a_duplicate_link_from_another_shard() {
         scenario
     });
     check_scenarios(scenarios, &["states_rebuilt"]);
+}
+
+/// The checker's own test: commits do not extend the completion timeout.
+#[test]
+fn program_that_commits_without_finishing_in_time_is_reported() {
+    let mut scenario = Scenario { sync_duration_max: Duration::from_millis(400), ..build_scenario(0, []) };
+    scenario.jobs[0].batches[0].1 = build_programs(1, ProgramInput { stop_count: 100, ..Default::default() });
+    check_scenarios([scenario.clone()], &["result Completed"]);
+    scenario.jobs[0].batches[0].1[0].stop_count = 900;
+    assert_eq!(run_scenario(&scenario, false).unwrap_err().promise, meshvm_sim::Promise::NoProgramIsLost);
 }
