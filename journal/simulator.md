@@ -21,7 +21,8 @@ A seed reproduces a run only on the same commit.
 | | Only what clients sent and received | Chosen. Every writing stop takes a ticket and records itself under it, so the export gives the order of the stops, also for failed and deleted programs. Each program then runs again on a reference store in that order; results, gas, intermediate reads and final records must be equal. |
 | Clients | Hand-written state machines | Not built. Futures polled by the event loop read like the real client, and a client crash is a dropped future. |
 | Liveness | Finish within 90 s of the healing | Wrong: a 6 KB memory budget with 400 ms checkpoints needed 145 s, committing throughout. |
-| | No commit for 30 s | Chosen. It reports a deadlock sooner and does not depend on the scenario's speed. |
+| | No commit for 30 s | Too weak alone: a program could starve for an hour while anything else committed. |
+| | Both, where seconds with a checkpoint do not count towards the 90 s | Chosen, with a limit of 900 s in all. |
 | Healing | End every fault, then require completion | Not enough: 12,000 seeds passed while three bugs stalled the cluster for as long as one node stayed faulty. |
 | | Also keep one node faulty until the clients finish | Chosen for a quarter of the seeds. |
 | Planted bugs | Switches in the core | Not built: they would ship. A script edits a scratch copy, and checks that the failing seed passes unedited. An early version lacked that control and credited an unrelated failure to a planted bug. |
@@ -101,8 +102,10 @@ offers only committed transfers, so deduplication alone keeps them safe, and the
 
 - A disk loss is within the promise only once every other node has recovered from its last start. A node that has just started cannot
   tell that its own disk is current, so a loss in that window is a second failure and may stall the shard.
-- `--beyond-promise` leaves one replica of each shard its disk and rolls none back. The loss of all three disks is a scripted test. It is
-  noticed through the nodes' other shards, so not in a cluster of three nodes, nor if six or more neighbours on the ring are wiped
-  together. Two disks rolled back together cannot be told from an earlier power loss.
+- `--beyond-promise` leaves one replica of each shard its disk and rolls none back, so it checks less than "never duplicated, whatever
+  fails". Without the first restriction 53 of 500 seeds fail, with records lost, launches accepted again or two results: 26 on three
+  nodes, and 27 on four to seven nodes, of which three to six were wiped. A shard whose three disks are empty starts again unless its
+  nodes' other shards show the loss, as they do in the scripted test. Without the second restriction 4 of 500 fail: an old disk beside
+  another old or empty one cannot be told from an earlier power loss.
 - A lasting cut of one link is not among the lasting faults: two leaders that cannot reach each other wait until they can.
 - The real log, store and transport are replaced, and clusters have 3 to 7 nodes.
