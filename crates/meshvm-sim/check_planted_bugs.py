@@ -76,7 +76,9 @@ BUGS = {
         )
     ),
     "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
-    "voting-after-disk-loss": plant("replication/group.rs", "rejoin: Some(Rejoin::default()),", "rejoin: None,"),
+    "voting-after-disk-loss": plant(
+        "replication/group.rs", "rejoin: Some(Rejoin::new(context.draw_random())),", "rejoin: None,"
+    ),
     "voting-before-catching-up": plant(
         "replication/election.rs", "self.floor.is_none_or(|floor| request.position >= floor)", "true"
     ),
@@ -99,8 +101,18 @@ BUGS = {
     ),
     "checkpoint-before-fsync": plant("checkpoint.rs", "if position <= context.synced_position", ""),
     "snapshot-acknowledged-before-checkpoint": plant(
-        "replica.rs", "self.durability != Durability::Durable || !self.group.has_peer", "!self.group.has_peer"
+        "replica.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
     ),
+    "rejoin-ignores-later-configurations": plant(
+        "replication/rejoin.rs", "self.learn_configuration(&committed);", ""
+    ),
+    "follower-keeps-old-configuration": plant("replication/group.rs", "if may_change_configuration {", "if false {"),
+    "replica-deleted-before-removal": plant(
+        "membership/mod.rs",
+        "!published.has_node(context.node) && !replica.group.is_member(context.node)",
+        "!published.target.contains(&context.node)",
+    ),
+    "map-not-logged": plant("membership/mod.rs", "LogRecord::Map.append_to(&context.log, encoded.data.clone());", ""),
     "atomic-reads-take-no-lock": plant("stop/locking_host.rs", "self.record_read(Access::Read(table_key));", ""),
     "atomic-scans-allow-phantoms": plant("locks/access.rs", "self.find_scans(key, &mut sets);", ""),
     "atomic-scan-lock-ends-early": plant("locks/access.rs", "|last| key <= last", "|last| key < last"),

@@ -27,6 +27,7 @@ mod inputs;
 mod job_control;
 mod job_results;
 mod launcher;
+mod operations;
 mod partitions;
 mod results;
 mod routing;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use meshvm_protocol::{Response, ShardId};
+use meshvm_protocol::{ClusterMap, Response, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -38,6 +38,8 @@ pub(crate) struct Manifest {
     /// Incomplete snapshots, to be deleted after a restart.
     pub orphan_tables: Vec<TableId>,
     pub replicas: BTreeMap<ShardId, SavedReplica>,
+    /// Present from its first change on.
+    pub map: Option<ClusterMap>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -214,6 +216,7 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         format_version: crate::DISK_FORMAT_VERSION,
         log_position: context.log.end(),
         next_table: context.tables.next_id,
+        map: (context.map.version > 0).then(|| context.map.clone()),
         ..Manifest::default()
     };
     let mut tables = Vec::new();

@@ -8,6 +8,7 @@ pub struct Identity {
     pub node: NodeId,
     /// Random for each start of the process. It also seeds the election jitter.
     pub boot_id: u64,
+    /// Any committed version. The node uses the one on its disk if that is later.
     pub map: ClusterMap,
 }
 
@@ -30,6 +31,8 @@ pub struct Config {
     pub snapshot_chunk_bytes: usize,
     /// The Unix time of the zero `Timestamp`. It only dates the entries of traces.
     pub clock_origin: Duration,
+    /// The silence after which a node's replicas are rebuilt on other nodes.
+    pub rebuild_timeout: Duration,
 }
 
 impl Default for Config {
@@ -44,6 +47,7 @@ impl Default for Config {
             backlog_max: 1_000_000,
             snapshot_chunk_bytes: 1 << 20,
             clock_origin: Duration::ZERO,
+            rebuild_timeout: Duration::from_secs(600),
         }
     }
 }

@@ -159,11 +159,14 @@ impl Context {
         self.routes.has_watches() || !self.receipts.is_empty() || !self.congested_queues.is_empty()
     }
 
+    pub(crate) fn draw_random(&mut self) -> u64 {
+        self.random_count += 1;
+        XxHash3_64::oneshot_with_seed(self.boot_id, &self.random_count.to_le_bytes())
+    }
+
     /// Returns a pseudorandom duration below `bound`.
     pub(crate) fn draw_jitter(&mut self, bound: Duration) -> Duration {
-        self.random_count += 1;
-        let random = XxHash3_64::oneshot_with_seed(self.boot_id, &self.random_count.to_le_bytes());
-        bound * (random % 1024) as u32 / 1024
+        bound * (self.draw_random() % 1024) as u32 / 1024
     }
 
     /// Returns a priority that is younger than all that this node has seen.
@@ -228,7 +231,7 @@ impl Context {
         if *bytes >= CONSENSUS_BATCH_BYTES {
             *bytes = 0;
             let messages = mem::take(messages);
-            self.send(node, Body::Consensus { boot_id: self.boot_id, messages });
+            self.send(node, Body::Consensus { boot_id: self.boot_id, map_version: self.map.version, messages });
         }
     }
 
@@ -255,7 +258,10 @@ impl Context {
         effects.messages.extend(full_batches);
         for (node, (messages, _)) in mem::take(&mut self.consensus_batches) {
             if !messages.is_empty() {
-                effects.messages.push((node, PeerMessage(Body::Consensus { boot_id: self.boot_id, messages })));
+                effects.messages.push((
+                    node,
+                    PeerMessage(Body::Consensus { boot_id: self.boot_id, map_version: self.map.version, messages }),
+                ));
             }
         }
         effects.messages.extend(transfers);

@@ -13,6 +13,7 @@
 //! | `stop` | Runs one stop and builds its record. |
 //! | `locks` | The locks and provisional writes of atomic programs. |
 //! | `planner`, `delegate` | Choose between moving a state and fetching a partition, and carry out a fetch. |
+//! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves. |
 //! | `node` | Dispatches inputs to replicas and schedules their work. |
 
 mod checkpoint;
@@ -25,6 +26,7 @@ mod io;
 mod leader;
 mod liveness;
 mod locks;
+mod membership;
 mod memory;
 mod message;
 mod metrics;

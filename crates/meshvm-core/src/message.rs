@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::leader::{CopyVersion, FetchedStop};
+use crate::membership::MembershipMessage;
 use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::store::{LinkId, PartitionCopy};
 use crate::token::{AttemptId, FencingToken, QueueKey, TransferId, measure_state};
@@ -17,7 +18,7 @@ const ITEM_BYTES: usize = 64;
 /// The connection that a message takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Heartbeats and Raft, which must not wait behind program state.
+    /// Heartbeats, Raft and cluster maps, which must not wait behind program state.
     Consensus,
     Transfer,
 }
@@ -30,6 +31,7 @@ pub(crate) enum Body {
     /// Everything for the Raft groups that two nodes share.
     Consensus {
         boot_id: u64,
+        map_version: u64,
         messages: Vec<(ShardId, GroupMessage)>,
     },
     /// For the leader of a shard.
@@ -74,6 +76,7 @@ pub(crate) enum Body {
         start_after: Vec<u8>,
     },
     SnapshotChunk(ShardId, SnapshotChunk),
+    Membership(MembershipMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,9 +87,10 @@ pub(crate) enum GroupMessage {
         epoch: Epoch,
         committed: Option<EntryId>,
     },
-    /// The sender's boot id is the nonce.
-    RejoinQuery,
-    RejoinAnswer(RejoinAnswer),
+    RejoinQuery {
+        nonce: u64,
+    },
+    RejoinAnswer(Box<RejoinAnswer>),
     /// The leader no longer has the entries up to `compacted`, and the follower may need them.
     SnapshotOffer {
         epoch: Epoch,
@@ -165,7 +169,8 @@ impl GroupMessage {
 
 impl PeerMessage {
     pub fn lane(&self) -> Lane {
-        if matches!(self.0, Body::Consensus { .. }) { Lane::Consensus } else { Lane::Transfer }
+        let is_urgent = matches!(self.0, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
+        if is_urgent { Lane::Consensus } else { Lane::Transfer }
     }
 
     /// The approximate encoded size.
@@ -181,6 +186,7 @@ impl PeerMessage {
                     fetched.stop.link.len() + fetched.writes.len()
                 }
                 Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
+                Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
                 _ => 0,
             }
@@ -208,6 +214,7 @@ impl PeerMessage {
             Body::Redirect { .. } => "redirect",
             Body::SnapshotRequest { .. } => "snapshot_request",
             Body::SnapshotChunk(..) => "snapshot_chunk",
+            Body::Membership(_) => "membership",
         }
     }
 }

@@ -62,5 +62,8 @@ define_counters! {
     leaderships_transferred,
     checkpoints_written,
     snapshots_installed,
+    configurations_proposed,
+    maps_proposed,
+    replicas_deleted,
     requests_refused_busy,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{NodeId, NodeStatus, Request, RequestError, Response, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
@@ -11,8 +11,10 @@ use crate::delegate::Delegate;
 use crate::error::FatalError;
 use crate::io::{Effects, Input, RequestId, Timestamp};
 use crate::leader::Leader;
+use crate::membership::{Membership, MembershipMessage};
 use crate::message::{Body, GroupMessage, Lane};
 use crate::replica::Replica;
+use crate::replication::RejoinAnswer;
 
 /// The resolution of all timeouts while any is pending.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -25,6 +27,7 @@ pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
     checkpointer: Checkpointer,
     delegate: Delegate,
+    membership: Membership,
     context: Context,
     /// What the last step asked the driver for.
     deadline: Timestamp,
@@ -41,6 +44,7 @@ impl Node {
             replicas,
             checkpointer,
             delegate: Delegate::default(),
+            membership: Membership::default(),
             context,
             deadline: now,
             next_tick: now,
@@ -55,13 +59,18 @@ impl Node {
         let context = &mut self.context;
         match input {
             Input::Message { sender, message } if context.map.members.contains_key(&sender) => {
-                // A heartbeat does not show that its sender receives anything.
-                if message.lane() == Lane::Transfer {
+                // A message that a timer repeats does not show that its sender receives anything.
+                if message.lane() == Lane::Transfer && !matches!(message.0, Body::Membership(_) | Body::FindLeader(_)) {
                     context.routes.record_message(sender, now);
                 }
                 self.handle_message(sender, message.0)?;
             }
-            Input::Message { sender, .. } => tracing::warn!(%sender, "dropped a message from an unknown node"),
+            // The sender has joined in a later version of the map, or was removed.
+            Input::Message { sender, message } => match message.0 {
+                body @ Body::Membership(MembershipMessage::Map(_)) => self.handle_message(sender, body)?,
+                _ if sender <= context.map.last_node => self.membership.send_map(sender, context),
+                _ => self.membership.observe_node(sender, context),
+            },
             Input::Request { id, request } => self.handle_request(id, request)?,
             Input::LogSynced(position) => context.record_sync(position),
             Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
@@ -108,6 +117,11 @@ impl Node {
         Ok(self.deadline)
     }
 
+    /// The latest version that the node knows. The driver finds the addresses of peers in it.
+    pub fn map(&self) -> &ClusterMap {
+        &self.context.map
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         let (context, memory) = (&self.context, &self.context.memory);
         let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
@@ -130,6 +144,7 @@ impl Node {
             ("stored_footprints", sum(|replica| replica.shard.ledger.footprint_count)),
             ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
+            ("map_version", context.map.version),
             ("led_shards", sum(|replica| replica.leader.is_some().into())),
         ];
         NodeStatus {
@@ -158,10 +173,19 @@ impl Node {
                 self.checkpointer.request(id);
                 return Ok(());
             }
+            Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change))
+                if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) =>
+            {
+                let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
+                self.membership.authority.handle_request(change, replica, &mut self.context)
+            }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
                 Some(replica) => return replica.handle_request(id, request, &mut self.context),
                 None if self.context.has_shard(shard) => {
-                    let leader = Some(self.context.routes.get(shard, &self.context.map).leader);
+                    let map = &self.context.map;
+                    let leader = Some(self.context.routes.get(shard, map).leader)
+                        .filter(|&leader| map.get_replica_set(shard).has_node(leader))
+                        .or(Some(map.get_replicas(shard)[0]));
                     Response::Error(RequestError::NotLeader { shard, leader })
                 }
                 None => Response::Error(RequestError::Invalid(format!("the cluster has no shard {shard}"))),
@@ -174,7 +198,17 @@ impl Node {
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
         let (replicas, context) = (&mut self.replicas, &mut self.context);
         match body {
-            Body::Consensus { boot_id, messages } => {
+            Body::Custody(shard, _)
+            | Body::PayloadRequest { shard, .. }
+            | Body::FindFinished(shard)
+            | Body::FindLeader(shard)
+                if !replicas.contains_key(&shard) =>
+            {
+                self.membership.redirect_sender(sender, shard, context)
+            }
+            Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,
+            Body::Consensus { boot_id, map_version, messages } => {
+                self.membership.compare_versions(sender, map_version, context);
                 if context.liveness.record_message(sender, boot_id, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
                 }
@@ -182,11 +216,17 @@ impl Node {
                     messages.iter().any(|(_, message)| matches!(message, GroupMessage::RejoinAnswer(_)));
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
-                        replica.handle_group_message(sender, boot_id, message, context);
+                        replica.handle_group_message(sender, message, context);
+                    } else if let GroupMessage::RejoinQuery { nonce } = message
+                        && context.has_shard(shard)
+                    {
+                        let answer =
+                            RejoinAnswer::describe_absence(nonce, context.map.get_replica_set(shard).configuration);
+                        context.send_to_group(sender, shard, GroupMessage::RejoinAnswer(Box::new(answer)));
                     }
                 }
-                if has_rejoin_answer && replicas.values().all(|replica| replica.group.has_ruled_out_loss()) {
-                    replicas.values_mut().for_each(|replica| replica.group.finish_rejoin(context));
+                if has_rejoin_answer && replicas.values().all(|replica| replica.group.has_ruled_out_loss(context)) {
+                    replicas.values_mut().for_each(|replica| replica.group.confirm_new_shard(context));
                 }
             }
             Body::Custody(shard, message) => {
@@ -242,6 +282,7 @@ impl Node {
                 context.routes.refute_leader(shard, sender, &context.map, context.now)
             }
             Body::Redirect { shard, epoch, leader: Some(leader) } => {
+                self.membership.observe_node(leader, context);
                 context.routes.learn_leader(shard, epoch, leader, &context.map);
                 if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.is_leader()) {
                     replica.group.observe_epoch(epoch);
@@ -288,6 +329,7 @@ impl Node {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
             self.delegate.expire(context);
+            self.membership.tick(&mut self.replicas, context)?;
             context.routes.age_hop_latency();
             context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         }

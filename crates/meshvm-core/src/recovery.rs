@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{ClusterMap, ShardId};
 
 use crate::checkpoint::{Checkpointer, MANIFEST_KEY, Manifest, SavedReplica};
 use crate::config::{Config, Identity};
 use crate::context::{Context, SharedLog, Tables};
 use crate::error::{FatalError, decode, decode_next};
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
+use crate::membership::reconcile_replicas;
 use crate::replica::Replica;
-use crate::replication::{EntryId, Group, LogRecord, RaftLog, Vote};
-use crate::state::{Ledger, Shard};
+use crate::replication::{Group, LogRecord, RaftLog, Vote};
+use crate::state::Shard;
 use crate::store::Table;
 use crate::{DISK_FORMAT_VERSION, Node};
 
@@ -22,6 +23,12 @@ struct RecoveringReplica {
     shard: Shard,
     entries: RaftLog,
     vote: Option<Vote>,
+}
+
+impl RecoveringReplica {
+    fn new(shard: Shard, vote: Option<Vote>) -> Self {
+        Self { entries: RaftLog::new(shard.applied), shard, vote }
+    }
 }
 
 pub struct Recovery {
@@ -34,21 +41,18 @@ pub struct Recovery {
 
 impl Recovery {
     /// An empty `store` means a new or wiped node.
-    pub fn new(identity: Identity, config: Config, store: Rc<dyn StoreView>) -> Result<Self, FatalError> {
-        let mut manifest = read_manifest(&*store)?;
-        let mut tables = Tables { store, next_id: manifest.next_table, dropped: manifest.orphan_tables };
+    pub fn new(mut identity: Identity, config: Config, store: Rc<dyn StoreView>) -> Result<Self, FatalError> {
+        let manifest = read_manifest(&*store)?;
+        let tables = Tables { store, next_id: manifest.next_table, dropped: manifest.orphan_tables };
         let mut replicas = BTreeMap::new();
-        for id in identity.map.all_shards().filter(|&shard| identity.map.get_replicas(shard).contains(&identity.node)) {
-            let (table, applied, vote, ledger) = match manifest.replicas.remove(&id) {
-                Some(SavedReplica { table, applied, vote, ledger, logged_values }) => {
-                    let mut table = Table::new(table, tables.store.clone());
-                    table.restore_logged(&logged_values);
-                    (table, applied, vote, ledger)
-                }
-                None => (tables.create(), EntryId::default(), None, Ledger::default()),
-            };
-            let shard = Shard { id, applied, ledger, table, stop_count: 0, last_stop_job: None };
-            replicas.insert(id, RecoveringReplica { shard, entries: RaftLog::new(applied), vote });
+        if let Some(map) = manifest.map.filter(|map| map.version > identity.map.version) {
+            identity.map = map;
+        }
+        for (id, SavedReplica { table, applied, vote, ledger, logged_values }) in manifest.replicas {
+            let mut table = Table::new(table, tables.store.clone());
+            table.restore_logged(&logged_values);
+            replicas
+                .insert(id, RecoveringReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote));
         }
         Ok(Self { identity, config, tables, replay_position: manifest.log_position, replicas })
     }
@@ -62,12 +66,25 @@ impl Recovery {
     pub fn replay_record(&mut self, position: LogPosition, record: Bytes) -> Result<(), FatalError> {
         let mut data = &record[..];
         let header = decode_next(&mut data)?;
-        let (LogRecord::Entry { shard, .. } | LogRecord::Vote { shard, .. }) = header;
         let corrupt = |problem: &str| FatalError::Corrupt(format!("log record {header:?} at {position} {problem}"));
-        let replica = self.replicas.get_mut(&shard).ok_or_else(|| corrupt("is for a shard of another node"))?;
         match header {
-            LogRecord::Vote { vote, .. } => replica.vote = Some(vote),
-            LogRecord::Entry { id, committed_index, .. } => {
+            LogRecord::Map => {
+                let map: ClusterMap = decode(data)?;
+                if map.version > self.identity.map.version {
+                    self.identity.map = map;
+                }
+            }
+            LogRecord::Removal { shard } => {
+                self.tables.dropped.extend(self.replicas.remove(&shard).map(|replica| replica.shard.table.id));
+            }
+            LogRecord::Vote { shard, .. } | LogRecord::Entry { shard, .. }
+                if shard.0 > self.identity.map.data_shard_count() =>
+            {
+                return Err(corrupt("is for a shard that the cluster does not have"));
+            }
+            LogRecord::Vote { shard, vote } => self.open_replica(shard).vote = Some(vote),
+            LogRecord::Entry { shard, id, committed_index } => {
+                let replica = self.open_replica(shard);
                 let entries = &mut replica.entries;
                 // A checkpoint that never finished has logged some entries a second time.
                 if entries.get_id(id.index) != Some(id) {
@@ -84,16 +101,24 @@ impl Recovery {
         Ok(())
     }
 
+    fn open_replica(&mut self, shard: ShardId) -> &mut RecoveringReplica {
+        let create = || RecoveringReplica::new(Shard::create_empty(shard, self.tables.create()), None);
+        self.replicas.entry(shard).or_insert_with(create)
+    }
+
     pub fn finish(self, log: Box<dyn Log>, now: Timestamp) -> Result<Node, FatalError> {
         if log.end() < self.replay_position {
             let message = format!("the log ends at {}, before its checkpoint at {}", log.end(), self.replay_position);
             return Err(FatalError::Corrupt(message));
         }
-        let context = Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
+        let mut context =
+            Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
         let replicas = self.replicas.into_iter().map(|(id, RecoveringReplica { shard, entries, vote })| {
-            (id, Replica::new(Group::new(id, entries, vote, &context), Shard { stop_count: 0, ..shard }))
+            (id, Replica::new(Group::new(id, entries, vote, &mut context), Shard { stop_count: 0, ..shard }))
         });
-        Ok(Node::new(replicas.collect(), Checkpointer::new(self.replay_position, now), context))
+        let mut replicas = replicas.collect();
+        reconcile_replicas(&mut replicas, &mut context);
+        Ok(Node::new(replicas, Checkpointer::new(self.replay_position, now), context))
     }
 }
 

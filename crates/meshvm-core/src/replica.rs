@@ -29,7 +29,10 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(crate) fn new(group: Group, shard: Shard) -> Self {
-        Self { group, shard, leader: None, snapshots: Snapshots::default(), durability: Durability::Durable }
+        let mut replica =
+            Self { group, shard, leader: None, snapshots: Snapshots::default(), durability: Durability::Durable };
+        replica.learn_applied_configuration();
+        replica
     }
 
     /// The shard's table, and that of a snapshot which is being copied.
@@ -52,17 +55,11 @@ impl Replica {
         self.leader.as_mut().filter(|_| !self.group.is_handing_over()).map(|leader| (leader, &self.shard))
     }
 
-    pub(crate) fn handle_group_message(
-        &mut self,
-        sender: NodeId,
-        boot_id: u64,
-        message: GroupMessage,
-        context: &mut Context,
-    ) {
-        if self.durability != Durability::Durable || !self.group.has_peer(sender) {
+    pub(crate) fn handle_group_message(&mut self, sender: NodeId, message: GroupMessage, context: &mut Context) {
+        if self.durability != Durability::Durable {
             return;
         }
-        if let Some(source) = self.group.handle_message(sender, boot_id, message, context) {
+        if let Some(source) = self.group.handle_message(sender, message, context) {
             self.snapshots.begin_download(source, self.shard.id, context);
         }
         self.check_leadership(context);
@@ -78,8 +75,15 @@ impl Replica {
             self.check_leadership(context);
             self.durability = Durability::NeedsCheckpoint;
             std::mem::swap(&mut self.shard, &mut shard);
+            self.learn_applied_configuration();
         }
         context.tables.dropped.push(shard.table.id);
+    }
+
+    fn learn_applied_configuration(&mut self) {
+        if let Some(configuration) = &self.shard.ledger.configuration {
+            self.group.learn_configuration(configuration);
+        }
     }
 
     /// Says who serves the shard, as far as this replica knows.
@@ -144,6 +148,9 @@ impl Replica {
             self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), context);
             self.check_leadership(context);
         }
+        if self.leader.is_some() {
+            self.group.advance_move(context);
+        }
         self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(&self.shard, context))
     }
 
@@ -160,7 +167,12 @@ impl Replica {
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
             context.counters.fenced_commands +=
                 outcomes.iter().filter(|&outcome| *outcome == Applied::Fenced).count() as u64;
+            if outcomes.is_empty() {
+                self.learn_applied_configuration();
+            }
             match &mut self.leader {
+                // A control entry has no commands, and is not among the leader's proposals.
+                Some(_) if outcomes.is_empty() => {}
                 Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
                 None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
                     self.shard.table.index_records()?;

@@ -94,7 +94,7 @@ impl Routes {
     pub(crate) fn learn_leader(&mut self, shard: ShardId, epoch: Epoch, leader: NodeId, map: &ClusterMap) {
         let old = self.get(shard, map);
         let is_current = (old.epoch, old.leader, old.is_refuted) == (epoch, leader, false);
-        if epoch < old.epoch || is_current || !map.get_replicas(shard).contains(&leader) {
+        if epoch < old.epoch || is_current || !map.members.contains_key(&leader) {
             return;
         }
         self.learned.insert(shard, Route { leader, epoch, is_refuted: false });

@@ -1,9 +1,11 @@
 //! The health of a cluster, derived from what its nodes report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use meshvm_protocol::{ClusterMap, Epoch, NodeId, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, ShardId};
+use meshvm_protocol::{
+    ClusterMap, Epoch, NodeId, NodeState, NodeStatus, REPLICA_COUNT, ReplicaRole, ReplicaStatus, ShardId,
+};
 use serde::Serialize;
 
 const QUORUM_SIZE: usize = REPLICA_COUNT / 2 + 1;
@@ -15,6 +17,8 @@ pub struct ClusterHealth {
     pub is_available: bool,
     /// In addition, every node answers and every replica takes part in its shard.
     pub is_healthy: bool,
+    /// The shards with a replica that is moving to another node.
+    pub move_count: usize,
     /// Not serialized, because `meshvm cluster status` adds fields to each node.
     #[serde(skip)]
     pub nodes: Vec<NodeHealth>,
@@ -27,6 +31,11 @@ pub struct NodeHealth {
     pub address: String,
     /// Why the node did not answer.
     pub error: Option<String>,
+    pub state: NodeState,
+    /// It was silent for the rebuild timeout.
+    pub is_dead: bool,
+    /// Includes the replicas that are moving to or from the node.
+    pub replica_count: usize,
     pub leader_count: usize,
     pub counters: BTreeMap<String, u64>,
     pub gauges: BTreeMap<String, u64>,
@@ -49,17 +58,34 @@ pub struct ShardHealth {
 impl ClusterHealth {
     pub fn assess(map: &ClusterMap, statuses: BTreeMap<NodeId, anyhow::Result<NodeStatus>>) -> Self {
         let shards: Vec<_> = map.all_shards().map(|shard| assess_shard(map, shard, &statuses)).collect();
+        let mut replica_counts = BTreeMap::new();
+        for shard in map.all_shards() {
+            for node in map.get_replica_set(shard).iter_nodes().collect::<BTreeSet<_>>() {
+                *replica_counts.entry(node).or_default() += 1;
+            }
+        }
         let nodes: Vec<_> = (statuses.into_iter())
             .map(|(id, status)| {
                 let error = status.as_ref().err().map(|error| format!("{error:#}"));
                 let (counters, gauges) = status.map(|status| (status.counters, status.gauges)).unwrap_or_default();
                 let leader_count = shards.iter().filter(|shard| shard.leader == Some(id)).count();
-                NodeHealth { id, address: map.members[&id].address.clone(), error, leader_count, counters, gauges }
+                NodeHealth {
+                    id,
+                    address: map.members[&id].address.clone(),
+                    error,
+                    state: map.get_node_state(id),
+                    is_dead: map.dead_nodes.contains(&id),
+                    replica_count: replica_counts.get(&id).copied().unwrap_or(0),
+                    leader_count,
+                    counters,
+                    gauges,
+                }
             })
             .collect();
         Self {
             is_available: shards.iter().all(|shard| shard.leader.is_some()),
             is_healthy: shards.iter().all(ShardHealth::is_healthy) && nodes.iter().all(|node| node.error.is_none()),
+            move_count: map.count_moves(),
             nodes,
             shards,
         }
@@ -92,6 +118,12 @@ fn assess_shard(
         let problem = replica.problem.as_deref().or(is_recovering.then_some("recovering"));
         problems.extend(problem.map(|problem| format!("node {node}: {problem}")));
         voters.extend((!is_recovering).then_some((node, replica)));
+    }
+    // A replica that is moving in may vote, and even lead, before the map lists it.
+    for node in map.get_replica_set(shard).target.into_iter().filter(|node| !map.get_replicas(shard).contains(node)) {
+        let replicas = statuses.get(&node).into_iter().flatten().flat_map(|status| &status.replicas);
+        let working = replicas.filter(|replica| replica.shard == shard && replica.role != ReplicaRole::Recovering);
+        voters.extend(working.map(|replica| (node, replica)));
     }
     let epoch = voters.iter().map(|(_, replica)| replica.epoch).max().unwrap_or_default();
     // A leader of an earlier epoch is a zombie, and one without a quorum commits nothing.
@@ -128,6 +160,9 @@ impl fmt::Display for ClusterHealth {
         )?;
         if self.nodes.iter().all(|node| node.error.is_some()) {
             return Ok(());
+        }
+        if self.move_count > 0 {
+            write!(formatter, "\n  {} shards are moving a replica", self.move_count)?;
         }
         let mut shards: Vec<_> = self.shards.iter().filter(|shard| !shard.is_healthy()).collect();
         shards.sort_by_key(|shard| shard.leader.is_some());

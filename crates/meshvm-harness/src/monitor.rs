@@ -60,8 +60,22 @@ impl Monitor {
     }
 
     pub fn get_health(&self) -> Result<ClusterHealth> {
-        let map = self.get_cluster_map()?;
-        Ok(ClusterHealth::assess(&map, self.get_node_statuses(&map, QUERY_TIMEOUT)))
+        Ok(self.assess_health(&self.get_cluster_map()?))
+    }
+
+    /// Assesses the members of `map`, or of the latest map that one of them has.
+    pub fn assess_health(&self, map: &ClusterMap) -> ClusterHealth {
+        let statuses = self.get_node_statuses(map, QUERY_TIMEOUT);
+        let versions = statuses
+            .iter()
+            .filter_map(|(node, status)| Some((*status.as_ref().ok()?.gauges.get("map_version")?, node)));
+        if let Some((_, node)) = versions.filter(|(version, _)| *version > map.version).max()
+            && let Ok(Response::ClusterMap(map)) =
+                self.runtime.block_on(self.call_node(&map.members[node].address, Request::GetClusterMap, QUERY_TIMEOUT))
+        {
+            return ClusterHealth::assess(&map, self.get_node_statuses(&map, QUERY_TIMEOUT));
+        }
+        ClusterHealth::assess(map, statuses)
     }
 
     async fn query_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {

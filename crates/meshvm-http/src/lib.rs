@@ -112,15 +112,16 @@ async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
 
 async fn get_nodes(State(api): ApiState) -> Result<Json<Value>, ApiError> {
     let client = api.get_client().await?;
-    let nodes = client.map().members.iter().map(async |(&id, member)| {
+    let map = client.fetch_map().await?;
+    let nodes = map.members.iter().map(async |(&id, member)| {
         let status = client.query_member_status(id, NODE_STATUS_TIMEOUT).await;
         json!({"id": id, "address": member.address, "status": status.as_ref().ok(), "error": status.as_ref().err()})
     });
-    Ok(Json(json!({"data_shard_count": client.map().data_shard_count(), "nodes": join_all(nodes).await})))
+    Ok(Json(json!({"data_shard_count": map.data_shard_count(), "nodes": join_all(nodes).await})))
 }
 
 async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, ApiError> {
-    let map = api.get_client().await?.map();
+    let map = api.get_client().await?.fetch_map().await?;
     let nodes = map.members.iter();
     let nodes: Vec<_> = nodes
         .map(|(id, member)| json!({"id": id, "address": member.address, "failure_domain": member.failure_domain}))

@@ -171,6 +171,7 @@ impl Driver {
     }
 
     fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
+        self.links.update_addresses(self.node.map());
         self.links.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {
             if let Response::NodeStatus(status) = &mut response {

@@ -90,7 +90,7 @@ impl Drop for NodeHandle {
 
 fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) -> Result<(), NodeError> {
     let own_address = &options.map.members.get(&options.node).ok_or(NodeError::UnknownNode(options.node))?.address;
-    let address = resolve_listen_address(options.listen_address.as_ref().unwrap_or(own_address), options)?;
+    let address = options.resolve_listen_address(own_address)?;
     let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
     let directory = DataDirectory::open(&options.data_directory, metadata)?;
     // A node has up to two sockets per peer and lane. If the limit cannot be raised, `accept` reports it when it matters.
@@ -105,15 +105,19 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     }
 }
 
-fn resolve_listen_address(address: &str, options: &NodeOptions) -> Result<SocketAddr, NodeError> {
-    let resolved = address
-        .to_socket_addrs()
-        .and_then(|mut candidates| candidates.next().ok_or(io::ErrorKind::AddrNotAvailable.into()))
-        .map_err(|cause| NodeError::Listen { address: address.to_owned(), cause })?;
-    match &options.credentials {
-        None if !resolved.ip().is_loopback() => Err(NodeError::CredentialsRequired(resolved)),
-        Some(credentials) if !credentials.has_node_certificate() => Err(NodeError::NodeCertificateRequired),
-        _ => Ok(resolved),
+impl NodeOptions {
+    /// Returns the address to bind for a member at `own_address`, unless the credentials do not permit it.
+    pub fn resolve_listen_address(&self, own_address: &str) -> Result<SocketAddr, NodeError> {
+        let address = self.listen_address.as_deref().unwrap_or(own_address);
+        let resolved = address
+            .to_socket_addrs()
+            .and_then(|mut candidates| candidates.next().ok_or(io::ErrorKind::AddrNotAvailable.into()))
+            .map_err(|cause| NodeError::Listen { address: address.to_owned(), cause })?;
+        match &self.credentials {
+            None if !resolved.ip().is_loopback() => Err(NodeError::CredentialsRequired(resolved)),
+            Some(credentials) if !credentials.has_node_certificate() => Err(NodeError::NodeCertificateRequired),
+            _ => Ok(resolved),
+        }
     }
 }
 

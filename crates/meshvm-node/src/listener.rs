@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshvm_protocol::ClusterMap;
 use meshvm_transport::{Accepted, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept, accept_local};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
@@ -27,7 +26,6 @@ enum Socket {
 
 struct Server {
     identity: ServerIdentity,
-    map: ClusterMap,
     inbox: Inbox,
     lane_quotas: [InboundQuota; LANE_COUNT],
     clients: ClientServer,
@@ -50,7 +48,6 @@ pub(crate) async fn accept_connections(
             node: options.node,
             credentials: options.credentials,
         },
-        map: options.map,
         inbox,
         lane_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(LANE_BYTES_MAX)),
     });
@@ -99,7 +96,8 @@ impl Server {
 
     async fn receive_messages(&self, hello: PeerHello, mut reader: FrameReader) -> Result<(), TransportError> {
         let PeerHello { source: sender, lane, .. } = hello;
-        let is_peer = sender != self.identity.node && self.map.members.contains_key(&sender);
+        // The handshake has checked the cluster id. A sender that has joined may not be in this node's map yet.
+        let is_peer = sender != self.identity.node;
         let Some(quota) = self.lane_quotas.get(usize::from(lane)).filter(|_| is_peer) else {
             return Err(TransportError::Refused(format!("node {sender} on lane {lane} is not a peer of this node")));
         };

@@ -5,11 +5,11 @@
 
 use std::io;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meshvm_core::{Lane, PeerMessage};
-use meshvm_protocol::{ClusterMap, NodeId};
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId};
 use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello, TransportError, connect_to_peer};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -51,7 +51,9 @@ struct Link {
 /// What all links share.
 struct LinkContext {
     node: NodeId,
-    map: ClusterMap,
+    cluster_id: ClusterId,
+    /// Of all members since the start. A removed node keeps its entry, so that it can be told of its removal.
+    addresses: Mutex<FxHashMap<NodeId, String>>,
     credentials: Option<Credentials>,
     blocked_peers: Option<BlockedPeers>,
     inbox: Inbox,
@@ -67,13 +69,15 @@ pub(crate) struct PeerLinks {
     pending_links: Vec<(NodeId, u8)>,
     /// `None` in a cluster that is small enough for direct connections.
     router: Option<RelayRouter>,
+    map_version: Option<u64>,
 }
 
 impl PeerLinks {
     pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>, spawner: Arc<Spawner>) -> Self {
         let context = LinkContext {
             node: options.node,
-            map: options.map.clone(),
+            cluster_id: options.map.cluster_id,
+            addresses: Mutex::default(),
             credentials: options.credentials.clone(),
             blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
             inbox,
@@ -86,7 +90,14 @@ impl PeerLinks {
         let node_count = options.map.members.len();
         let router = (node_count > options.relay_threshold)
             .then(|| RelayRouter::new(options.node, node_count as u32, std::time::Instant::now()));
-        Self { context: Arc::new(context), lane_limits, links: FxHashMap::default(), pending_links: Vec::new(), router }
+        Self {
+            context: Arc::new(context),
+            lane_limits,
+            links: FxHashMap::default(),
+            pending_links: Vec::new(),
+            router,
+            map_version: None,
+        }
     }
 
     /// Returns the message in `frame` and its source, if it is for this node. The next `send` passes on the rest.
@@ -123,6 +134,13 @@ impl PeerLinks {
         }
         link.pending.messages.push(frame);
         link.pending.reserved_bytes += bytes;
+    }
+
+    pub(crate) fn update_addresses(&mut self, map: &ClusterMap) {
+        if self.map_version.replace(map.version) != Some(map.version) {
+            let addresses = map.members.iter().map(|(&node, member)| (node, member.address.clone()));
+            self.context.addresses.lock().expect("no thread panics with the lock").extend(addresses);
+        }
     }
 
     /// Queues one batch per link.
@@ -198,15 +216,17 @@ impl LinkTask {
     }
 
     fn get_backoff_factor(&self) -> u32 {
-        let factor = (self.context.map.members.len() / NODES_PER_BACKOFF_FACTOR).clamp(1, BACKOFF_FACTOR_MAX);
+        let node_count = self.context.addresses.lock().expect("no thread panics with the lock").len();
+        let factor = (node_count / NODES_PER_BACKOFF_FACTOR).clamp(1, BACKOFF_FACTOR_MAX);
         if self.lane == TRANSFER_LANE { factor as u32 } else { 1 }
     }
 
     async fn open_connection(&self) -> Result<(FrameReader, FrameWriter), TransportError> {
-        let LinkContext { node, map, credentials, metrics, .. } = &*self.context;
+        let LinkContext { node, cluster_id, addresses, credentials, metrics, .. } = &*self.context;
         let unknown_peer = || TransportError::Refused(format!("node {} is not a member of the cluster", self.peer));
-        let address = &map.members.get(&self.peer).ok_or_else(unknown_peer)?.address;
-        let hello = PeerHello { cluster_id: map.cluster_id, source: *node, destination: self.peer, lane: self.lane };
+        let address = addresses.lock().expect("no thread panics with the lock").get(&self.peer).cloned();
+        let address = &address.ok_or_else(unknown_peer)?;
+        let hello = PeerHello { cluster_id: *cluster_id, source: *node, destination: self.peer, lane: self.lane };
         let timeout = ACKNOWLEDGEMENT_TIMEOUT * self.get_backoff_factor();
         let connection = Box::pin(connect_to_peer(address, hello, timeout, credentials.as_ref())).await?;
         metrics.peer_connections_opened.add(1);

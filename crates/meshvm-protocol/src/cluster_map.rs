@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, JobNumber, NodeId, ShardId};
+use crate::{ClusterId, JobNumber, NodeId, ReplicaSet, ShardId};
 
 pub const REPLICA_COUNT: usize = 3;
 const DEFAULT_SHARDS_PER_NODE: u32 = 4;
@@ -18,6 +18,18 @@ pub struct Member {
     pub address: String,
     /// The host or zone. Replicas of one shard are placed in different failure domains where possible.
     pub failure_domain: String,
+}
+
+/// What the operator has requested for a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    #[default]
+    Active,
+    /// Its replicas move to other nodes, and it gets no new ones.
+    Draining,
+    /// The same, and it leaves the cluster once it has no replica.
+    Removing,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -34,8 +46,16 @@ pub enum ClusterMapError {
 pub struct ClusterMap {
     pub cluster_id: ClusterId,
     pub members: BTreeMap<NodeId, Member>,
-    /// Indexed by shard id. The first replica is the preferred leader.
-    replicas: Vec<[NodeId; REPLICA_COUNT]>,
+    /// The number of changes that the metadata shard has committed.
+    pub version: u64,
+    /// The highest id that was ever assigned. Ids are not reused.
+    pub last_node: NodeId,
+    /// The members that are not active.
+    pub node_states: BTreeMap<NodeId, NodeState>,
+    /// The members that were silent for the rebuild timeout and have not reported since.
+    pub dead_nodes: BTreeSet<NodeId>,
+    /// Indexed by shard id.
+    replicas: Vec<ReplicaSet>,
 }
 
 impl ClusterMap {
@@ -61,8 +81,16 @@ impl ClusterMap {
         }
         let members: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
         let ring = build_ring(&members);
-        let replicas = (0..=data_shard_count as usize).map(|index| choose_replicas(&ring, index)).collect();
-        Ok(Self { cluster_id, members, replicas })
+        let replicas = (0..=data_shard_count as usize).map(|index| ReplicaSet::new(choose_replicas(&ring, index)));
+        Ok(Self {
+            cluster_id,
+            version: 0,
+            last_node: NodeId(members.len() as u32),
+            node_states: BTreeMap::new(),
+            dead_nodes: BTreeSet::new(),
+            replicas: replicas.collect(),
+            members,
+        })
     }
 
     pub fn data_shard_count(&self) -> u32 {
@@ -86,7 +114,34 @@ impl ClusterMap {
 
     /// Returns the replicas of `shard`, the preferred leader first, or none if there is no such shard.
     pub fn get_replicas(&self, shard: ShardId) -> &[NodeId] {
-        self.replicas.get(shard.0 as usize).map_or(&[], |replicas| replicas)
+        self.replicas.get(shard.0 as usize).map_or(&[], |replicas| &replicas.configuration.voters)
+    }
+
+    /// `shard` must exist.
+    pub fn get_replica_set(&self, shard: ShardId) -> &ReplicaSet {
+        &self.replicas[shard.0 as usize]
+    }
+
+    /// `shard` must exist.
+    pub fn get_replica_set_mut(&mut self, shard: ShardId) -> &mut ReplicaSet {
+        &mut self.replicas[shard.0 as usize]
+    }
+
+    /// The shards of which `node` has a replica or should get one.
+    pub fn iter_shards_of(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        self.all_shards().filter(move |&shard| self.get_replica_set(shard).has_node(node))
+    }
+
+    pub fn count_moves(&self) -> usize {
+        self.replicas.iter().filter(|replicas| replicas.is_moving()).count()
+    }
+
+    pub fn get_node_state(&self, node: NodeId) -> NodeState {
+        self.node_states.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn find_node(&self, address: &str) -> Option<NodeId> {
+        self.members.iter().find(|(_, member)| member.address == address).map(|(&node, _)| node)
     }
 
     pub fn locate_partition(&self, partition: &str) -> ShardId {

@@ -4,11 +4,12 @@ mod cluster_map;
 mod ids;
 mod job;
 mod packing;
+mod replica_set;
 mod request;
 mod status;
 mod trace;
 
-pub use cluster_map::{ClusterMap, ClusterMapError, Member, REPLICA_COUNT};
+pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, Launch, LockWait,
@@ -19,8 +20,10 @@ pub use meshvm_vm::{
     TracebackFrame, Usage,
 };
 pub use packing::{UnpackError, pack, pack_quickly, unpack};
+pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
-    BATCH_BYTES, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
+    BATCH_BYTES, MembershipChange, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest,
+    WIRE_VERSION, WriteMark,
 };
 pub use status::{NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{

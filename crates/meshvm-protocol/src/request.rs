@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, NodeId, NodeStatus, ProgramResult,
-    ShardId, TraceRequest, TraceResponse,
+    ClusterMap, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, Member, NodeId, NodeState,
+    NodeStatus, ProgramResult, ShardId, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -59,9 +59,21 @@ pub enum ShardRequest {
     Import { import_id: u128, batch_index: u64, records: Vec<Record> },
     /// Returns `Records`, confirmed by a quorum.
     ReadRecords(RecordQuery),
+    /// Returns `WriteMark`, confirmed by a quorum.
+    GetWriteMark,
 
     /// Returns `Trace`.
     Trace(JobNumber, TraceRequest),
+
+    /// Metadata shard. Returns a `ClusterMap` in which the request has taken effect, and `Busy` until then.
+    ChangeMembership(MembershipChange),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MembershipChange {
+    /// Adds a node, unless a member has its address.
+    Join(Member),
+    SetState(NodeId, NodeState),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +123,16 @@ pub enum Response {
     Trace(TraceResponse),
     Done,
     Error(RequestError),
+    WriteMark(WriteMark),
+}
+
+/// If every shard is idle and has the same mark at two times, no record of the cluster has changed in between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteMark {
+    /// The launches and import batches that the shard has ever accepted.
+    pub input_count: u64,
+    /// All programs with this home have their result, and no atomic program has locks here.
+    pub is_idle: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -93,6 +93,7 @@ impl Simulation<'_> {
     pub(crate) fn begin_fault(&mut self, fault: Fault) {
         match fault.target {
             _ if self.phase != Phase::Faulty => {}
+            Target::Node(node) if !self.machines.contains_key(&node) => {}
             Target::Node(node) => self.inject_fault(node, fault.kind, fault.duration),
             Target::AllNodes => {
                 for node in self.list_nodes() {
@@ -138,6 +139,7 @@ impl Simulation<'_> {
         let until = scheduler.now + duration;
         let machine = self.machines.get_mut(&node).expect("the node exists");
         machine.last_status.take_if(|_| kind.loses_synced_data());
+        machine.has_lost_data |= kind.loses_synced_data();
         let mut disk = machine.disk.0.borrow_mut();
         let mut backup = disk.image.clone();
         backup.lose_power(&mut scheduler.random);
@@ -177,13 +179,13 @@ impl Simulation<'_> {
         let list_others = || self.machines.iter().filter(|(id, _)| **id != node).map(|(_, machine)| machine);
         let is_only_loss = list_others().all(Machine::has_recovered);
         let map = &self.context.map;
-        let mut shards = map.all_shards().filter(|&shard| map.get_replicas(shard).contains(&node));
+        let is_remembered = |shard| {
+            let mut others = map.get_replicas(shard).iter().filter(|&&other| other != node);
+            others.any(|other| self.machines[other].knows_history_of(shard))
+        };
         let is_allowed = match self.scenario.mode {
             Mode::WithinPromise => is_only_loss,
-            Mode::BeyondPromise => {
-                kind == FaultKind::WipeDisk
-                    && shards.all(|shard| list_others().any(|machine| machine.has_applied_entries(shard)))
-            }
+            Mode::BeyondPromise => kind == FaultKind::WipeDisk && map.iter_shards_of(node).all(is_remembered),
             Mode::Unrestricted => true,
         };
         self.has_exceeded_promise |= is_allowed && !is_only_loss;
@@ -195,7 +197,7 @@ impl Simulation<'_> {
         if self.phase == Phase::Outage
             || self.machines.values().all(|machine| machine.is_running() && machine.has_recovered())
         {
-            self.phase = Phase::Outage;
+            (self.phase, self.has_had_outage) = (Phase::Outage, true);
             self.inject_fault(node, kind, 2 * OUTAGE_RENEWAL_INTERVAL);
         }
         self.context.get_scheduler().schedule_event(OUTAGE_RENEWAL_INTERVAL, Event::RenewOutage);

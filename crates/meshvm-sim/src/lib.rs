@@ -10,6 +10,7 @@ mod disk;
 mod faults;
 mod history;
 mod machine;
+mod membership;
 mod network;
 mod scenario;
 mod scheduler;
@@ -18,6 +19,7 @@ mod violation;
 mod workload;
 
 pub use faults::{Fault, FaultKind, Target};
+pub use membership::Operation;
 pub use network::NetworkConditions;
 pub use scenario::{Mode, Scenario};
 pub use simulation::{Report, run_scenario};

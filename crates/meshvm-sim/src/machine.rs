@@ -16,6 +16,11 @@ const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
 
 pub(crate) struct Machine {
     id: NodeId,
+    /// What the node is started with.
+    first_map: ClusterMap,
+    /// The latest map that an earlier process had.
+    map_version_max: u64,
+    pub(crate) has_lost_data: bool,
     pub(crate) disk: Disk,
     /// Earlier contents of the disk, to which it can be rolled back.
     pub(crate) backups: Vec<DiskImage>,
@@ -56,9 +61,12 @@ impl Process {
 }
 
 impl Machine {
-    pub(crate) fn new(id: NodeId) -> Self {
+    pub(crate) fn new(id: NodeId, first_map: ClusterMap) -> Self {
         Self {
             id,
+            first_map,
+            map_version_max: 0,
+            has_lost_data: false,
             disk: Disk::default(),
             backups: Vec::new(),
             has_corrupt_log: false,
@@ -83,23 +91,37 @@ impl Machine {
         self.get_status().or_else(|| self.last_status.clone()).map(|status| status.replicas)
     }
 
-    pub(crate) fn has_recovered(&self) -> bool {
-        self.list_replicas()
-            .is_some_and(|replicas| replicas.iter().all(|replica| replica.role != ReplicaRole::Recovering))
+    pub(crate) fn get_map(&self) -> Option<&ClusterMap> {
+        self.process.as_ref().map(|process| process.node.map())
     }
 
-    pub(crate) fn has_applied_entries(&self, shard: ShardId) -> bool {
+    /// A replica that is being added does not count, unless the node may have had it before and lost it.
+    pub(crate) fn has_recovered(&self) -> bool {
+        let is_new = |shard| {
+            !self.has_lost_data && self.get_map().is_some_and(|map| !map.get_replicas(shard).contains(&self.id))
+        };
+        self.get_status().or_else(|| self.last_status.clone()).is_some_and(|status| {
+            status.gauges["map_version"] >= self.map_version_max
+                && status
+                    .replicas
+                    .iter()
+                    .all(|replica| replica.role != ReplicaRole::Recovering || is_new(replica.shard))
+        })
+    }
+
+    /// Whether the node could tell a peer that `shard` is not new.
+    pub(crate) fn knows_history_of(&self, shard: ShardId) -> bool {
+        self.has_applied_entries(shard)
+            || self.list_replicas().is_some_and(|replicas| replicas.iter().all(|replica| replica.shard != shard))
+    }
+
+    fn has_applied_entries(&self, shard: ShardId) -> bool {
         self.list_replicas().into_iter().flatten().any(|replica| replica.shard == shard && replica.applied_index > 0)
     }
 
-    pub(crate) fn start_process(
-        &mut self,
-        scheduler: &mut Scheduler,
-        scenario: &Scenario,
-        map: &ClusterMap,
-    ) -> Result<(), FatalError> {
+    pub(crate) fn start_process(&mut self, scheduler: &mut Scheduler, scenario: &Scenario) -> Result<(), FatalError> {
         let boot_id = scheduler.random.random();
-        let identity = Identity { node: self.id, boot_id, map: map.clone() };
+        let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
         let mut recovery = Recovery::new(identity, scenario.config.clone(), self.disk.open_store())?;
         if std::mem::take(&mut self.has_corrupt_log) {
             self.disk.corrupt_log(recovery.replay_position(), &mut scheduler.random);
@@ -129,6 +151,7 @@ impl Machine {
     pub(crate) fn lose_power(&mut self, scheduler: &mut Scheduler) -> Option<NodeStatus> {
         let status = self.get_status();
         self.last_status = status.clone().or(self.last_status.take());
+        self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
         self.process = None;
         self.paused_until = Duration::ZERO;
         self.disk.0.borrow_mut().image.lose_power(&mut scheduler.random);

@@ -11,7 +11,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, ProgramInput, ProgramKind, Target};
+use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, Operation, ProgramInput, ProgramKind, Target};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -44,6 +44,8 @@ pub struct Scenario {
     /// The records of the jobs that run transactions. They are in other partitions.
     pub transactions: Workload,
     pub faults: Vec<Fault>,
+    /// In the order of their times.
+    pub operations: Vec<(Duration, Operation)>,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
     /// A fault that begins once all nodes have recovered from the others, and lasts until the clients have finished.
@@ -63,7 +65,7 @@ impl Scenario {
             (0..job_count).map(|index| generator.draw_job(index, partition_count, launch_period)).collect();
         let transactions =
             if seed % 2 == 1 { generator.add_transactions(&mut jobs, launch_period) } else { Workload::default() };
-        Self {
+        let mut scenario = Self {
             seed,
             mode,
             node_count,
@@ -80,7 +82,12 @@ impl Scenario {
             transactions,
             heal_time,
             outage,
+            operations: Vec::new(),
+        };
+        if seed % 4 >= 2 {
+            generator.add_operations(&mut scenario, launch_period);
         }
+        scenario
     }
 }
 
@@ -189,6 +196,31 @@ impl Generator {
             jobs.push(job);
         }
         workload
+    }
+
+    /// Also shortens the rebuild timeout, so that faults cause rebuilds, and aims faults at the new nodes and at moves.
+    fn add_operations(&mut self, scenario: &mut Scenario, period: Duration) {
+        use Operation::{Drain, Join, Remove, Resume};
+        scenario.config.rebuild_timeout = self.draw_duration(300_000..=8_000_000);
+        let mut node_count = scenario.node_count;
+        for _ in 0..self.draw_number(1..=14) {
+            let operation = [Join, Join, Join, Drain, Resume, Remove, Remove, Remove][self.0.random_range(0..8)];
+            node_count += u32::from(operation == Join);
+            scenario.operations.push((self.draw_time(period), operation));
+        }
+        scenario.operations.sort_by_key(|&(time, _)| time);
+        for fault in &mut scenario.faults {
+            if matches!(fault.target, Target::Node(_)) {
+                fault.target = Target::Node(NodeId(self.0.random_range(1..=node_count)));
+            }
+            if self.0.random_bool(0.3) {
+                let (time, _) = scenario.operations[self.0.random_range(0..scenario.operations.len())];
+                fault.time = time + self.draw_duration(100_000..=3_000_000);
+            }
+        }
+        if self.0.random_bool(0.2) {
+            scenario.outage = Some((NodeId(self.0.random_range(1..=scenario.node_count)), FaultKind::Crash));
+        }
     }
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use meshvm_core::{LogPosition, RequestId};
-use meshvm_protocol::{NodeId, Response};
+use meshvm_protocol::{ClusterMap, NodeId, Response};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -43,6 +43,11 @@ pub(crate) enum Event {
         event: ProcessEvent,
     },
     Start(NodeId),
+    /// A new machine, with the map that admitted it.
+    Join {
+        node: NodeId,
+        map: Box<ClusterMap>,
+    },
     /// The fault at this index of the scenario is due.
     FaultDue(usize),
     Inject {

@@ -7,17 +7,18 @@ use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
 use meshvm_core::{Effects, FatalError, Input, Lane, PeerMessage};
-use meshvm_protocol::{ClusterId, ClusterMap, Member, NodeId, NodeStatus, ReplicaRole};
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, ReplicaRole};
 use rand::Rng;
 use twox_hash::XxHash3_64;
 
 use crate::clients::Context;
 use crate::faults::Phase;
 use crate::machine::Machine;
+use crate::membership::build_member;
 use crate::network::Partitions;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
-use crate::{Fault, FaultKind, Scenario, Violation, checks};
+use crate::{Fault, Scenario, Violation, checks};
 
 /// After the healing, a cluster that commits no launch, stop or result for this long has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,8 +60,7 @@ pub struct Report {
 
 /// Runs `scenario`. With `is_tracing`, prints every fault, message, request and response.
 pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Violation> {
-    let members = (1..=scenario.node_count)
-        .map(|index| Member { address: format!("node{index}"), failure_domain: format!("host{index}") });
+    let members = (1..=scenario.node_count).map(build_member);
     let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count));
     let scheduler = Scheduler::new(scenario.seed, is_tracing);
     let context = Context::new(scheduler, scenario.network, map.expect("the scenario has a valid cluster"));
@@ -100,6 +100,7 @@ pub(crate) struct Simulation<'a> {
     /// The faults that wait for a message.
     pub(crate) armed_faults: Vec<Fault>,
     pub(crate) has_exceeded_promise: bool,
+    pub(crate) has_had_outage: bool,
     pub(crate) phase: Phase,
     counters: BTreeMap<String, u64>,
     peer_message_bytes: u64,
@@ -119,10 +120,11 @@ impl<'a> Simulation<'a> {
         Self {
             scenario,
             context,
-            machines: context.map.members.keys().map(|&node| (node, Machine::new(node))).collect(),
+            machines: context.map.members.keys().map(|&node| (node, Machine::new(node, context.map.clone()))).collect(),
             partitions: Partitions::default(),
             armed_faults: Vec::new(),
             has_exceeded_promise: false,
+            has_had_outage: false,
             phase: Phase::Faulty,
             counters: BTreeMap::new(),
             peer_message_bytes: 0,
@@ -214,7 +216,8 @@ impl<'a> Simulation<'a> {
     }
 
     fn check_no_leak(&self) -> Result<(), Violation> {
-        for (node, machine) in &self.machines {
+        self.check_placement()?;
+        for (node, machine) in self.machines.iter().filter(|(node, _)| Some(**node) != self.get_dead_node()) {
             let status = machine.get_status().ok_or(violation!(NodesStayHealthy, "node {node} is down"))?;
             for &name in LEAK_GAUGES {
                 let value = status.gauges.get(name);
@@ -232,6 +235,7 @@ impl<'a> Simulation<'a> {
         let (scenario, context) = (self.scenario, self.context);
         match event {
             Event::Message { sender, recipient, encoded } => self.deliver_message(sender, recipient, &encoded),
+            Event::Request { recipient, .. } if !self.machines.contains_key(&recipient) => {}
             Event::Request { recipient, call_id, encoded } => {
                 let request = postcard::from_bytes(&encoded).expect("a request survives its encoding");
                 let scheduler = &mut *context.get_scheduler();
@@ -249,18 +253,24 @@ impl<'a> Simulation<'a> {
                 let machine = self.get_machine(node);
                 let result = machine.handle_event(&mut context.get_scheduler(), scenario, boot_id, event, &mut effects);
                 if self.check_node(node, result)? {
+                    self.observe_map(node)?;
                     self.perform_effects(node, effects)?;
                 }
             }
             Event::Start(node) if self.machines[&node].is_running() => {}
-            Event::Start(node) if self.phase == Phase::Outage && scenario.outage == Some((node, FaultKind::Crash)) => {}
+            Event::Start(node) if self.get_dead_node() == Some(node) => {}
+            Event::Join { node, map } => {
+                self.count_event("joins");
+                self.machines.insert(node, Machine::new(node, *map));
+                context.get_scheduler().schedule_event(Duration::ZERO, Event::Start(node));
+            }
             Event::Start(node) => {
                 context.get_scheduler().trace_event(format_args!("START node {node}"));
-                let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario, &context.map);
+                let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario);
                 self.check_node(node, result)?;
             }
             Event::FaultDue(index) => self.begin_fault(scenario.faults[index]),
-            Event::Inject { .. } if self.phase != Phase::Faulty => {}
+            Event::Inject { node, .. } if self.phase != Phase::Faulty || !self.machines.contains_key(&node) => {}
             Event::RenewOutage => self.renew_outage(),
             Event::Inject { node, kind, duration } => self.inject_fault(node, kind, duration),
             Event::Heal => self.heal_faults(),
@@ -284,7 +294,7 @@ impl<'a> Simulation<'a> {
 
     fn deliver_message(&mut self, sender: NodeId, recipient: NodeId, encoded: &[u8]) {
         let scheduler = &mut *self.context.get_scheduler();
-        if self.partitions.is_cut(sender, recipient, scheduler.now) {
+        if self.partitions.is_cut(sender, recipient, scheduler.now) || !self.machines.contains_key(&recipient) {
             return;
         }
         if self.machines[&recipient].is_running() {
@@ -300,7 +310,8 @@ impl<'a> Simulation<'a> {
     fn perform_effects(&mut self, sender: NodeId, effects: Effects) -> Result<(), Violation> {
         let network = self.context.network.get();
         for (recipient, message) in effects.messages {
-            let is_peer = recipient != sender && self.machines.contains_key(&recipient);
+            let is_peer =
+                recipient != sender && (NodeId(1)..=self.context.latest_map.borrow().last_node).contains(&recipient);
             require!(is_peer, NodesStayHealthy, "node {sender} sent {message:?} to node {recipient}");
             if matches!(message.lane(), Lane::Transfer) {
                 self.trigger_faults(sender, recipient);
@@ -343,7 +354,7 @@ impl<'a> Simulation<'a> {
     }
 
     pub(crate) fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (1..=self.scenario.node_count).map(NodeId)
+        Vec::from_iter(self.machines.keys().copied()).into_iter()
     }
 
     pub(crate) fn count_event(&mut self, name: &str) {

@@ -24,6 +24,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "ghosts_evicted",
         "links_collected",
         "lock_waits",
+        "replicas_deleted",
         "snapshots_installed",
         "states_deferred",
         "states_rebuilt",

@@ -47,7 +47,9 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
         is_other_cluster |= is_same_cluster == Ok(false);
         alias_count += usize::from(is_same_cluster == Ok(true) && is_foreign(&address));
     }
-    if is_other_cluster || 2 * (foreign_addresses.len() - alias_count) > addresses.len() {
+    // After a removal, an address that does not answer may be that of a former member.
+    let has_removed_nodes = map.last_node.0 as usize > map.members.len();
+    if is_other_cluster || (!has_removed_nodes && 2 * (foreign_addresses.len() - alias_count) > addresses.len()) {
         return Err(ClientError::InvalidArgument(format!(
             "the addresses belong to different clusters: the cluster at {seed} has no node at {}",
             foreign_addresses.join(" or ")

@@ -2,6 +2,7 @@
 
 mod discovery;
 mod link;
+mod topology;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::discovery::discover_cluster;
 use self::link::{Link, PROBE_INTERVAL, ProbePacer};
+use self::topology::Topology;
 use crate::{ClientError, Result};
 
 /// How long a request is outstanding before the other replicas are asked whether they lead.
@@ -66,7 +68,9 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     map: ClusterMap,
-    nodes: BTreeMap<NodeId, NodeLinks>,
+    seed_addresses: Vec<String>,
+    topology: Mutex<Arc<Topology>>,
+    last_refresh_at: Mutex<Option<Instant>>,
     /// Indexed by shard id.
     routes: Vec<Route>,
     options: ClientOptions,
@@ -74,16 +78,10 @@ struct Shared {
     last_warning_at: Mutex<Option<Instant>>,
 }
 
-/// Catalog requests and probes have their own connection, so that they never wait behind launches or records.
-struct NodeLinks {
-    control: Link,
-    data: Link,
-}
-
 #[derive(Default)]
 struct Route {
-    /// The presumed leader, as an index into the shard's replicas.
-    replica_index: AtomicU32,
+    /// The id of the presumed leader, or 0.
+    leader: AtomicU32,
     /// The highest epoch that a probe has reported.
     epoch: AtomicU64,
 }
@@ -111,12 +109,10 @@ impl Client {
     /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
         let map = discover_cluster(addresses, &options).await?;
-        let nodes = map.members.iter().map(|(&node, member)| {
-            let create_link = || Link::new(&member.address, Some(map.cluster_id), &options.credentials);
-            (node, NodeLinks { control: create_link(), data: create_link() })
-        });
         Ok(Self(Arc::new(Shared {
-            nodes: nodes.collect(),
+            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options.credentials)),
+            last_refresh_at: Mutex::default(),
+            seed_addresses: addresses.to_vec(),
             routes: map.all_shards().map(|_| Route::default()).collect(),
             map,
             options,
@@ -127,20 +123,23 @@ impl Client {
 
     /// Asks every node to free its memtables, and waits briefly for that. Failures are ignored, as nothing depends on it.
     pub(crate) async fn request_checkpoints(&self) {
+        let topology = self.get_topology();
         let requests =
-            self.0.nodes.values().map(|links| links.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
+            topology.nodes.values().map(|links| links.data.send_within(&Request::Checkpoint, CHECKPOINT_TIMEOUT));
         futures_util::future::join_all(requests).await;
     }
 
     /// Asks the member `node` for its status, once. The error says why it did not answer within `time_limit`.
     pub async fn query_member_status(&self, node: NodeId, time_limit: Duration) -> Result<NodeStatus, String> {
-        let links = self.0.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
+        let topology = self.get_topology();
+        let links = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
         match links.control.send_within(&Request::GetNodeStatus, time_limit).await? {
             Response::NodeStatus(status) => Ok(status),
             _ => Err(ClientError::unexpected_response("a node status").to_string()),
         }
     }
 
+    /// The map at the time of `connect`. Its members may be outdated, but its shards are not.
     pub fn map(&self) -> &ClusterMap {
         &self.0.map
     }
@@ -153,23 +152,25 @@ impl Client {
     pub async fn send_request(&self, shard: ShardId, request: ShardRequest) -> Result<Response> {
         let route = self.0.routes.get(shard.0 as usize);
         let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
-        let replicas = self.map().get_replicas(shard);
         let request = Request::Shard(shard, request);
         let mut started_at = Instant::now();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let mut causes = BTreeMap::new();
         let mut failure_count = 0;
         loop {
-            let replica_index = route.replica_index.load(Relaxed);
-            let node = replicas[replica_index as usize];
+            let topology = self.get_topology();
+            let replicas = topology.map.get_replicas(shard);
+            let presumed_leader = route.leader.load(Relaxed);
+            let node =
+                Some(NodeId(presumed_leader)).filter(|node| topology.nodes.contains_key(node)).unwrap_or(replicas[0]);
             let time_limit = attempt_timeout.min(self.0.options.request_timeout.saturating_sub(started_at.elapsed()));
-            let retry = match timeout(time_limit, self.attempt_request(shard, node, &request)).await {
+            let retry = match timeout(time_limit, self.attempt_request(&topology, shard, node, &request)).await {
                 Ok(Ok(Response::Error(error))) => return Err(error.into()),
                 Ok(Ok(response)) => return Ok(response),
                 Ok(Err(retry)) => retry,
                 Err(_) => {
                     attempt_timeout *= 2;
-                    self.get_link(shard, node).disconnect();
+                    topology.get_link(shard, node).disconnect();
                     Retry { cause: "no response".to_owned(), next_node: None, delay: None }
                 }
             };
@@ -178,20 +179,25 @@ impl Client {
                 started_at = Instant::now();
             }
             causes.insert(node, retry.cause);
-            let next_index = replicas.iter().position(|&replica| Some(replica) == retry.next_node);
-            let next_index = next_index.unwrap_or((replica_index as usize + 1) % replicas.len());
+            let next_index = replicas.iter().position(|&replica| replica == node).map_or(0, |index| index + 1);
+            let next_node = retry.next_node.filter(|next_node| topology.nodes.contains_key(next_node));
+            let next_node = next_node.unwrap_or(replicas[next_index % replicas.len()]);
             // If a concurrent request has already moved the route, its choice stands.
-            let _ = route.replica_index.compare_exchange(replica_index, next_index as u32, Relaxed, Relaxed);
+            let _ = route.leader.compare_exchange(presumed_leader, next_node.0, Relaxed, Relaxed);
+            let may_have_moved = retry.next_node.is_some_and(|leader| !replicas.contains(&leader));
+            if retry.delay.is_none() && (may_have_moved || failure_count >= replicas.len() as u32) {
+                self.refresh_map(node);
+            }
 
             failure_count += 1;
             let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
             let delay = retry.delay.map_or(backoff, |hint| (hint * failure_count).min(BUSY_BACKOFF_MAX).max(hint));
             if started_at.elapsed() + delay >= self.0.options.request_timeout {
-                let causes = self.describe_causes(&causes);
+                let causes = topology.describe_causes(&causes);
                 return Err(ClientError::ShardUnavailable { shard, timeout: self.0.options.request_timeout, causes });
             }
             if started_at.elapsed() >= WARNING_INTERVAL && self.is_warning_due() {
-                tracing::warn!("waiting for shard {shard}: {}", self.describe_causes(&causes));
+                tracing::warn!("waiting for shard {shard}: {}", topology.describe_causes(&causes));
             }
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -213,16 +219,22 @@ impl Client {
     }
 
     /// Waits for the response of `node`, however slow, unless another replica takes over the shard.
-    async fn attempt_request(&self, shard: ShardId, node: NodeId, request: &Request) -> Result<Response, Retry> {
+    async fn attempt_request(
+        &self,
+        topology: &Topology,
+        shard: ShardId,
+        node: NodeId,
+        request: &Request,
+    ) -> Result<Response, Retry> {
         let is_long_poll = matches!(request, Request::Shard(_, ShardRequest::ReadResults { .. }));
         let delay =
             if is_long_poll { self.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
-        let link = self.get_link(shard, node);
+        let link = topology.get_link(shard, node);
         // A node that answers other requests would also answer this one if it no longer led the shard.
         let wait_until_leader = |replica| async move {
             loop {
                 link.wait_for_silence(PROBE_DELAY).await;
-                if self.probe_leadership(shard, replica).await {
+                if self.probe_leadership(topology, shard, replica).await {
                     return replica;
                 }
                 sleep(PROBE_INTERVAL).await;
@@ -230,7 +242,7 @@ impl Client {
         };
         let successor = async {
             sleep(delay).await;
-            let others = self.map().get_replicas(shard).iter().filter(|&&replica| replica != node);
+            let others = topology.map.get_replicas(shard).iter().filter(|&&replica| replica != node);
             select_all(others.map(|&replica| Box::pin(wait_until_leader(replica)))).await.0
         };
         let keepalive = async {
@@ -262,24 +274,14 @@ impl Client {
     }
 
     /// Returns whether `node` reports that it leads `shard` in the latest known epoch.
-    async fn probe_leadership(&self, shard: ShardId, node: NodeId) -> bool {
-        let status = self.0.nodes[&node].control.probe_status(&self.0.probe_pacer).await;
+    async fn probe_leadership(&self, topology: &Topology, shard: ShardId, node: NodeId) -> bool {
+        let status = topology.nodes[&node].control.probe_status(&self.0.probe_pacer).await;
         status.iter().flat_map(|status| &status.replicas).find(|replica| replica.shard == shard).is_some_and(
             |replica| {
                 let known_epoch = self.0.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
                 replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch
             },
         )
-    }
-
-    fn get_link(&self, shard: ShardId, node: NodeId) -> &Link {
-        let links = &self.0.nodes[&node];
-        if shard == ShardId::METADATA { &links.control } else { &links.data }
-    }
-
-    fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
-        let describe = |(node, cause)| format!("node {node} ({}): {cause}", self.map().members[node].address);
-        causes.iter().map(describe).collect::<Vec<_>>().join("; ")
     }
 
     fn is_warning_due(&self) -> bool {

@@ -130,6 +130,10 @@ impl Leader {
                 let response = self.answer_trace_request(job, request, shard, context)?;
                 context.respond(id, Response::Trace(response));
             }
+            ShardRequest::GetWriteMark => {
+                let response = Response::WriteMark(shard.ledger.get_write_mark());
+                self.respond_after(Memtable::default(), id, response, 0, context);
+            }
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
             ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard)?,

@@ -50,7 +50,7 @@ impl Election {
 impl Group {
     /// The index of `node` among the shard's replicas.
     fn get_rank(&self, node: NodeId, context: &Context) -> u32 {
-        context.map.get_replicas(self.shard).iter().take_while(|&&replica| replica != node).count() as u32
+        context.map.get_replica_set(self.shard).target.iter().take_while(|&&replica| replica != node).count() as u32
     }
 
     /// Like `get_rank` for this node, without counting the last leader.
@@ -88,7 +88,10 @@ impl Group {
 
     pub(super) fn may_campaign(&self, context: &Context) -> bool {
         let has_complete_log = self.floor.is_none_or(|floor| self.get_last_entry() >= floor);
-        self.rejoin.is_none() && has_complete_log && context.get_sync_delay() < DISK_STALL_TIMEOUT
+        self.rejoin.is_none()
+            && self.is_voter(context.node)
+            && has_complete_log
+            && context.get_sync_delay() < DISK_STALL_TIMEOUT
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
@@ -117,7 +120,11 @@ impl Group {
     /// Whether `tick` has a deadline that is closer than the next heartbeat.
     pub(crate) fn needs_tick(&self, context: &Context) -> bool {
         let is_leader_late = self.get_leader_silence(context.now) > 2 * context.config.heartbeat_interval;
-        if self.is_leader() { self.is_handing_over() } else { is_leader_late && self.rejoin.is_none() }
+        if self.is_leader() {
+            self.is_handing_over()
+        } else {
+            is_leader_late && self.rejoin.is_none() && self.is_voter(context.node)
+        }
     }
 
     /// `is_drained` tells whether all of the leader's proposals are committed.
@@ -162,11 +169,14 @@ impl Group {
         }
     }
 
-    /// Resigns if no follower is heard, or if the followers commit what this node's disk does not sync.
+    /// Resigns if no quorum is heard, or if the followers commit what this node's disk does not sync.
     fn check_leader_health(&mut self, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
         let timeout = 2 * context.liveness.get_timeout();
-        let has_quorum = self.peers.iter().any(|peer| context.liveness.get_silence(peer.node, context.now) <= timeout);
+        let voters = || self.configurations.get_effective().iter_voters();
+        let is_heard =
+            |&node: &NodeId| node == context.node || context.liveness.get_silence(node, context.now) <= timeout;
+        let has_quorum = voters().filter(is_heard).count() > voters().count() / 2;
         let log = &self.raw.raft.raft_log;
         let is_disk_stalled = log.committed > log.persisted && context.get_sync_delay() > DISK_STALL_TIMEOUT;
         if !has_quorum || is_disk_stalled {
@@ -182,11 +192,26 @@ impl Group {
         self.is_leader() && self.election.handover_deadline.is_some()
     }
 
-    fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {
-        let (now, preferred) = (context.now, context.map.get_replicas(self.shard)[0]);
-        if preferred == context.node {
-            return;
+    /// The preferred replica or, if this one is next to be removed, any voter that stays.
+    fn choose_successor(&self, context: &Context) -> Option<NodeId> {
+        let target = context.map.get_replica_set(self.shard).target;
+        let has_four_voters = self.configurations.get_effective().joiner.is_some_and(|joiner| joiner.is_voter);
+        if has_four_voters && !target.contains(&context.node) {
+            return target
+                .into_iter()
+                .find(|&node| self.is_voter(node) && context.liveness.is_alive(node, context.now));
         }
+        Some(target[0]).filter(|&node| node != context.node && self.is_voter(node))
+    }
+
+    fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {
+        let now = context.now;
+        let Some(preferred) = self.choose_successor(context) else {
+            if self.election.handover_deadline.take().is_some() {
+                self.raw.raft.abort_leader_transfer();
+            }
+            return;
+        };
         let raft = &mut self.raw.raft;
         match self.election.handover_deadline {
             Some(deadline) if now > deadline => {

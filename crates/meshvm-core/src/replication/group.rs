@@ -5,10 +5,11 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, NodeId, ShardId};
+use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use raft::eraftpb::{ConfState, HardState};
 use raft::{INVALID_ID, RaftState, RawNode, StateRole};
 
+use super::configuration::Configurations;
 use super::election::Election;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
@@ -18,6 +19,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::LogPosition;
 use crate::message::GroupMessage;
+use crate::state::ControlEntry;
 
 const APPEND_BYTES_MAX: u64 = 256 << 10;
 const IN_FLIGHT_APPEND_COUNT_MAX: usize = 32;
@@ -36,14 +38,23 @@ pub(super) struct Peer {
     lagging_at: Option<u64>,
 }
 
+impl Peer {
+    pub(super) fn list(configuration: &Configuration, own_node: NodeId) -> Vec<Self> {
+        let nodes = configuration.iter_members().filter(|&node| node != own_node);
+        nodes.map(|node| Self { node, lagging_at: None }).collect()
+    }
+}
+
 pub(crate) struct Group {
     pub(super) shard: ShardId,
     pub(super) raw: RawNode<RaftStorage>,
+    pub(super) configurations: Configurations,
+    /// The other members of the configuration in effect.
     pub(super) peers: Vec<Peer>,
     /// `None` on a blank disk.
     pub(super) saved_vote: Option<Vote>,
     pub(super) floor: Option<EntryId>,
-    /// Present from the start until both peers have answered.
+    /// Present from the start until all peers have answered.
     pub(super) rejoin: Option<Rejoin>,
     pub(super) election: Election,
     /// The end of this group's last log record.
@@ -56,16 +67,20 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub(crate) fn new(shard: ShardId, entries: RaftLog, saved_vote: Option<Vote>, context: &Context) -> Self {
-        let peers = context.map.get_replicas(shard).iter().filter(|&&node| node != context.node);
+    pub(crate) fn new(shard: ShardId, entries: RaftLog, saved_vote: Option<Vote>, context: &mut Context) -> Self {
+        let published = context.map.get_replica_set(shard).configuration;
+        let saved = saved_vote.and_then(|vote| vote.configuration).filter(|saved| saved.version > published.version);
+        let configurations = Configurations::new(saved.unwrap_or(published), &entries);
+        let effective = *configurations.get_effective();
         Self {
             shard,
             applicable_index: entries.applied_index(),
-            raw: create_raw_node(shard, entries, saved_vote.unwrap_or_default(), context),
-            peers: peers.map(|&node| Peer { node, lagging_at: None }).collect(),
+            raw: create_raw_node(entries, saved_vote.unwrap_or_default(), &effective, context),
+            configurations,
+            peers: Peer::list(&effective, context.node),
             saved_vote,
             floor: saved_vote.and_then(|vote| vote.floor),
-            rejoin: Some(Rejoin::default()),
+            rejoin: Some(Rejoin::new(context.draw_random())),
             election: Election::default(),
             written_position: 0,
             first_vote_position: 0,
@@ -76,7 +91,9 @@ impl Group {
     /// Replaces the log with an empty one that follows the snapshot at `applied`.
     pub(crate) fn reset_to_snapshot(&mut self, applied: EntryId, context: &Context) {
         self.observe_epoch(applied.epoch);
-        self.raw = create_raw_node(self.shard, RaftLog::new(applied), self.get_vote(), context);
+        let configuration = self.configurations.get_effective();
+        self.raw = create_raw_node(RaftLog::new(applied), self.get_vote(), configuration, context);
+        self.update_configurations(self.configurations.committed);
         self.unsynced.clear();
         self.applicable_index = applied.index;
     }
@@ -118,7 +135,7 @@ impl Group {
 
     fn get_vote(&self) -> Vote {
         let candidate = Some(self.raw.raft.vote).filter(|&id| id != INVALID_ID).map(|id| NodeId(id as u32));
-        Vote { epoch: self.epoch(), candidate, floor: self.floor }
+        Vote { epoch: self.epoch(), candidate, floor: self.floor, configuration: Some(self.configurations.committed) }
     }
 
     /// Follows Raft's rule for any evidence of a later epoch. This is what deposes a zombie leader.
@@ -132,13 +149,12 @@ impl Group {
     pub(crate) fn handle_message(
         &mut self,
         sender: NodeId,
-        sender_boot_id: u64,
         message: GroupMessage,
         context: &mut Context,
     ) -> Option<NodeId> {
         match message {
-            GroupMessage::RejoinQuery => self.answer_rejoin_query(sender, sender_boot_id, context),
-            GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, answer, context),
+            GroupMessage::RejoinQuery { nonce } => self.answer_rejoin_query(sender, nonce, context),
+            GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, *answer, context),
             _ if self.rejoin.is_some() => {}
             GroupMessage::Raft(message) => self.step(sender, message, context),
             GroupMessage::Heartbeat { epoch, committed } => self.handle_heartbeat(sender, epoch, committed, context),
@@ -169,10 +185,27 @@ impl Group {
             }
             RaftKind::PreVote | RaftKind::Vote if !self.may_vote_for(&message, context) => return,
             RaftKind::TimeoutNow if !self.may_campaign(context) => return,
+            RaftKind::AppendResponse | RaftKind::PreVoteResponse | RaftKind::VoteResponse if !self.has_peer(sender) => {
+                return;
+            }
+            // The match index came from a delayed acknowledgement of a replica that the node has since deleted.
+            RaftKind::AppendResponse
+                if self.is_learner(sender)
+                    && message.reject_hint.is_some_and(|hint| hint < self.get_match_index(sender)) =>
+            {
+                return self.reset_progress(sender);
+            }
             _ => {}
         }
+        let may_change_configuration = kind == RaftKind::Append
+            && (!self.configurations.pending.is_empty()
+                || message.entries.iter().any(|(_, data)| ControlEntry::is_control_entry(data)));
         if let Err(error) = self.raw.step(message.into_raft(sender, context.node)) {
             tracing::warn!(shard = %self.shard, %sender, %error, "Raft refused a message");
+        }
+        if may_change_configuration {
+            self.log_pending_changes(context);
+            self.update_configurations(self.configurations.committed);
         }
         if matches!(kind, RaftKind::PreVote | RaftKind::Vote)
             && self.raw.raft.msgs.last().is_some_and(|reply| reply.to == u64::from(sender.0) && !reply.reject)
@@ -219,7 +252,7 @@ impl Group {
     fn retry_follower(&mut self, peer_index: usize, context: &mut Context) {
         let (epoch, compacted, last_index) = (self.epoch(), self.entries().compacted(), self.get_last_entry().index);
         let peer = &mut self.peers[peer_index];
-        let progress = self.raw.raft.mut_prs().get_mut(peer.node.0.into()).expect("peers are voters");
+        let progress = self.raw.raft.mut_prs().get_mut(peer.node.0.into()).expect("peers are members");
         let lagging_at = (progress.matched < last_index).then_some(progress.matched);
         let is_stalled = lagging_at.is_some() && lagging_at == peer.lagging_at;
         peer.lagging_at = lagging_at;
@@ -353,7 +386,12 @@ impl Group {
     }
 }
 
-fn create_raw_node(shard: ShardId, entries: RaftLog, vote: Vote, context: &Context) -> RawNode<RaftStorage> {
+fn create_raw_node(
+    entries: RaftLog,
+    vote: Vote,
+    configuration: &Configuration,
+    context: &Context,
+) -> RawNode<RaftStorage> {
     let applied = entries.applied_index();
     let config = raft::Config {
         id: context.node.0.into(),
@@ -371,8 +409,9 @@ fn create_raw_node(shard: ShardId, entries: RaftLog, vote: Vote, context: &Conte
         commit: applied,
         ..HardState::default()
     };
-    let voters = context.map.get_replicas(shard).iter().map(|node| u64::from(node.0));
-    let initial_state = RaftState::new(hard_state, ConfState::from((voters, [])));
+    let voters = configuration.iter_voters().map(|node| u64::from(node.0));
+    let learner = configuration.joiner.filter(|joiner| !joiner.is_voter).map(|joiner| u64::from(joiner.node.0));
+    let initial_state = RaftState::new(hard_state, ConfState::from((voters, learner)));
     let storage = RaftStorage { entries, log: context.log.clone(), initial_state, failure: RefCell::default() };
     RawNode::new(&config, storage, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the Raft configuration is valid")

@@ -1,7 +1,7 @@
 //! The records of the write-ahead log.
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, NodeId, ShardId};
+use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::EntryId;
@@ -16,6 +16,8 @@ pub(crate) struct Vote {
     pub candidate: Option<NodeId>,
     /// The replica may have acknowledged entries up to this one before it lost them (see `rejoin`).
     pub floor: Option<EntryId>,
+    /// The latest committed configuration that the replica has heard of, which its log may lack.
+    pub configuration: Option<Configuration>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,11 +32,17 @@ pub(crate) enum LogRecord {
         shard: ShardId,
         vote: Vote,
     },
+    /// The replica is deleted. An earlier `Map` record says where the shard is.
+    Removal {
+        shard: ShardId,
+    },
+    /// A later version of the cluster map follows.
+    Map,
 }
 
 impl LogRecord {
     /// Returns the position of `data`.
-    pub(super) fn append_to(&self, log: &SharedLog, data: Bytes) -> LogPosition {
+    pub(crate) fn append_to(&self, log: &SharedLog, data: Bytes) -> LogPosition {
         let header = encode(self);
         log.0.borrow_mut().append(&header, data) + header.len() as u64
     }

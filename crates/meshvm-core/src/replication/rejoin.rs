@@ -9,10 +9,15 @@
 //! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
 //! again, empty and without its deduplication state. The node's other shards tell the two apart: they have replicas
 //! on other nodes, so a loss of several disks leaves one of them with entries and two blank replicas.
+//!
+//! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
+//! one, so the answers name the next configuration, and the replica asks its members as well, until nothing new turns
+//! up. A node that has deleted its replica names a later configuration instead. Only a learner need not wait for all:
+//! once the shard has committed its nonce as that of a member without a vote, its earlier promises are void.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{Epoch, NodeId};
+use meshvm_protocol::{Configuration, Epoch, Joiner, NodeId};
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
@@ -20,19 +25,32 @@ use super::{EntryId, Group};
 use crate::context::Context;
 use crate::message::GroupMessage;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RejoinAnswer {
-    /// The boot id of the replica that asked.
+    /// From the query.
     nonce: u64,
     epoch: Epoch,
     /// The later of the last durable entry and the floor.
     position: EntryId,
     /// The disk holds nothing of this shard.
     is_blank: bool,
+    committed: Configuration,
+    /// The later configurations in the log.
+    pending: Vec<Configuration>,
+}
+
+impl RejoinAnswer {
+    /// The answer of a node without a replica, whose map has the configuration `published`.
+    pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
+        let (epoch, position, pending) = Default::default();
+        Self { nonce, epoch, position, is_blank: true, committed: published, pending }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Rejoin {
+    /// Random for each start of a replica.
+    nonce: u64,
     answers: BTreeMap<NodeId, RejoinAnswer>,
     /// The last complete set of answers showed that committed entries may be lost.
     has_lost_quorum: bool,
@@ -40,56 +58,124 @@ pub(super) struct Rejoin {
     appears_new: bool,
 }
 
+impl Rejoin {
+    pub(super) fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+}
+
 impl Group {
+    /// The committed configuration, and every later one that this replica or an answer has in its log.
+    fn iter_possible_configurations(&self) -> impl Iterator<Item = &Configuration> {
+        let committed = &self.configurations.committed;
+        let answers = self.rejoin.iter().flat_map(|rejoin| rejoin.answers.values());
+        let pending = answers.flat_map(|answer| &answer.pending).chain(&self.configurations.pending);
+        pending.filter(|pending| pending.version > committed.version).chain([committed])
+    }
+
+    /// The nodes that must answer.
+    fn list_witnesses(&self, context: &Context) -> BTreeSet<NodeId> {
+        let members = self.iter_possible_configurations().flat_map(Configuration::iter_members);
+        members.filter(|&node| node != context.node).collect()
+    }
+
     pub(super) fn send_rejoin_queries(&self, context: &mut Context) {
-        let Some(rejoin) = &self.rejoin else { return };
-        for peer in self.peers.iter().filter(|peer| !rejoin.answers.contains_key(&peer.node)) {
-            context.send_to_group(peer.node, self.shard, GroupMessage::RejoinQuery);
+        let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| !rejoin.appears_new || self.has_moved()) else {
+            return;
+        };
+        // A repeated answer may name a configuration without the node that is still missing.
+        let is_repeated = self.has_moved() || context.map.get_replica_set(self.shard).is_moving();
+        for node in self.list_witnesses(context) {
+            if is_repeated || !rejoin.answers.contains_key(&node) {
+                context.send_to_group(node, self.shard, GroupMessage::RejoinQuery { nonce: rejoin.nonce });
+            }
         }
+    }
+
+    fn has_moved(&self) -> bool {
+        self.iter_possible_configurations().any(|configuration| configuration.version > 0)
     }
 
     fn describe_disk(&self, nonce: u64) -> RejoinAnswer {
-        let position = self.get_last_entry().max(self.floor.unwrap_or_default());
-        RejoinAnswer { nonce, epoch: self.epoch(), position, is_blank: self.saved_vote.is_none() }
+        RejoinAnswer {
+            nonce,
+            epoch: self.epoch(),
+            position: self.get_last_entry().max(self.floor.unwrap_or_default()),
+            is_blank: self.saved_vote.is_none(),
+            committed: self.configurations.committed,
+            pending: self.configurations.pending.clone(),
+        }
     }
 
     pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, nonce: u64, context: &mut Context) {
+        if self.is_learner(sender) {
+            self.configurations.learner_nonce = Some(nonce);
+        }
         self.suspect_node(sender, context);
         self.log_pending_changes(context);
-        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(self.describe_disk(nonce)))]);
+        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(self.describe_disk(nonce))))]);
     }
 
     pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
-        let own_disk = self.describe_disk(context.boot_id);
-        let Some(rejoin) = self.rejoin.as_mut().filter(|_| answer.nonce == context.boot_id) else { return };
+        let (nonce, committed) = (answer.nonce, answer.committed);
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| nonce == rejoin.nonce) else { return };
         rejoin.answers.insert(sender, answer);
-        if rejoin.answers.len() < self.peers.len() {
+        rejoin.appears_new = false;
+        self.learn_configuration(&committed);
+        let committed = self.configurations.committed;
+        if committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false }) {
+            return self.finish_rejoin(context);
+        }
+        let (own_disk, witnesses, has_moved) =
+            (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
+        let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
+        let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
+        if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
             return;
         }
-        let disks = || rejoin.answers.values().chain([&own_disk]);
+        let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
         if disks().filter(|disk| disk.is_blank).count() < 2 {
             self.finish_rejoin(context);
-        } else if disks().any(|disk| disk.position.index > 0) {
+        } else if has_moved || disks().any(|disk| disk.position.index > 0) {
             // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
             // different times, so the next ones may differ.
-            *rejoin = Rejoin { has_lost_quorum: true, ..Rejoin::default() };
+            *rejoin = Rejoin { has_lost_quorum: true, ..Rejoin::new(nonce) };
         } else {
             (rejoin.has_lost_quorum, rejoin.appears_new) = (false, true);
         }
     }
 
-    /// Whether the peers have answered, and their answers show no loss of committed entries.
-    pub(crate) fn has_ruled_out_loss(&self) -> bool {
-        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.appears_new)
+    pub(crate) fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
     }
 
-    /// Does nothing if the replica has rejoined. Otherwise both peers must have answered.
-    pub(crate) fn finish_rejoin(&mut self, context: &Context) {
-        let own_disk = self.describe_disk(context.boot_id);
+    /// Whether the peers have answered, and their answers show no loss of committed entries. A replica that is not
+    /// a member has nothing to lose.
+    pub(crate) fn has_ruled_out_loss(&self, context: &Context) -> bool {
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.appears_new)
+            || !self.configurations.committed.has_member(context.node)
+    }
+
+    /// Starts the shard empty if its replicas have found it to be new.
+    pub(crate) fn confirm_new_shard(&mut self, context: &Context) {
+        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.appears_new) && !self.has_moved() {
+            self.finish_rejoin(context);
+        }
+    }
+
+    fn finish_rejoin(&mut self, context: &Context) {
         let Some(rejoin) = self.rejoin.take() else { return };
+        let own_disk = self.describe_disk(rejoin.nonce);
         let disks = || rejoin.answers.values().chain([&own_disk]);
-        let epoch = disks().map(|disk| disk.epoch).max().unwrap_or_default();
-        let floor = disks().map(|disk| disk.position).max().unwrap_or_default();
+        let (epoch, index) = self.configurations.committed.entry;
+        // A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
+        let voter_answers = rejoin
+            .answers
+            .iter()
+            .filter(|(node, answer)| answer.pending.last().unwrap_or(&answer.committed).has_voter(**node));
+        let positions = voter_answers.map(|(_, answer)| answer.position).chain([own_disk.position]);
+        let floor = positions.fold(EntryId { epoch, index }, EntryId::max);
+        let epoch = disks().map(|disk| disk.epoch).fold(epoch, Epoch::max);
         self.floor = (floor.index > 0).then_some(floor);
         self.observe_epoch(epoch);
         if self.raw.raft.vote == INVALID_ID && epoch > Epoch(0) {
@@ -108,10 +194,21 @@ impl Group {
     /// Says why this replica is not a working member of a shard with a leader.
     pub(crate) fn describe_problem(&self, context: &Context) -> Option<String> {
         let list_peers = |is_listed: &dyn Fn(NodeId) -> bool| {
-            let nodes = self.peers.iter().filter(|peer| is_listed(peer.node)).map(|peer| format!("node {}", peer.node));
+            let nodes = self
+                .list_witnesses(context)
+                .into_iter()
+                .filter(|&node| is_listed(node))
+                .map(|node| format!("node {node}"));
             nodes.collect::<Vec<_>>().join(" and ")
         };
         match &self.rejoin {
+            _ if !self.configurations.committed.has_member(context.node) => Some(
+                match context.map.get_replica_set(self.shard).target.contains(&context.node) {
+                    true => "waits for the shard's leader to add it",
+                    false => "removed from the shard, and waits for the cluster map to confirm that",
+                }
+                .to_owned(),
+            ),
             Some(Rejoin { has_lost_quorum: true, .. }) => Some(
                 "two of the three replicas have lost their disks, and the third may lack committed writes; \
                  put one of the lost data directories back"

@@ -143,6 +143,11 @@ impl Snapshots {
         Some(download.table)
     }
 
+    pub(crate) fn cancel_download(&mut self, context: &mut Context) {
+        let table = self.end_download(context);
+        context.tables.dropped.extend(table.map(|table| table.id));
+    }
+
     /// Returns the copied shard after the last chunk.
     pub(crate) fn handle_chunk(
         &mut self,
@@ -184,8 +189,7 @@ impl Snapshots {
             return;
         };
         if download.unanswered_count == REQUEST_COUNT_MAX {
-            let table = self.end_download(context);
-            context.tables.dropped.extend(table.map(|table| table.id));
+            self.cancel_download(context);
         } else if !context.memory.are_memtables_full() {
             download.unanswered_count += 1;
             download.next_request = context.now + REQUEST_INTERVAL;

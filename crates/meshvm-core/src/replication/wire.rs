@@ -38,7 +38,7 @@ pub(crate) struct RaftMessage {
     pub position: EntryId,
     committed_index: u64,
     /// Present if the request was rejected.
-    reject_hint: Option<u64>,
+    pub(super) reject_hint: Option<u64>,
     pub entries: Vec<(Epoch, Bytes)>,
 }
 

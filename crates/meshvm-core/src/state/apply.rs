@@ -2,8 +2,8 @@
 
 use meshvm_protocol::{JobNumber, ShardId, Status};
 
-use super::Shard;
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, StopRecord};
+use super::{ControlEntry, Shard};
 use crate::error::{FatalError, Result, decode_next};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
@@ -36,6 +36,13 @@ impl Shard {
         let mut outcomes = Vec::new();
         // Raft appends an empty entry after each election.
         if data.is_empty() {
+            return Ok(outcomes);
+        }
+        if let Some(entry) = ControlEntry::decode(data) {
+            match entry? {
+                ControlEntry::Configuration(configuration) => self.ledger.configuration = Some(configuration),
+                ControlEntry::Map(map) => self.ledger.map = Some(map),
+            }
             return Ok(outcomes);
         }
         for block in BlockReader::open_entry(data, position)? {
@@ -82,7 +89,10 @@ impl Shard {
                 self.table.apply_writes(writes)?;
                 return self.apply_launches(job, launches, block);
             }
-            Command::Write(writes) => self.table.apply_writes(writes)?,
+            Command::Write(writes) => {
+                self.ledger.write_batch_count += u64::from(!writes.0.is_empty());
+                self.table.apply_writes(writes)?;
+            }
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),

@@ -5,17 +5,19 @@
 
 mod apply;
 mod command;
+mod control;
 pub(crate) mod link;
 
 use std::collections::BTreeMap;
 
-use meshvm_protocol::{JobNumber, JobProgress, ShardId};
+use meshvm_protocol::{Configuration, JobNumber, JobProgress, ShardId, WriteMark};
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::Applied;
 pub(crate) use command::{Command, Decision, EntryBuilder, LaunchRecord, StopRecord};
+pub(crate) use control::{ControlEntry, EncodedMap};
 
 use crate::replication::EntryId;
 use crate::store::Table;
@@ -35,6 +37,12 @@ pub(crate) struct Shard {
     pub last_stop_job: Option<JobNumber>,
 }
 
+impl Shard {
+    pub(crate) fn create_empty(id: ShardId, table: Table) -> Self {
+        Self { id, applied: EntryId::default(), ledger: Ledger::default(), table, stop_count: 0, last_stop_job: None }
+    }
+}
+
 /// The part of the state that is small and changes with every stop. A checkpoint or snapshot stores it whole.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -47,10 +55,16 @@ pub(crate) struct Ledger {
     /// The number of atomic stops whose locks are stored here.
     pub footprint_count: u64,
     next_serial: u64,
+    /// The `Write` commands that were not empty.
+    write_batch_count: u64,
     pub finished_serials: RangeSet<u64>,
     /// The jobs that have programs with this home.
     pub jobs: BTreeMap<JobNumber, HomeJob>,
     pub job_flags: JobFlags,
+    /// `None` until the first change.
+    pub configuration: Option<Configuration>,
+    /// In the metadata shard, the cluster map from its first change on.
+    pub map: Option<EncodedMap>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,6 +127,14 @@ impl Ledger {
 
     pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
         self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn get_write_mark(&self) -> WriteMark {
+        let has_unfinished_programs = self.finished_serials.gaps(&(0..self.next_serial)).next().is_some();
+        WriteMark {
+            input_count: self.next_serial + self.write_batch_count,
+            is_idle: !has_unfinished_programs && self.footprint_count == 0,
+        }
     }
 
     pub(crate) fn count_links(&self) -> u64 {

@@ -19,7 +19,7 @@ use rustix::process::Signal;
 use self::manifest::{ClusterManifest, MEMBERS_FILE, choose_private_host};
 pub use self::manifest::{ClusterOptions, choose_node_count};
 pub use self::node::LocalNode;
-use crate::{ClusterHealth, Monitor, QUERY_TIMEOUT, TemporaryScope, wait_until};
+use crate::{ClusterHealth, Monitor, TemporaryScope, wait_until};
 
 /// How long a start may take, replay of the logs included.
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -102,13 +102,13 @@ impl LocalCluster {
         &self.nodes[id.0 as usize - 1]
     }
 
-    /// The members and the placement of shards. The cluster id is not set.
+    /// The members and the placement of shards when the cluster was created. The cluster id is not set.
     pub fn map(&self) -> &ClusterMap {
         &self.map
     }
 
     pub fn get_health(&self) -> ClusterHealth {
-        ClusterHealth::assess(&self.map, self.monitor.get_node_statuses(&self.map, QUERY_TIMEOUT))
+        self.monitor.assess_health(&self.map)
     }
 
     pub fn monitor(&self) -> &Monitor {

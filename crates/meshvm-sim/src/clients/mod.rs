@@ -1,6 +1,7 @@
 //! The simulated clients. They are futures that the simulation polls after each completed call.
 
 mod jobs;
+mod operator;
 mod records;
 mod transactions;
 
@@ -8,7 +9,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{try_join_all, try_join4};
+use futures::future::{try_join_all, try_join5};
 use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -26,7 +27,9 @@ pub(crate) struct Context {
     scheduler: RefCell<Scheduler>,
     pub(crate) network: Cell<NetworkConditions>,
     pub(crate) history: RefCell<History>,
+    /// As the cluster was created.
     pub(crate) map: ClusterMap,
+    pub(crate) latest_map: RefCell<ClusterMap>,
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
     pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
@@ -38,6 +41,7 @@ impl Context {
             scheduler: RefCell::new(scheduler),
             network: Cell::new(network),
             history: RefCell::default(),
+            latest_map: RefCell::new(map.clone()),
             map,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),
@@ -57,8 +61,9 @@ impl Context {
         self.import_initial_records(scenario).await?;
         self.import_transaction_records(scenario).await?;
         let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
-        try_join4(
+        try_join5(
             jobs,
+            self.change_membership(scenario),
             self.read_partitions(scenario),
             self.import_versions(scenario),
             self.access_transaction_records(scenario),
@@ -105,7 +110,9 @@ impl Context {
     fn choose_replica(&self, shard: ShardId) -> NodeId {
         let random = &mut self.get_scheduler().random;
         let hint = self.leader_hints.borrow().get(&shard).copied().filter(|_| random.random_bool(0.7));
-        hint.unwrap_or_else(|| *self.map.get_replicas(shard).choose(random).expect("a shard has replicas"))
+        let latest_map = self.latest_map.borrow();
+        let map = if latest_map.version > 0 && random.random_bool(0.1) { &self.map } else { &latest_map };
+        hint.unwrap_or_else(|| *map.get_replicas(shard).choose(random).expect("a shard has replicas"))
     }
 
     async fn call_node(&self, recipient: NodeId, encoded: &[u8]) -> Option<Response> {

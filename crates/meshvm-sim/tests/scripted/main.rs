@@ -48,6 +48,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         checkpoint_duration_max: Duration::from_millis(5),
         has_lying_disks: false,
         outage: None,
+        operations: Vec::new(),
         transactions: Default::default(),
         jobs: vec![JobPlan {
             kind: ProgramKind::Walk,

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -11,11 +11,13 @@ use clap::{Args, Subcommand};
 use meshvm_harness::{
     ClusterHealth, ClusterOptions, LocalCluster, Machine, Monitor, NodeHealth, STARTUP_TIMEOUT, choose_node_count,
 };
+use meshvm_protocol::NodeState;
 use serde::Serialize;
 
 use crate::exit_code;
 use crate::options::GlobalOptions;
 
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const EXAMPLES: &str = "\
 Examples:
   meshvm cluster up --data-dir ./cluster
@@ -42,6 +44,11 @@ enum Command {
         /// The directory of a local cluster [default: the cluster at --address]
         #[arg(long = "data-dir", value_name = "DIR")]
         directory: Option<PathBuf>,
+    },
+    /// Waits until the cluster at --address is healthy and no replica is moving; exits with 1 after the timeout
+    Wait {
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        timeout: u32,
     },
     /// Stops the nodes of DIR and keeps their data
     Down {
@@ -83,6 +90,20 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             let is_available = health.is_available;
             options.print_report(&StatusReport::new(addresses.join(","), health))?;
             return Ok(exit_code::from_success(is_available));
+        }
+        Command::Wait { timeout } => {
+            let monitor =
+                Monitor::new(options.require_addresses()?.to_vec(), options.load_client_options()?.credentials)?;
+            let deadline = Instant::now() + Duration::from_secs(timeout.into());
+            loop {
+                let health = monitor.get_health();
+                let is_settled = health.as_ref().is_ok_and(|health| health.is_healthy && health.move_count == 0);
+                if is_settled || Instant::now() >= deadline {
+                    options.print_report(&StatusReport::new(options.address.join(","), health?))?;
+                    return Ok(exit_code::from_success(is_settled));
+                }
+                std::thread::sleep(POLL_INTERVAL);
+            }
         }
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
@@ -152,7 +173,8 @@ impl StatusReport {
 
     fn for_local(cluster: &LocalCluster) -> Result<Self> {
         let mut report = Self::new(cluster.format_address_option(), cluster.get_health());
-        for (node_report, node) in report.nodes.iter_mut().zip(cluster.nodes()) {
+        for node_report in &mut report.nodes {
+            let Some(node) = cluster.nodes().iter().find(|node| node.id == node_report.health.id) else { continue };
             node_report.pid = node.get_pid()?;
             node_report.data_dir = Some(node.data_directory.clone());
         }
@@ -163,17 +185,27 @@ impl StatusReport {
 impl fmt::Display for StatusReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self.nodes.iter().map(|node| node.health.address.len()).max().unwrap_or_default();
-        writeln!(formatter, "NODE  {:<width$}  {:>7}  LEADS  {:>10}  STATE", "ADDRESS", "PID", "MEMORY")?;
+        writeln!(formatter, "NODE  {:<width$}  {:>7}  REPLICAS  LEADS  {:>10}  STATE", "ADDRESS", "PID", "MEMORY")?;
         for NodeReport { health, pid, data_dir } in &self.nodes {
             let state = match (&health.error, pid, data_dir) {
                 (_, None, Some(_)) => "not running",
                 (Some(error), ..) => error,
                 (None, ..) => "serving",
             };
+            let membership = match health.state {
+                NodeState::Draining if health.replica_count == 0 => "drained; ",
+                NodeState::Draining => "draining; ",
+                NodeState::Removing => "being removed; ",
+                NodeState::Active if health.is_dead => "dead; ",
+                NodeState::Active => "",
+            };
             let pid = pid.map_or("-".to_owned(), |pid| pid.to_string());
             let memory = health.gauges.get("rss_bytes").map_or("-".to_owned(), |&bytes| ByteSize(bytes).to_string());
-            let NodeHealth { id, address, leader_count, .. } = health;
-            writeln!(formatter, "{id:>4}  {address:<width$}  {pid:>7}  {leader_count:>5}  {memory:>10}  {state}")?;
+            let NodeHealth { id, address, replica_count, leader_count, .. } = health;
+            writeln!(
+                formatter,
+                "{id:>4}  {address:<width$}  {pid:>7}  {replica_count:>8}  {leader_count:>5}  {memory:>10}  {membership}{state}"
+            )?;
         }
         writeln!(formatter, "\n{}", self.health)?;
         if self.nodes.iter().any(|node| node.pid.is_some()) {

@@ -1,5 +1,6 @@
 //! One module per command, each with its `Arguments` and an `execute` function.
 
+mod backup;
 mod bench;
 mod chaos;
 mod check;
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Program(program::Arguments),
     Import(import::Arguments),
     Export(export::Arguments),
+    Backup(backup::BackupArguments),
+    Restore(backup::RestoreArguments),
     Get(get::Arguments),
     Scan(scan::Arguments),
     Check(check::Arguments),
@@ -52,6 +55,8 @@ impl Command {
             Self::Program(arguments) => program::execute(arguments, options),
             Self::Import(arguments) => import::execute(arguments, options),
             Self::Export(arguments) => export::execute(arguments, options),
+            Self::Backup(arguments) => backup::create_backup(arguments, options),
+            Self::Restore(arguments) => backup::restore_backup(arguments, options),
             Self::Get(arguments) => get::execute(arguments, options),
             Self::Scan(arguments) => scan::execute(arguments, options),
             Self::Check(arguments) => check::execute(arguments, options),

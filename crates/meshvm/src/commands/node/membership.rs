@@ -49,7 +49,7 @@ fn parse_members<'a>(entries: impl Iterator<Item = &'a str>) -> Result<Vec<Membe
     Ok(members)
 }
 
-fn parse_entry(entry: &str) -> Result<Vec<Member>> {
+pub(super) fn parse_entry(entry: &str) -> Result<Vec<Member>> {
     let mut fields = entry.split_whitespace().take_while(|field| !field.starts_with('#'));
     let Some(address) = fields.next() else { return Ok(Vec::new()) };
     let (host, ports) = address.rsplit_once(':').context("the port is missing")?;

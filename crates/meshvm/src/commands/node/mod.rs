@@ -1,5 +1,6 @@
 //! `meshvm node`.
 
+mod changes;
 mod host;
 mod membership;
 mod settings;
@@ -10,8 +11,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use meshvm_node::{NodeOptions, run_node};
-use meshvm_protocol::{ClusterMap, NodeId};
+use meshvm_protocol::{ClusterMap, NodeId, NodeState};
 
+use self::changes::{ChangeArguments, JoinArguments, change_state};
 use self::membership::MembershipArguments;
 use self::settings::Settings;
 use crate::options::GlobalOptions;
@@ -21,11 +23,12 @@ Examples:
   meshvm node start --data-dir /srv/meshvm --peers a:7400,b:7400,c:7400 --advertise a:7400 --credentials ./credentials
   meshvm node start --data-dir /srv/meshvm    # restarts that node with the same settings
   meshvm node start --data-dir /srv/meshvm --members-file members.txt --host a --credentials ./credentials
+  meshvm node start --data-dir /srv/meshvm --join a:7400,b:7400 --advertise d:7400 --credentials ./credentials
 
-Every node of a cluster needs the same members in the same order, the same --shards and the same --cluster-name.
+Every node that founds a cluster needs the same members in the same order, the same --shards and the same --cluster-name.
 For a cluster on this machine alone, see `meshvm cluster up`.";
 
-/// Runs nodes in the foreground
+/// Runs nodes in the foreground, and drains and removes them
 #[derive(Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -36,7 +39,13 @@ pub(crate) struct Arguments {
 enum Command {
     /// Runs one node, or all nodes of this host, until SIGTERM or SIGINT
     #[command(after_help = EXAMPLES)]
-    Start(StartArguments),
+    Start(Box<StartArguments>),
+    /// Moves all replicas off a node, which stays a member
+    Drain(ChangeArguments),
+    /// Ends a drain or an unfinished removal, so that the node gets replicas again
+    Resume(ChangeArguments),
+    /// Moves all replicas off a node, running or dead, and takes it out of the cluster for good
+    Remove(ChangeArguments),
 }
 
 #[derive(Args)]
@@ -59,11 +68,22 @@ struct StartArguments {
     #[command(flatten)]
     membership: MembershipArguments,
     #[command(flatten)]
+    join: JoinArguments,
+    #[command(flatten)]
     settings: Settings,
 }
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let Command::Start(mut arguments) = arguments.command;
+    match arguments.command {
+        Command::Start(arguments) => start_node(*arguments, options),
+        Command::Drain(arguments) => change_state(arguments, NodeState::Draining, options),
+        Command::Resume(arguments) => change_state(arguments, NodeState::Active, options),
+        Command::Remove(arguments) => change_state(arguments, NodeState::Removing, options),
+    }
+}
+
+fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<ExitCode> {
+    arguments.settings.credentials_directory = options.credentials.as_ref().map(std::path::absolute).transpose()?;
     let given_map = arguments.membership.build_map()?;
     if let (Some(host), Some(map)) = (&arguments.host, &given_map) {
         let Some(node_id) = arguments.node_id else { return host::run_nodes(host, map, &arguments.data_directory) };
@@ -75,10 +95,18 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         Err(error) if given_map.is_none() => Err(error).context("pass the members and this node's id to rebuild it")?,
         metadata => metadata.ok().flatten().map(|metadata| (metadata.node, metadata.map)),
     };
-    let is_restart = given_map.is_none();
-    let map = given_map
-        .or_else(|| Some(stored_identity.clone()?.1))
-        .with_context(|| format!("{} holds no node, so --peers or --members-file is required", directory.display()))?;
+    let is_joining = !arguments.join.seed_addresses.is_empty();
+    let is_restart = given_map.is_none() && !is_joining;
+    let given_map = match (&arguments.advertise, &stored_identity) {
+        (Some(address), None) if is_joining => {
+            fs_err::create_dir_all(directory)?;
+            Some(arguments.join.join_cluster(address, &arguments.settings, options)?)
+        }
+        _ => given_map,
+    };
+    let map = given_map.or_else(|| Some(stored_identity.clone()?.1)).with_context(|| {
+        format!("{} holds no node, so --peers or --members-file is required, or --join", directory.display())
+    })?;
     let node = (arguments.find_node(&map)?.or(stored_identity.as_ref().map(|(node, _)| *node)))
         .context("--node-id, --advertise or --host is required, to say which member this node is")?;
     if let Some((stored_node, stored_map)) = &stored_identity {
@@ -95,8 +123,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
     node_options.blocked_peers_file = arguments.blocked_peers_file;
-    let credentials_directory = options.credentials.as_ref().map(std::path::absolute).transpose()?;
-    let settings = Settings { credentials_directory, ..arguments.settings };
+    let settings = arguments.settings;
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };
     settings.apply(&mut node_options)?;
     let own_address = node_options.map.members[&node].address.clone();

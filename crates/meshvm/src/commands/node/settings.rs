@@ -16,7 +16,7 @@ const SETTINGS_FILE: &str = "settings.json";
 const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
 
 #[derive(Args, Serialize, Deserialize)]
-#[command(next_help_heading = "Settings (reused by a start without --peers or --members-file)")]
+#[command(next_help_heading = "Settings (reused by a start without --peers, --members-file or --join)")]
 pub(super) struct Settings {
     /// The address to bind, if it differs from this node's address among the members
     #[arg(long, value_name = "HOST:PORT")]
@@ -30,6 +30,9 @@ pub(super) struct Settings {
     /// How long a follower waits for its leader before it starts an election [default: 300]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(20..=60_000))]
     pub(super) election_timeout_ms: Option<u32>,
+    /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 600]
+    #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) rebuild_timeout_seconds: Option<u32>,
     /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
     #[arg(long = "io-threads", value_name = "N")]
     pub(super) io_thread_count: Option<u8>,
@@ -82,6 +85,9 @@ impl Settings {
         if let Some(budget) = self.memory_budget_bytes.map(ByteSize) {
             ensure!(budget >= MEMORY_BUDGET_MIN, "--memory-budget is {budget}, but the minimum is {MEMORY_BUDGET_MIN}");
             config.memory_budget_bytes = budget.as_u64().try_into()?;
+        }
+        if let Some(seconds) = self.rebuild_timeout_seconds {
+            config.rebuild_timeout = Duration::from_secs(seconds.into());
         }
         if let Some(byte_count) = self.checkpoint_log_bytes {
             config.checkpoint_log_bytes = byte_count;

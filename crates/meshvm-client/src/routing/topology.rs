@@ -1,0 +1,93 @@
+//! The latest cluster map that the client knows, and its links to the members.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
+use meshvm_transport::Credentials;
+use rand::seq::IteratorRandom;
+use tokio::time::Instant;
+
+use super::Client;
+use super::discovery::discover_cluster;
+use super::link::Link;
+use crate::Result;
+
+/// The minimum time between two refreshes, however many requests fail.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
+
+/// Catalog requests and probes have their own connection, so that they never wait behind launches or records.
+pub(super) struct NodeLinks {
+    pub control: Link,
+    pub data: Link,
+}
+
+pub(super) struct Topology {
+    pub map: ClusterMap,
+    pub nodes: BTreeMap<NodeId, Arc<NodeLinks>>,
+}
+
+impl Topology {
+    /// Keeps the connections of `old_nodes` that are still members.
+    pub(super) fn new(
+        map: ClusterMap,
+        old_nodes: &BTreeMap<NodeId, Arc<NodeLinks>>,
+        credentials: &Option<Credentials>,
+    ) -> Arc<Self> {
+        let nodes = map.members.iter().map(|(&node, member)| {
+            let create_link = || Link::new(&member.address, Some(map.cluster_id), credentials);
+            let create_links = || Arc::new(NodeLinks { control: create_link(), data: create_link() });
+            (node, old_nodes.get(&node).cloned().unwrap_or_else(create_links))
+        });
+        Arc::new(Self { nodes: nodes.collect(), map })
+    }
+
+    pub(super) fn get_link(&self, shard: ShardId, node: NodeId) -> &Link {
+        let links = &self.nodes[&node];
+        if shard == ShardId::METADATA { &links.control } else { &links.data }
+    }
+
+    pub(super) fn describe_causes(&self, causes: &BTreeMap<NodeId, String>) -> String {
+        let describe = |(node, cause)| Some(format!("node {node} ({}): {cause}", self.map.members.get(node)?.address));
+        causes.iter().filter_map(describe).collect::<Vec<_>>().join("; ")
+    }
+}
+
+impl Client {
+    pub(super) fn get_topology(&self) -> Arc<Topology> {
+        self.0.topology.lock().unwrap().clone()
+    }
+
+    /// Asks the addresses that were given to `connect`, and returns the latest map that the client has seen.
+    pub async fn fetch_map(&self) -> Result<ClusterMap> {
+        self.adopt_map(discover_cluster(&self.0.seed_addresses, self.options()).await?);
+        Ok(self.get_topology().map.clone())
+    }
+
+    pub(crate) fn adopt_map(&self, map: ClusterMap) {
+        let mut topology = self.0.topology.lock().unwrap();
+        if map.cluster_id == topology.map.cluster_id && map.version > topology.map.version {
+            *topology = Topology::new(map, &topology.nodes, &self.0.options.credentials);
+        }
+    }
+
+    /// Asks `node`, which has not served a request, and a random member for a later map, in the background.
+    pub(super) fn refresh_map(&self, node: NodeId) {
+        let mut last_refresh_at = self.0.last_refresh_at.lock().unwrap();
+        if last_refresh_at.is_some_and(|instant| instant.elapsed() < REFRESH_INTERVAL) {
+            return;
+        }
+        *last_refresh_at = Some(Instant::now());
+        let topology = self.get_topology();
+        for links in topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut rand::rng())) {
+            let (client, links) = (self.clone(), links.clone());
+            tokio::spawn(async move {
+                let response = links.control.send_within(&Request::GetClusterMap, client.options().connect_timeout);
+                if let Ok(Response::ClusterMap(map)) = response.await {
+                    client.adopt_map(map);
+                }
+            });
+        }
+    }
+}

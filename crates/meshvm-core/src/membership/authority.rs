@@ -1,0 +1,137 @@
+//! The metadata shard's leader as the author of the cluster map. One new version is in the log at a time.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use meshvm_protocol::{
+    ClusterMap, Configuration, Epoch, MembershipChange, NAME_BYTES_MAX, NodeId, NodeState, REPLICA_COUNT, RequestError,
+    Response, ShardId,
+};
+
+use super::{Report, encode_map, placement};
+use crate::context::Context;
+use crate::leader::create_busy_error;
+use crate::replica::Replica;
+use crate::state::ControlEntry;
+
+#[derive(Default)]
+pub(crate) struct Authority {
+    /// The epoch and the version of the last proposal.
+    proposal: (Epoch, u64),
+    /// The version in which the planner found nothing to do. The first placement needs no planning.
+    settled_version: u64,
+    configurations: Vec<(ShardId, Configuration)>,
+    /// Whether each reported node is alive.
+    liveness: BTreeMap<NodeId, bool>,
+}
+
+impl Authority {
+    pub(super) fn record_report(&mut self, sender: NodeId, report: Report) {
+        self.configurations.retain(|old| !report.configurations.contains(old));
+        self.configurations.extend(report.configurations);
+        self.liveness.extend(report.dead_nodes.into_iter().map(|node| (node, false)));
+        self.liveness.insert(sender, true);
+    }
+
+    /// Whether the node's map is the last one in the log of `replica`, and a successor can be proposed.
+    fn can_propose(&self, replica: &Replica, context: &Context) -> bool {
+        let applied_version = replica.shard.ledger.map.as_ref().map_or(0, |map| map.version);
+        replica.leader.is_some()
+            && replica.group.can_propose()
+            && applied_version == context.map.version
+            && self.proposal != (replica.group.epoch(), applied_version + 1)
+    }
+
+    /// Plans on top of `map`, and proposes the result unless it equals the node's map.
+    fn propose_map(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
+        placement::plan_moves(&mut map);
+        if map == context.map {
+            self.settled_version = map.version;
+            return;
+        }
+        map.version += 1;
+        tracing::info!(version = map.version, move_count = map.count_moves(), "proposing a cluster map");
+        context.counters.maps_proposed += 1;
+        self.proposal = (replica.group.epoch(), map.version);
+        replica.group.propose(ControlEntry::Map(encode_map(&map)).encode());
+    }
+
+    pub(super) fn tick(&mut self, replica: Option<&mut Replica>, context: &mut Context) {
+        let Some(replica) = replica.filter(|replica| replica.leader.is_some()) else {
+            self.configurations.clear();
+            return self.liveness.clear();
+        };
+        let is_settled = self.settled_version == context.map.version;
+        if (is_settled && self.liveness.is_empty()) || !self.can_propose(replica, context) {
+            return;
+        }
+        let mut map = context.map.clone();
+        for (shard, configuration) in mem::take(&mut self.configurations) {
+            let published = &mut map.get_replica_set_mut(shard).configuration;
+            if configuration.version > published.version {
+                *published = configuration;
+            }
+        }
+        for (node, is_alive) in mem::take(&mut self.liveness) {
+            if is_alive {
+                map.dead_nodes.remove(&node);
+            } else if map.members.contains_key(&node) && map.dead_nodes.insert(node) {
+                tracing::warn!(%node, "the node was silent for the rebuild timeout, so its replicas will move");
+            }
+        }
+        if !is_settled || map != context.map {
+            self.propose_map(map, replica, context);
+        }
+    }
+
+    /// `replica` must lead the metadata shard.
+    pub(crate) fn handle_request(
+        &mut self,
+        change: MembershipChange,
+        replica: &mut Replica,
+        context: &mut Context,
+    ) -> Response {
+        if self.can_propose(replica, context) {
+            let mut map = context.map.clone();
+            match apply_change(change, &mut map) {
+                Err(message) => return Response::Error(RequestError::Invalid(message)),
+                Ok(()) if map == context.map => return Response::ClusterMap(map),
+                Ok(()) => self.propose_map(map, replica, context),
+            }
+        }
+        Response::Error(create_busy_error(format!("version {} of the cluster map is changing", context.map.version)))
+    }
+}
+
+fn apply_change(change: MembershipChange, map: &mut ClusterMap) -> Result<(), String> {
+    match change {
+        MembershipChange::Join(member) => {
+            if [&member.address, &member.failure_domain].iter().any(|text| !(1..=NAME_BYTES_MAX).contains(&text.len()))
+            {
+                return Err(format!("a node's address and failure domain must have 1 to {NAME_BYTES_MAX} bytes"));
+            }
+            if map.find_node(&member.address).is_none() {
+                map.last_node.0 += 1;
+                map.members.insert(map.last_node, member);
+            }
+        }
+        MembershipChange::SetState(node, state) if !map.members.contains_key(&node) => {
+            let was_removed = (NodeId(1)..=map.last_node).contains(&node);
+            if !was_removed || state != NodeState::Removing {
+                return Err(format!("node {node} is not a member of the cluster"));
+            }
+        }
+        MembershipChange::SetState(node, NodeState::Active) => drop(map.node_states.remove(&node)),
+        MembershipChange::SetState(node, state) => {
+            map.node_states.insert(node, state);
+            let active_count = map.members.len() - map.node_states.len();
+            if active_count < REPLICA_COUNT {
+                return Err(format!(
+                    "without node {node} the cluster has {active_count} active nodes, but needs {REPLICA_COUNT}; \
+                     add a node first"
+                ));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,233 @@
+//! A node's part in membership changes: it keeps its cluster map current, creates and deletes replicas to match it,
+//! and reports to the metadata shard's leader, which is the only author of maps (`authority`, `placement`).
+//!
+//! Every map that a node holds is committed, so an old one only misdirects messages. An idle cluster whose map
+//! has never changed sends nothing here, except from nodes that have no working replica.
+
+mod authority;
+mod placement;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, Configuration, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use self::authority::Authority;
+use crate::context::Context;
+use crate::error::{Result, decode, encode};
+use crate::io::Timestamp;
+use crate::message::Body;
+use crate::replica::Replica;
+use crate::replication::{Group, LogRecord, RaftLog};
+use crate::state::{EncodedMap, Shard};
+
+/// The least time between two copies of one map to one node.
+const MAP_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node asks a random member for a later map.
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+type Replicas = BTreeMap<ShardId, Replica>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MembershipMessage {
+    Map(EncodedMap),
+    /// Asks for a map that is later than this version.
+    MapRequest(u64),
+    Report(Report),
+}
+
+/// For the leader of the metadata shard. It also shows that its sender is alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    map_version: u64,
+    /// Committed, and later than those in the map.
+    configurations: Vec<(ShardId, Configuration)>,
+    /// Silent for the rebuild timeout.
+    dead_nodes: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    pub authority: Authority,
+    /// The current map, once it has been needed.
+    encoded_map: Option<EncodedMap>,
+    /// The nodes that got the current map recently, and when.
+    map_recipients: BTreeMap<NodeId, Timestamp>,
+    /// For how long each peer of a shard that this node leads has been silent.
+    silences: BTreeMap<NodeId, Duration>,
+    next_poll: Option<Timestamp>,
+    /// A message has named a node that joined after the current map.
+    is_outdated: bool,
+}
+
+impl Membership {
+    pub(crate) fn handle_message(
+        &mut self,
+        sender: NodeId,
+        message: MembershipMessage,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) -> Result<()> {
+        match message {
+            MembershipMessage::Map(map) => self.adopt_map(map, replicas, context)?,
+            MembershipMessage::MapRequest(version) => self.compare_versions(sender, version, context),
+            MembershipMessage::Report(report) => {
+                self.compare_versions(sender, report.map_version, context);
+                match replicas.get(&ShardId::METADATA) {
+                    Some(replica) if replica.leader.is_some() => self.authority.record_report(sender, report),
+                    Some(replica) => context.send(sender, replica.create_redirect(context)),
+                    None => self.redirect_sender(sender, ShardId::METADATA, context),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the map to `peer` if its `version` is older. A peer with a later one does the same when it hears this node.
+    pub(crate) fn compare_versions(&mut self, peer: NodeId, version: u64, context: &mut Context) {
+        if version < context.map.version {
+            self.send_map(peer, context);
+        }
+    }
+
+    /// Takes note of a node id in a message.
+    pub(crate) fn observe_node(&mut self, node: NodeId, context: &Context) {
+        self.is_outdated |= node > context.map.last_node;
+    }
+
+    /// Answers a message for a shard of which this node has no replica.
+    pub(crate) fn redirect_sender(&mut self, sender: NodeId, shard: ShardId, context: &mut Context) {
+        self.send_map(sender, context);
+        context.send(sender, Body::Redirect { shard, epoch: Default::default(), leader: None });
+    }
+
+    pub(crate) fn send_map(&mut self, node: NodeId, context: &mut Context) {
+        if context.map.version == 0 || node == context.node || self.map_recipients.contains_key(&node) {
+            return;
+        }
+        self.map_recipients.insert(node, context.now);
+        let map = self.encoded_map.get_or_insert_with(|| encode_map(&context.map));
+        context.send(node, Body::Membership(MembershipMessage::Map(map.clone())));
+    }
+
+    fn adopt_map(&mut self, encoded: EncodedMap, replicas: &mut Replicas, context: &mut Context) -> Result<()> {
+        if encoded.version <= context.map.version {
+            return Ok(());
+        }
+        let old = mem::replace(&mut context.map, decode(&encoded.data)?);
+        LogRecord::Map.append_to(&context.log, encoded.data.clone());
+        if !context.map.members.contains_key(&context.node) && old.members.contains_key(&context.node) {
+            tracing::warn!("node {} was removed from the cluster; stop it and delete its data directory", context.node);
+        }
+        self.encoded_map = Some(encoded);
+        self.map_recipients.clear();
+        reconcile_replicas(replicas, context);
+        // Heartbeats spread the map to all nodes. Those that must act on it get it directly from its author.
+        if replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) {
+            for node in list_affected_nodes(&old, &context.map) {
+                self.send_map(node, context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Call once per heartbeat interval.
+    pub(crate) fn tick(&mut self, replicas: &mut Replicas, context: &mut Context) -> Result<()> {
+        let now = context.now;
+        self.map_recipients.retain(|_, sent| now - *sent < MAP_RESEND_INTERVAL);
+        let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.clone());
+        if let Some(map) = applied_map {
+            self.adopt_map(map, replicas, context)?;
+        }
+        self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
+        self.watch_peers(replicas, context);
+        self.send_report(replicas, context);
+        if self.is_outdated || now >= *self.next_poll.get_or_insert(now + MAP_POLL_INTERVAL) {
+            self.next_poll = None;
+            // Heartbeats do not connect all nodes: some may share their shards only with one another.
+            let may_be_outdated = mem::take(&mut self.is_outdated)
+                || context.map.version > 0
+                || context.routes.has_watches()
+                || replicas.is_empty()
+                || replicas.values().any(|replica| replica.group.is_rejoining());
+            if may_be_outdated {
+                let index = context.draw_random() as usize % context.map.members.len();
+                let node = *context.map.members.keys().nth(index).expect("the index is below the member count");
+                context.send(node, Body::Membership(MembershipMessage::MapRequest(context.map.version)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts heartbeat intervals instead of reading the clock, so that a pause of this node adds nothing.
+    fn watch_peers(&mut self, replicas: &Replicas, context: &mut Context) {
+        let mut silences = BTreeMap::new();
+        for (&shard, replica) in replicas {
+            for node in context.map.get_replica_set(shard).iter_nodes() {
+                if node == context.node || context.liveness.is_alive(node, context.now) {
+                    continue;
+                }
+                // The peer may have an old map, in which it does not know this node.
+                self.send_map(node, context);
+                if replica.leader.is_some() && !context.map.dead_nodes.contains(&node) {
+                    let silence = self.silences.get(&node).copied().unwrap_or_default();
+                    silences.insert(node, silence + context.config.heartbeat_interval);
+                }
+            }
+        }
+        self.silences = silences;
+    }
+
+    fn send_report(&self, replicas: &Replicas, context: &mut Context) {
+        let committed = replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_committed_configuration()));
+        let configurations: Vec<_> = committed
+            .filter(|(shard, committed)| committed.version > context.map.get_replica_set(*shard).configuration.version)
+            .collect();
+        let dead_nodes = self.silences.iter().filter(|(_, silence)| **silence >= context.config.rebuild_timeout);
+        let dead_nodes: Vec<_> = dead_nodes.map(|(&node, _)| node).collect();
+        if !configurations.is_empty() || !dead_nodes.is_empty() || context.map.dead_nodes.contains(&context.node) {
+            let report = Report { map_version: context.map.version, configurations, dead_nodes };
+            context.route(ShardId::METADATA, Body::Membership(MembershipMessage::Report(report)));
+        }
+    }
+}
+
+fn encode_map(map: &ClusterMap) -> EncodedMap {
+    EncodedMap { version: map.version, data: encode(map).into() }
+}
+
+fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
+    let pairs = new.all_shards().map(|shard| (old.get_replica_set(shard), new.get_replica_set(shard)));
+    let nodes = pairs.filter(|(old, new)| old != new).flat_map(|(old, new)| old.iter_nodes().chain(new.iter_nodes()));
+    nodes.chain(old.members.keys().copied().filter(|node| !new.members.contains_key(node))).collect()
+}
+
+/// Creates the replicas that the map assigns to this node, and deletes those that it shows to be removed.
+pub(crate) fn reconcile_replicas(replicas: &mut Replicas, context: &mut Context) {
+    replicas.retain(|&shard, replica| {
+        let published = *context.map.get_replica_set(shard);
+        replica.group.learn_configuration(&published.configuration);
+        replica.check_leadership(context);
+        // From now on the map answers rejoin queries in place of the replica, so it must know as much. A
+        // replica that its own log adds again stays, because its acknowledgements may lead to its promotion.
+        let is_removed = !published.has_node(context.node)
+            && !replica.group.is_member(context.node)
+            && replica.group.get_committed_configuration().version == published.configuration.version;
+        if is_removed {
+            tracing::info!(%shard, "deleting the replica");
+            context.counters.replicas_deleted += 1;
+            LogRecord::Removal { shard }.append_to(&context.log, Default::default());
+            replica.snapshots.cancel_download(context);
+            context.tables.dropped.push(replica.shard.table.id);
+        }
+        !is_removed
+    });
+    for shard in context.map.iter_shards_of(context.node).collect::<Vec<_>>() {
+        replicas.entry(shard).or_insert_with(|| {
+            let state = Shard::create_empty(shard, context.tables.create());
+            Replica::new(Group::new(shard, RaftLog::new(state.applied), None, context), state)
+        });
+    }
+}

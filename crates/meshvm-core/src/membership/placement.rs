@@ -1,0 +1,272 @@
+//! Chooses the target nodes of each shard: a pure function of the cluster map.
+//!
+//! Every step lowers one of these, and raises none before it: the replicas on nodes that are dead or draining, the
+//! replicas that share a failure domain, and the sums of the squares of the nodes' replica counts and leader counts.
+//! So the placement converges and cannot flap. Measured load plays no part.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshvm_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, ShardId};
+
+/// The replicas that one node receives at a time. This limits the rate of rebuilding and balancing.
+const INCOMING_COUNT_MAX: usize = 2;
+/// Bounds the work of one plan, which passes over all shards for each node that it tries to fill.
+const BALANCED_NODE_COUNT_MAX: usize = 32;
+
+#[derive(Default)]
+struct Load {
+    replica_count: usize,
+    leader_count: usize,
+    incoming_count: usize,
+    peers: BTreeSet<NodeId>,
+}
+
+struct Planner<'a> {
+    map: &'a mut ClusterMap,
+    /// Of the nodes that may hold replicas.
+    loads: BTreeMap<NodeId, Load>,
+}
+
+pub(super) fn plan_moves(map: &mut ClusterMap) {
+    remove_empty_nodes(map);
+    let mut planner = Planner::new(map);
+    for shard in planner.map.all_shards() {
+        planner.repair_shard(shard);
+    }
+    planner.balance_replicas();
+    for shard in planner.map.all_shards() {
+        planner.balance_leader(shard);
+    }
+}
+
+/// Waits for all moves, because a leader with an old map may still be adding a node that is no longer a target.
+fn remove_empty_nodes(map: &mut ClusterMap) {
+    if map.count_moves() > 0 {
+        return;
+    }
+    for (node, state) in map.node_states.clone() {
+        if state == NodeState::Removing && map.iter_shards_of(node).next().is_none() {
+            map.members.remove(&node);
+            map.node_states.remove(&node);
+            map.dead_nodes.remove(&node);
+        }
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn new(map: &'a mut ClusterMap) -> Self {
+        let is_usable = |node: &NodeId| !map.node_states.contains_key(node) && !map.dead_nodes.contains(node);
+        let loads = map.members.keys().copied().filter(is_usable).map(|node| (node, Load::default())).collect();
+        let mut planner = Self { map, loads };
+        planner.map.all_shards().for_each(|shard| planner.count_shard(shard, 1));
+        planner
+    }
+
+    /// Adds the shard to the loads of its targets, or with a `sign` of -1 subtracts it.
+    fn count_shard(&mut self, shard: ShardId, sign: isize) {
+        let replicas = self.map.get_replica_set(shard);
+        let add = |count: &mut usize, is_counted| *count = count.saturating_add_signed(sign * isize::from(is_counted));
+        for (index, node) in replicas.target.into_iter().enumerate() {
+            let Some(load) = self.loads.get_mut(&node) else { continue };
+            add(&mut load.replica_count, true);
+            add(&mut load.leader_count, index == 0);
+            add(&mut load.incoming_count, !replicas.configuration.voters.contains(&node));
+            load.peers.extend(replicas.target);
+        }
+    }
+
+    fn set_target(&mut self, shard: ShardId, target: [NodeId; REPLICA_COUNT]) {
+        self.count_shard(shard, -1);
+        let replicas = self.map.get_replica_set_mut(shard);
+        replicas.plan_version += u64::from(target.iter().any(|node| !replicas.target.contains(node)));
+        replicas.target = target;
+        self.count_shard(shard, 1);
+    }
+
+    fn substitute_node(&self, shard: ShardId, old: NodeId, new: NodeId) -> [NodeId; REPLICA_COUNT] {
+        self.map.get_replica_set(shard).target.map(|node| if node == old { new } else { node })
+    }
+
+    /// The pairs of `nodes` that share a failure domain.
+    fn count_conflicts(&self, nodes: [NodeId; REPLICA_COUNT]) -> usize {
+        let [first, second, third] = nodes.map(|node| &self.map.members[&node].failure_domain);
+        usize::from(first == second) + usize::from(first == third) + usize::from(second == third)
+    }
+
+    fn count_new_peers(&self, node: NodeId, target: [NodeId; REPLICA_COUNT]) -> usize {
+        target.iter().filter(|peer| !self.loads[&node].peers.contains(peer)).count()
+    }
+
+    /// Replaces a target that may not hold replicas, or else one that shares a failure domain needlessly.
+    fn repair_shard(&mut self, shard: ShardId) {
+        let replicas = *self.map.get_replica_set(shard);
+        let conflict_count = self.count_conflicts(replicas.target);
+        let unusable_nodes = replicas.target.into_iter().filter(|node| !self.loads.contains_key(node));
+        // During a move only the node that has no replica yet, or is dead, is replaced.
+        let urgent_node = unusable_nodes
+            .clone()
+            .find(|node| self.map.dead_nodes.contains(node) || !replicas.configuration.voters.contains(node));
+        let (old_nodes, conflict_limit) = match urgent_node.or(unusable_nodes.clone().next()) {
+            _ if replicas.is_moving() && urgent_node.is_none() => return,
+            Some(node) => (vec![node], usize::MAX),
+            None if conflict_count > 0 => (replicas.target.to_vec(), conflict_count),
+            None => return,
+        };
+        let candidates = self.loads.iter().filter(|(node, _)| !replicas.target.contains(node));
+        let options = candidates.flat_map(|candidate| old_nodes.iter().map(move |&old| (old, candidate)));
+        let best = options
+            .map(|(old, (&new, load))| {
+                let target = self.substitute_node(shard, old, new);
+                let needs_copy = !replicas.configuration.has_member(new);
+                let is_busy = needs_copy && load.incoming_count >= INCOMING_COUNT_MAX;
+                let cost = (needs_copy, load.replica_count, self.count_new_peers(new, target));
+                (self.count_conflicts(target), is_busy, cost, target)
+            })
+            .min();
+        if let Some((conflict_count, false, _, target)) = best
+            && conflict_count < conflict_limit
+        {
+            self.set_target(shard, target);
+        }
+    }
+
+    fn balance_replicas(&mut self) {
+        let count_max = self.loads.values().map(|load| load.replica_count).max().unwrap_or(0);
+        let mut nodes: Vec<_> = (self.loads.iter())
+            .filter(|(_, load)| load.replica_count + 2 <= count_max && load.incoming_count < INCOMING_COUNT_MAX)
+            .map(|(&node, load)| (load.replica_count, node))
+            .collect();
+        nodes.sort_unstable();
+        for (_, node) in nodes.into_iter().take(BALANCED_NODE_COUNT_MAX) {
+            while self.loads[&node].incoming_count < INCOMING_COUNT_MAX
+                && let Some((shard, target)) = self.choose_move_to(node)
+            {
+                self.set_target(shard, target);
+            }
+        }
+    }
+
+    /// Takes a replica from a node that has at least two more, preferring shards whose nodes are peers already.
+    fn choose_move_to(&self, node: NodeId) -> Option<(ShardId, [NodeId; REPLICA_COUNT])> {
+        let own_count = self.loads[&node].replica_count;
+        let shards = self.map.all_shards().map(|shard| (shard, self.map.get_replica_set(shard)));
+        let movable_shards = shards.filter(|(_, replicas)| {
+            !replicas.is_moving()
+                && replicas.target.iter().all(|other| *other != node && self.loads.contains_key(other))
+        });
+        let options = movable_shards.flat_map(|(shard, replicas)| {
+            replicas.target.into_iter().filter_map(move |old| {
+                let old_count = self.loads[&old].replica_count;
+                let target = self.substitute_node(shard, old, node);
+                let is_better =
+                    old_count >= own_count + 2 && self.count_conflicts(target) <= self.count_conflicts(replicas.target);
+                is_better.then(|| (Reverse(old_count), self.count_new_peers(node, target), shard, target))
+            })
+        });
+        options.min().map(|(_, _, shard, target)| (shard, target))
+    }
+
+    fn balance_leader(&mut self, shard: ShardId) {
+        let replicas = *self.map.get_replica_set(shard);
+        let mut target = replicas.target;
+        let get_count = |index: usize| self.loads.get(&target[index]).map_or(usize::MAX, |load| load.leader_count);
+        let best_index = (1..REPLICA_COUNT).min_by_key(|&index| get_count(index)).expect("a shard has followers");
+        if !replicas.is_moving() && get_count(0).saturating_sub(get_count(best_index)) >= 2 {
+            target.swap(0, best_index);
+            self.set_target(shard, target);
+        }
+        // Nodes and clients try the first voter first.
+        let rank = |node: &NodeId| target.iter().position(|other| other == node).unwrap_or(REPLICA_COUNT);
+        self.map.get_replica_set_mut(shard).configuration.voters.sort_by_key(rank);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::{ClusterId, Configuration, Member};
+
+    use super::*;
+
+    fn build_member(host: usize, port: usize) -> Member {
+        Member { address: format!("{host}:{port}"), failure_domain: host.to_string() }
+    }
+
+    fn build_map(host_count: usize, nodes_per_host: usize) -> ClusterMap {
+        let members = (0..host_count * nodes_per_host).map(|index| build_member(index / nodes_per_host, index));
+        ClusterMap::new(ClusterId(1), members.collect(), None).unwrap()
+    }
+
+    fn add_node(map: &mut ClusterMap, host: usize) {
+        map.last_node.0 += 1;
+        map.members.insert(map.last_node, build_member(host, map.last_node.0 as usize));
+    }
+
+    /// Completes every planned move at once until a plan changes nothing, and returns the number of copied replicas.
+    fn settle_map(map: &mut ClusterMap) -> usize {
+        let mut copy_count = 0;
+        for _ in 0..1000 {
+            let old = map.clone();
+            plan_moves(map);
+            if *map == old {
+                return copy_count;
+            }
+            let mut incoming_counts = BTreeMap::new();
+            for shard in map.all_shards() {
+                let replicas = map.get_replica_set_mut(shard);
+                for node in replicas.target.into_iter().filter(|&node| !replicas.configuration.has_voter(node)) {
+                    *incoming_counts.entry(node).or_insert(0) += 1;
+                }
+                let (voters, plan_version) = (replicas.target, replicas.plan_version);
+                replicas.configuration = Configuration { voters, plan_version, ..replicas.configuration };
+            }
+            assert!(incoming_counts.values().all(|&count| count <= INCOMING_COUNT_MAX), "{incoming_counts:?}");
+            copy_count += incoming_counts.values().sum::<usize>();
+        }
+        panic!("the placement does not converge");
+    }
+
+    fn measure_nodes(map: &ClusterMap, measure: impl Fn(NodeId) -> usize) -> (usize, usize) {
+        let values: Vec<_> = map.members.keys().map(|&node| measure(node)).collect();
+        (*values.iter().min().unwrap(), *values.iter().max().unwrap())
+    }
+
+    fn count_domains_min(map: &ClusterMap) -> usize {
+        let domains = |shard| map.get_replicas(shard).iter().map(|node| &map.members[node].failure_domain);
+        map.all_shards().map(|shard| domains(shard).collect::<BTreeSet<_>>().len()).min().unwrap()
+    }
+
+    #[test]
+    fn growth_balances_replicas_and_leaders_with_few_copies_and_peers() {
+        let mut map = build_map(100, 4);
+        (0..100).for_each(|index| add_node(&mut map, 100 + index / 4));
+        let copy_count = settle_map(&mut map);
+        let replica_counts = measure_nodes(&map, |node| map.iter_shards_of(node).count());
+        let leader_counts =
+            measure_nodes(&map, |node| map.all_shards().filter(|&shard| map.get_replicas(shard)[0] == node).count());
+        let peer_counts = measure_nodes(&map, |node| {
+            map.iter_shards_of(node).flat_map(|shard| map.get_replicas(shard)).collect::<BTreeSet<_>>().len() - 1
+        });
+        println!("{copy_count} copies, replicas {replica_counts:?}, leaders {leader_counts:?}, peers {peer_counts:?}");
+        assert_eq!((replica_counts, count_domains_min(&map)), ((9, 10), 3));
+        assert!(copy_count <= 1100 && leader_counts.1 <= 5 && peer_counts.1 <= 14);
+    }
+
+    #[test]
+    fn a_third_failure_domain_gets_a_replica_of_every_shard() {
+        let mut map = build_map(2, 2);
+        add_node(&mut map, 2);
+        settle_map(&mut map);
+        assert_eq!(count_domains_min(&map), 3);
+    }
+
+    #[test]
+    fn dead_and_removed_nodes_lose_their_replicas() {
+        let mut map = build_map(5, 2);
+        map.dead_nodes.insert(NodeId(1));
+        map.node_states.insert(NodeId(4), NodeState::Removing);
+        settle_map(&mut map);
+        assert!(map.members.contains_key(&NodeId(1)) && !map.members.contains_key(&NodeId(4)));
+        assert_eq!((map.iter_shards_of(NodeId(1)).count(), count_domains_min(&map)), (0, 3));
+    }
+}

@@ -1,0 +1,73 @@
+//! Membership changes, and the checks of their outcome.
+
+use std::collections::BTreeSet;
+
+use meshvm_protocol::{ClusterMap, Member, NodeId, NodeState, REPLICA_COUNT};
+
+use crate::faults::Phase;
+use crate::simulation::Simulation;
+use crate::violation::require;
+use crate::{FaultKind, Violation};
+
+/// All but `Join` apply to a random node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Join,
+    Drain,
+    Resume,
+    Remove,
+}
+
+pub(crate) fn build_member(index: u32) -> Member {
+    Member { address: format!("node{index}"), failure_domain: format!("host{index}") }
+}
+
+impl Simulation<'_> {
+    /// In a scenario with operations, a node that crashes in the outage never returns.
+    pub(crate) fn get_dead_node(&self) -> Option<NodeId> {
+        let (node, kind) = self.scenario.outage?;
+        let is_permanent = !self.scenario.operations.is_empty() && self.has_had_outage;
+        (kind == FaultKind::Crash && (self.phase == Phase::Outage || is_permanent)).then_some(node)
+    }
+
+    /// Gives the clients the map of `node` if it is the latest.
+    pub(crate) fn observe_map(&mut self, node: NodeId) -> Result<(), Violation> {
+        let Some(map) = self.machines[&node].get_map() else { return Ok(()) };
+        let mut latest = self.context.latest_map.borrow_mut();
+        if map.version > latest.version {
+            *latest = map.clone();
+        }
+        require!(map.version < latest.version || *map == *latest, NodesStayHealthy, "two maps: {map:?} {latest:?}");
+        Ok(())
+    }
+
+    /// Requires that every node has the latest map and exactly its replicas, and that nothing is left to move.
+    pub(crate) fn check_placement(&self) -> Result<(), Violation> {
+        let (map, dead_node) = (&*self.context.latest_map.borrow(), self.get_dead_node());
+        // A delayed copy of a join request adds the address of a removed node again, as a member without a machine.
+        let usable_nodes: Vec<_> = (map.members.keys().copied())
+            .filter(|&node| map.get_node_state(node) == NodeState::Active && Some(node) != dead_node)
+            .filter(|node| self.machines.contains_key(node))
+            .collect();
+        if self.scenario.operations.is_empty() || usable_nodes.len() < REPLICA_COUNT {
+            return Ok(());
+        }
+        require!(map.count_moves() == 0, NodesStayHealthy, "moves are unfinished in {map:?}");
+        let is_removing = map.node_states.values().any(|&state| state == NodeState::Removing);
+        require!(!is_removing, NodesStayHealthy, "a removal is unfinished in {map:?}");
+        for (&node, machine) in &self.machines {
+            let expected: BTreeSet<_> = map.iter_shards_of(node).collect();
+            require!(usable_nodes.contains(&node) || expected.is_empty(), NodesStayHealthy, "node {node} in {map:?}");
+            let Some(status) = machine.get_status() else { continue };
+            let actual: BTreeSet<_> = status.replicas.iter().map(|replica| replica.shard).collect();
+            require!(actual == expected, NothingLeaks, "node {node} has shards {actual:?}, expected {expected:?}");
+        }
+        require!(map.version == 0 || is_balanced(map, &usable_nodes), NodesStayHealthy, "unbalanced: {map:?}");
+        Ok(())
+    }
+}
+
+fn is_balanced(map: &ClusterMap, nodes: &[NodeId]) -> bool {
+    let counts = || nodes.iter().map(|&node| map.iter_shards_of(node).count());
+    counts().max() <= counts().min().map(|count| count + 1)
+}

@@ -1,0 +1,165 @@
+//! `meshvm backup` and `meshvm restore`.
+//!
+//! A backup is an export between two equal sets of write marks, so it shows the records at one instant, with no
+//! program half done. Its manifest is written last.
+
+use std::fmt;
+use std::hash::Hasher;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use meshvm_client::{Client, FileOptions, ImportProgress, Source};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::block_on;
+use crate::data_output::create_progress_bar;
+use crate::options::GlobalOptions;
+
+const FORMAT_VERSION: u32 = 1;
+const MANIFEST_FILE: &str = "backup.json";
+const RECORDS_FILE: &str = "records.jsonl";
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Writes a consistent copy of all records, at a time when no job or import runs
+#[derive(Args)]
+pub(crate) struct BackupArguments {
+    /// A directory that holds no backup
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Start no further attempt after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout: u32,
+}
+
+/// Verifies a backup and loads it into an empty cluster of any size
+#[derive(Args)]
+pub(crate) struct RestoreArguments {
+    /// Written by `meshvm backup`
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Accept a cluster that has records, as after an interrupted restore; those that the backup lacks are kept
+    #[arg(long)]
+    overwrite: bool,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Manifest {
+    format_version: u32,
+    record_count: u64,
+    /// XXH3 of the records file, in hexadecimal.
+    checksum: String,
+}
+
+#[derive(Default)]
+struct Digest {
+    hasher: XxHash3_64,
+    line_count: u64,
+}
+
+impl Digest {
+    fn add_block(&mut self, block: &[u8]) {
+        self.hasher.write(block);
+        self.line_count += block.iter().filter(|&&byte| byte == b'\n').count() as u64;
+    }
+
+    fn to_manifest(&self) -> Manifest {
+        let checksum = format!("{:016x}", self.hasher.finish());
+        Manifest { format_version: FORMAT_VERSION, record_count: self.line_count, checksum }
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(skip)]
+    action: &'static str,
+    record_count: u64,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {} records", self.action, self.record_count)
+    }
+}
+
+pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions) -> Result<ExitCode> {
+    let BackupArguments { directory, timeout } = arguments;
+    for path in [MANIFEST_FILE, RECORDS_FILE].map(|name| directory.join(name)) {
+        ensure!(!path.exists(), "{} exists: delete it, or choose another directory", path.display());
+    }
+    let deadline = Instant::now() + Duration::from_secs(timeout.into());
+    let records_path = directory.join(RECORDS_FILE);
+    let manifest = block_on(async {
+        let client = options.connect().await?;
+        fs_err::create_dir_all(&directory)?;
+        loop {
+            if let Some(manifest) = copy_records(&client, &records_path).await? {
+                return Ok(manifest);
+            }
+            ensure!(Instant::now() < deadline, "jobs or imports were running for {timeout} s, so no backup was made");
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    });
+    let manifest = manifest.inspect_err(|_| drop(fs_err::remove_file(&records_path)))?;
+    meshvm_harness::replace_file(&directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
+    options.print_report(&Report { action: "backed up", record_count: manifest.record_count })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns `None` if a record may have changed during the copy.
+async fn copy_records(client: &Client, path: &Path) -> Result<Option<Manifest>> {
+    let marks = client.get_write_marks().await?;
+    if marks.values().any(|mark| !mark.is_idle) {
+        return Ok(None);
+    }
+    let (mut file, mut digest) = (fs_err::File::create(path)?, Digest::default());
+    let (mut blocks, progress_bar) = (client.export_records(), create_progress_bar(None, "records"));
+    while let Some(block) = blocks.next().await? {
+        file.write_all(&block)?;
+        digest.add_block(&block);
+        progress_bar.set_position(digest.line_count);
+    }
+    if client.get_write_marks().await? != marks {
+        return Ok(None);
+    }
+    file.sync_all()?;
+    Ok(Some(digest.to_manifest()))
+}
+
+pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOptions) -> Result<ExitCode> {
+    let RestoreArguments { directory, overwrite } = arguments;
+    let records_path = verify_backup(&directory)?;
+    let summary = block_on(async {
+        let client = options.connect().await?;
+        let is_accepted = overwrite || client.export_records().next().await?.is_none();
+        ensure!(is_accepted, "the cluster has records; pass --overwrite to restore on top of them");
+        let source = Source::open(&records_path)?;
+        Ok(client.import_records(source, &FileOptions::default(), &ImportProgress::default()).await?)
+    })?;
+    options.print_report(&Report { action: "restored", record_count: summary.record_count })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the path of the records.
+fn verify_backup(directory: &Path) -> Result<PathBuf> {
+    let describe = || format!("{} holds no complete backup", directory.display());
+    let content = fs_err::read(directory.join(MANIFEST_FILE)).with_context(describe)?;
+    let manifest: Manifest = serde_json::from_slice(&content).with_context(describe)?;
+    let version = manifest.format_version;
+    ensure!(
+        version == FORMAT_VERSION,
+        "the backup has format version {version}, but this release reads {FORMAT_VERSION}"
+    );
+    let path = directory.join(RECORDS_FILE);
+    let (mut reader, mut digest) = (BufReader::with_capacity(1 << 20, fs_err::File::open(&path)?), Digest::default());
+    while !reader.fill_buf()?.is_empty() {
+        digest.add_block(reader.buffer());
+        reader.consume(reader.buffer().len());
+    }
+    ensure!(digest.to_manifest() == manifest, "{} is damaged: it does not match {MANIFEST_FILE}", path.display());
+    Ok(path)
+}

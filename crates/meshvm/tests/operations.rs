@@ -1,0 +1,198 @@
+//! Membership changes, a rolling restart, and backup and restore, with real processes.
+
+mod support;
+
+use std::net::TcpListener;
+use std::process::Child;
+
+use meshvm_harness::workload::{Dataset, DatasetOptions, generate_dataset, get_workload_directory, verify_run};
+use meshvm_harness::{ClusterHealth, ClusterOptions, wait_until};
+use meshvm_protocol::NodeId;
+
+use self::support::{TIMEOUT, TestCluster, wait_for_exit};
+
+/// At `LAUNCH_RATE`, these outlast every test.
+const PROGRAM_COUNT: usize = 6000;
+const LAUNCH_RATE: &str = "--rate=20";
+
+/// A reconciliation job that launches slowly until `finish`.
+struct Load<'a> {
+    test: &'a TestCluster,
+    dataset: Dataset,
+    client: Child,
+}
+
+impl<'a> Load<'a> {
+    fn start(test: &'a TestCluster) -> Self {
+        let options = DatasetOptions {
+            manifest_count: 1000,
+            invoice_bytes: 4096..=4096,
+            stop_counts: 5..=10,
+            ..DatasetOptions::new(5, PROGRAM_COUNT)
+        };
+        let dataset = generate_dataset(&options, test.sandbox.scope.directory()).unwrap();
+        test.run_client(&["import", "records.jsonl"]).assert_success();
+        let load = Self { test, dataset, client: spawn_job(test, &[LAUNCH_RATE]) };
+        load.wait_for_more_results();
+        load
+    }
+
+    fn wait_for_more_results(&self) {
+        let measure = || std::fs::metadata(self.test.sandbox.get_path("results.jsonl")).map_or(0, |file| file.len());
+        let old_length = measure();
+        wait_until("more results have arrived", TIMEOUT, || Ok(measure() > old_length)).unwrap();
+    }
+
+    /// Runs the rest of the job at full speed through `address`, and verifies all results and records.
+    fn finish(mut self, address: &str) {
+        self.wait_for_more_results();
+        assert!(self.client.try_wait().unwrap().is_none(), "{:?}", wait_for_exit(self.client));
+        self.client.kill().unwrap();
+        self.client.wait().unwrap();
+        wait_for_exit(spawn_job(self.test, &["--address", address])).assert_success();
+        self.test.run_client(&["export", "--output", "final.jsonl", "--address", address]).assert_success();
+        let [results_path, export_path] = ["results.jsonl", "final.jsonl"].map(|name| self.test.sandbox.get_path(name));
+        let verdict = verify_run(&self.dataset, &results_path, &export_path).unwrap();
+        assert!(verdict.is_correct(), "{verdict}");
+    }
+}
+
+fn spawn_job(test: &TestCluster, arguments: &[&str]) -> Child {
+    let program_path = get_workload_directory().join("reconcile.py");
+    let program = program_path.to_str().unwrap();
+    let common = ["run", program, "--job-id=load", "--inputs=inputs.jsonl", "--output=results.jsonl"];
+    test.spawn_client(&[&common, arguments].concat())
+}
+
+/// Returns a free address on the cluster's own loopback host.
+fn find_free_address(test: &TestCluster) -> String {
+    let (host, _) = test.cluster.nodes()[0].address.rsplit_once(':').unwrap();
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+}
+
+fn start_joining_node(test: &TestCluster, seeds: &str, directory: &str, address: &str) -> Child {
+    let arguments = ["--log=error", "node", "start", "--data-dir", directory, "--join", seeds, "--advertise", address];
+    let node = test.spawn_client(&arguments);
+    wait_until("the node serves", TIMEOUT, || Ok(test.cluster.monitor().get_node_status(address, TIMEOUT).is_ok()))
+        .unwrap();
+    node
+}
+
+fn wait_for_health(test: &TestCluster, description: &str, condition: impl Fn(&ClusterHealth) -> bool) {
+    let result = wait_until(description, TIMEOUT, || Ok(condition(&test.cluster.get_health())));
+    result.unwrap_or_else(|error| panic!("{error}: {}", test.cluster.get_health()));
+}
+
+fn list_replica_counts(health: &ClusterHealth) -> Vec<usize> {
+    health.nodes.iter().map(|node| node.replica_count).collect()
+}
+
+#[test]
+fn every_node_is_replaced_under_load() {
+    let test = &TestCluster::start(ClusterOptions { shard_count: Some(3), ..ClusterOptions::new(3) });
+    let load = Load::start(test);
+    test.run_client(&["node", "remove", "1"]).assert_error("add a node first");
+    test.run_client(&["node", "drain", "9"]).assert_error("node 9 is not a member");
+
+    let (mut addresses, mut nodes) = (Vec::new(), Vec::new());
+    for index in 0..3 {
+        addresses.push(find_free_address(test));
+        nodes.push(start_joining_node(
+            test,
+            &test.cluster.format_address_option(),
+            &format!("new-{index}"),
+            &addresses[index],
+        ));
+    }
+    wait_for_health(test, "the replicas are balanced", |health| list_replica_counts(health) == [2; 6]);
+    assert_eq!(test.run_client(&["node", "drain", "1"]).assert_success().stdout, "node 1 is drained\n");
+    test.run_client(&["node", "resume", "1"]).assert_success();
+    wait_for_health(test, "node 1 has replicas again", |health| list_replica_counts(health) == [2; 6]);
+
+    let address = addresses.join(",");
+    for node in test.cluster.nodes() {
+        test.run_client(&["node", "remove", &node.id.to_string(), "--address", &address]).assert_success();
+        node.kill().unwrap();
+        load.wait_for_more_results();
+    }
+    // A joined node that loses its disk gets its id and its replicas back.
+    test.run_client(&["cluster", "wait", "--address", &address]).assert_success();
+    nodes[0].kill().unwrap();
+    nodes[0].wait().unwrap();
+    nodes[0] = start_joining_node(test, &address, "empty", &addresses[0]);
+    let status = test.run_client(&["cluster", "wait", "--json", "--address", &address]).assert_success().parse_json();
+    let ids: Vec<_> = status["nodes"].as_array().unwrap().iter().map(|node| node["id"].as_u64().unwrap()).collect();
+    assert_eq!(ids, [4, 5, 6]);
+    load.finish(&address);
+}
+
+#[test]
+fn replicas_of_a_dead_node_are_rebuilt_and_survive_a_second_failure() {
+    let node_arguments = vec!["--rebuild-timeout=3".to_owned(), "--checkpoint-log-size=1MiB".to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(4), ..ClusterOptions::new(4) });
+    let load = Load::start(test);
+    test.cluster.get_node(NodeId(1)).kill().unwrap();
+    wait_for_health(test, "the replicas are rebuilt", |health| {
+        list_replica_counts(health) == [0, 5, 5, 5] && health.shards.iter().all(|shard| shard.is_healthy())
+    });
+    assert!(test.cluster.get_health().nodes.iter().any(|node| node.counters.get("snapshots_installed") > Some(&0)));
+    test.run_client(&["node", "remove", "1"]).assert_success();
+    // With its old disk, the removed node must neither serve nor disturb.
+    test.cluster.start_node(NodeId(1)).unwrap();
+    test.cluster.get_node(NodeId(2)).kill().unwrap();
+    load.finish(&test.cluster.format_address_option());
+}
+
+#[test]
+fn rolling_restart_fails_no_program() {
+    let test = &TestCluster::start(ClusterOptions::new(4));
+    let load = Load::start(test);
+    for node in test.cluster.nodes() {
+        node.kill().unwrap();
+        load.wait_for_more_results();
+        test.cluster.start_node(node.id).unwrap();
+        test.run_client(&["cluster", "wait"]).assert_success();
+    }
+    load.finish(&test.cluster.format_address_option());
+}
+
+#[test]
+fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
+    let source = &TestCluster::start(ClusterOptions::new(3));
+    let record = r#"{"partition": "p\n", "key": "", "value": [1.0, 1, -0.0, 1e300, 9223372036854775807, "é", {"b": null, "a": {}}]}"#;
+    source.sandbox.write_file("special.jsonl", record);
+    let load = Load::start(source);
+    load.finish(&source.cluster.format_address_option());
+    source.run_client(&["import", "special.jsonl"]).assert_success();
+
+    source
+        .sandbox
+        .write_file("endless.py", "from meshvm import hop\ndef main(input):\n    while True:\n        hop(\"p\")\n");
+    source.sandbox.write_file("one.jsonl", r#"{"id": "1", "input": 0}"#);
+    let arguments = ["run", "endless.py", "--job-id=endless", "--inputs=one.jsonl", "--max-hops=1000000"];
+    let job = source.spawn_client(&arguments);
+    let count_launches =
+        || source.cluster.get_health().nodes.iter().map(|node| node.counters["programs_launched"]).sum::<u64>();
+    wait_until("the program runs", TIMEOUT, || Ok(count_launches() > PROGRAM_COUNT as u64)).unwrap();
+    source.run_client(&["backup", "backup", "--timeout=1"]).assert_error("no backup was made");
+    source.run_client(&["job", "cancel", "endless"]).assert_success();
+    wait_for_exit(job);
+    source.run_client(&["backup", "backup"]).assert_success();
+    source.run_client(&["backup", "backup"]).assert_error("exists");
+
+    let destination = TestCluster::start(ClusterOptions::new(5));
+    let backup_path = source.sandbox.get_path("backup");
+    let backup = backup_path.to_str().unwrap();
+    destination.run_client(&["restore", backup]).assert_success();
+    let export = |test: &TestCluster| {
+        let mut lines: Vec<_> =
+            test.run_client(&["export"]).assert_success().stdout.lines().map(str::to_owned).collect();
+        lines.sort();
+        lines
+    };
+    let records = export(source);
+    assert!(records.len() > PROGRAM_COUNT && records == export(&destination));
+    destination.run_client(&["restore", backup]).assert_error("the cluster has records");
+    source.sandbox.write_file("backup/records.jsonl", records[1..].join("\n"));
+    destination.run_client(&["restore", backup, "--overwrite"]).assert_error("is damaged");
+}
