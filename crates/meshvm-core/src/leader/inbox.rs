@@ -91,8 +91,36 @@ struct Admission {
     holder: NodeId,
     source_epoch: Epoch,
     queue: QueueKey,
+    attempt: AttemptId,
     state_bytes: usize,
     progress: Progress,
+}
+
+/// Tokens without state. Atomic programs may hold the lock for which the plain ones wait, so the two kinds take turns.
+#[derive(Default)]
+struct WaitingTokens {
+    /// The plain ones, then the atomic ones.
+    lists: [VecDeque<TransferId>; 2],
+    last_index: usize,
+}
+
+impl WaitingTokens {
+    fn len(&self) -> usize {
+        self.lists.iter().map(VecDeque::len).sum()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn get_list(&mut self, attempt: AttemptId) -> &mut VecDeque<TransferId> {
+        &mut self.lists[usize::from(attempt.is_atomic())]
+    }
+
+    fn take_next(&mut self) -> Option<TransferId> {
+        self.last_index ^= 1;
+        self.lists[self.last_index].pop_front().or_else(|| self.lists[self.last_index ^ 1].pop_front())
+    }
 }
 
 #[derive(Default)]
@@ -100,7 +128,7 @@ struct Queue {
     ready: VecDeque<Arrival>,
     ready_bytes: usize,
     /// May include transfers that have stopped waiting.
-    waiting: VecDeque<TransferId>,
+    waiting: WaitingTokens,
     requested_bytes: usize,
     /// The queue is in `runnable`, or one of its stops is running.
     is_active: bool,
@@ -144,6 +172,7 @@ impl Inbox {
         context: &mut Context,
     ) {
         let (key, state_bytes) = (token.transfer.queue, token.transfer.state_bytes as usize);
+        let attempt = token.transfer.get_attempt_id();
         let ready_bytes = self.queues.get(&key).map_or(0, |queue| queue.ready_bytes);
         let mut has_room = context.memory.inbox.has_room() && ready_bytes < context.memory.partition_limit;
         let mut is_known = false;
@@ -184,13 +213,13 @@ impl Inbox {
                 if queue.waiting.is_empty() {
                     self.starved.push_back(key);
                 }
-                queue.waiting.push_back(token.id);
+                queue.waiting.get_list(attempt).push_back(token.id);
                 Progress::Waiting { _reservation: pool.reserve(ITEM_BYTES) }
             }
         };
         self.admissions.insert(
             token.id,
-            Admission { holder, source_epoch: token.source_epoch, queue: key, state_bytes, progress },
+            Admission { holder, source_epoch: token.source_epoch, queue: key, attempt, state_bytes, progress },
         );
     }
 
@@ -202,15 +231,18 @@ impl Inbox {
         if queue.waiting.is_empty() {
             self.starved.push_back(admission.queue);
         }
-        queue.waiting.push_front(id);
+        queue.waiting.get_list(admission.attempt).push_front(id);
     }
 
     /// Admits a decision, or a transfer whose stop has already run, at a delegate.
     pub(super) fn admit_without_state(&mut self, token: FencingToken, holder: NodeId) {
         self.forget(token.id);
-        let (source_epoch, queue) = (token.source_epoch, token.transfer.queue);
-        self.admissions
-            .insert(token.id, Admission { holder, source_epoch, queue, state_bytes: 0, progress: Progress::Admitted });
+        let (source_epoch, queue, attempt) =
+            (token.source_epoch, token.transfer.queue, token.transfer.get_attempt_id());
+        self.admissions.insert(
+            token.id,
+            Admission { holder, source_epoch, queue, attempt, state_bytes: 0, progress: Progress::Admitted },
+        );
     }
 
     pub(super) fn is_admitted(&self, id: TransferId) -> bool {
@@ -286,9 +318,15 @@ impl Inbox {
         }
     }
 
-    /// Requests the states of waiting tokens, one per queue in turn, while there is room.
-    pub(super) fn request_states(&mut self, shard: ShardId, context: &mut Context) {
-        let mut full_queue_count = 0;
+    /// Requests the states of waiting tokens, one per queue in turn, while there is room. Returns the stops that were
+    /// skipped, and admitted without their state, because `is_blocked` says that they would only meet a lock.
+    pub(super) fn request_states(
+        &mut self,
+        shard: ShardId,
+        is_blocked: impl Fn(AttemptId) -> bool,
+        context: &mut Context,
+    ) -> Vec<AttemptId> {
+        let (mut full_queue_count, mut blocked) = (0, Vec::new());
         while full_queue_count < self.starved.len()
             && context.memory.can_request_state()
             && let Some(key) = self.starved.pop_front()
@@ -296,11 +334,15 @@ impl Inbox {
             let queue = self.queues.get_mut(&key).expect("starved queues exist");
             if queue.ready_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR >= context.memory.partition_limit {
                 full_queue_count += 1;
-            } else if let Some(id) = queue.waiting.pop_front() {
+            } else if let Some(id) = queue.waiting.take_next() {
                 full_queue_count = 0;
-                if let Some(admission) = self.admissions.get_mut(&id)
-                    && let Progress::Waiting { .. } = admission.progress
-                {
+                let admission = self.admissions.get_mut(&id);
+                let mut admission =
+                    admission.filter(|admission| matches!(admission.progress, Progress::Waiting { .. }));
+                if let Some(admission) = admission.take_if(|admission| is_blocked(admission.attempt)) {
+                    admission.progress = Progress::Admitted;
+                    blocked.push(admission.attempt);
+                } else if let Some(admission) = admission {
                     let deadline = context.now + context.routes.get_timeout() * REQUEST_TIMEOUT_FACTOR;
                     let reservation = context.memory.requested_states.reserve(ITEM_BYTES + admission.state_bytes);
                     admission.progress = Progress::Requested { deadline, _reservation: reservation };
@@ -316,6 +358,7 @@ impl Inbox {
                 self.starved.push_back(key);
             }
         }
+        blocked
     }
 
     pub(super) fn expire_requests(&mut self, now: Timestamp) {

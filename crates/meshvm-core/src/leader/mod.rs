@@ -259,7 +259,7 @@ impl Leader {
 
     /// Uses the memory that this step has freed, and appends the batches that are due to the log.
     pub(crate) fn finish_step(&mut self, group: &mut Group, context: &mut Context) {
-        self.inbox.request_states(self.shard, context);
+        self.request_states(context);
         self.rebuilder.start_queued(&self.outbox, context);
         if let Some(transfers) = self.outbox.take_acknowledgements(self.proposals.is_next_batch_due(), context.now) {
             self.proposals.open_batch().add(&Command::Acknowledge(transfers), Completion::Nothing);

@@ -19,6 +19,7 @@ use crate::io::Timestamp;
 use crate::locks::{Access, Owner};
 use crate::memory::Reservation;
 use crate::message::CustodyMessage;
+use crate::state::JobFlags;
 use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
 
 /// Queries are repeated after this, in case they or their answers were lost.
@@ -45,6 +46,13 @@ struct Waiter {
     has_locks: bool,
     is_doomed: bool,
     reservation: Reservation,
+}
+
+impl Waiter {
+    /// Whether the stop will end its program without accessing a record.
+    fn must_end(&self, job_flags: &JobFlags) -> bool {
+        self.is_doomed || job_flags.is_cancelled(self.token.transfer.program.job)
+    }
 }
 
 #[derive(Default)]
@@ -114,14 +122,29 @@ impl Leader {
         self.examine_waiter(owner.id, context);
     }
 
+    /// Requests the states for which there is room, except those of woken waiters that a new lock has blocked again.
+    pub(super) fn request_states(&mut self, context: &mut Context) {
+        let is_blocked = |id| {
+            self.waiters.waiters.get(&id).is_some_and(|waiter| {
+                !waiter.must_end(&self.job_flags)
+                    && waiter.claims.iter().any(|access| self.locks.is_blocked(access, waiter.owner))
+            })
+        };
+        for id in self.inbox.request_states(self.shard, is_blocked, context) {
+            let waiter = self.waiters.waiters.get_mut(&id).expect("a blocked stop is a waiter");
+            waiter.phase = Phase::Blocked { blocker: None, arrival: None };
+            self.examine_waiter(id, context);
+        }
+    }
+
     /// Wakes the waiter, or chooses its blocker.
     fn examine_waiter(&mut self, id: AttemptId, context: &mut Context) {
         let Some(waiter) = self.waiters.waiters.get_mut(&id) else { return };
+        let must_end = waiter.must_end(&self.job_flags);
         let Phase::Blocked { blocker, arrival } = &mut waiter.phase else { return };
         let (owner, claims, locks) = (waiter.owner, &waiter.claims, &self.locks);
         let claimant = claims.iter().filter_map(|access| locks.find_older_claimant(access, owner)).max();
         let find_holder = |access| locks.iter_conflicting_holders(access).find(|&holder| holder != owner);
-        let must_end = waiter.is_doomed || self.job_flags.is_cancelled(waiter.token.transfer.program.job);
         let Some(next_blocker) = claimant.or_else(|| claims.iter().find_map(find_holder)).filter(|_| !must_end) else {
             match arrival.take().map(|arrival| *arrival) {
                 Some((origin, state, _)) => self.inbox.enqueue(Arrival::new(origin, state, context)),
