@@ -44,7 +44,8 @@ seconds and the repeated attempts. A window starts at 4 per home and grows by 1 
 
 A transfer has two stops that do almost nothing, so it is the worst case: to the plain program's launch, three stop
 records and result, it adds two footprints and two decisions, each with its transfer and acknowledgement. The CPU ratio
-of plain to atomic was 0.56 to 0.62 in every round. The profile is flat: granting and releasing locks is 3% of the samples
+of plain to atomic was 0.56 to 0.62 in 11 of 12 rounds, and 0.71 in one. The median ratios of throughput in four runs were 0.59,
+0.51, 0.45 and 0.53, so the goal of 0.6 is missed. The profile is flat: granting and releasing locks is 3% of the samples
 of a run of both kinds, and the rest of the difference is in applying, encoding and sending the additional records.
 Not tried: one message for all decisions to a node, and keeping footprints out of the followers' memtables.
 
@@ -55,6 +56,10 @@ Not tried: one message for all decisions to a node, and keeping footprints out o
   atomic programs and of waiters are now never dropped.
 - **A convoy of plain stops**, found by `meshvm chaos`. Plain waiters queued behind each other's claims and woke one at a
   time. They take no locks, so their claims now bind only atomic programs.
+- **A thundering herd** followed, in a chaos run of 50,000 programs: 142,000 lock waits and 115,000 rebuilds for 62,000
+  stops. Each release woke thousands of plain waiters without state, which were rebuilt only to meet the next lock, whose
+  holder queued behind them. Now a woken waiter that is blocked again is not requested, and atomic and plain tokens take
+  turns.
 - **The first model was infinite** (29 GB before it was stopped). A holder may overtake a claim on its key, so under an
   unfair scheduler it can be wounded any number of times. In the model only first attempts overtake. With that, one
   workload of three atomic programs still did not finish in 30 s, and was reduced to two.
