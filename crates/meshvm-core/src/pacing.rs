@@ -10,7 +10,7 @@ use meshvm_protocol::JobNumber;
 
 use crate::io::Timestamp;
 
-/// The time that other work gets for each unit of gas beyond the tolerance. A unit takes 1 to 5 ns.
+/// The time that other work gets for each unit of gas beyond the tolerance. A unit takes a few nanoseconds.
 const PAUSE_NANOSECONDS_PER_GAS: u64 = 8;
 /// Without other work, the pause is shorter by this factor. It only lets such work arrive.
 const IDLE_PAUSE_DIVISOR: u32 = 32;
