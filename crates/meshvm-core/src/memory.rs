@@ -78,8 +78,6 @@ pub(crate) struct Memory {
     /// States that this node holds as a delegate.
     pub delegated_states: Pool,
     pub rebuilds: Pool,
-    /// The unpacked inputs that programs have left at their home.
-    pub resident_inputs: Pool,
     /// The leaders' copies of scanned partitions.
     pub partition_copies: Pool,
     /// Inputs of queued launches, which would otherwise be read back from the log.
@@ -118,7 +116,6 @@ impl Memory {
             delegated_states: Pool::new(share(12)),
             rebuilds: Pool::new(share(32)),
             partition_copies: Pool::new(share(16)),
-            resident_inputs: Pool::new(share(10)),
             launch_inputs: Pool::new(share(32)),
             locks: Pool::new(share(8)),
             blocked_states: Pool::new(share(32)),

@@ -235,7 +235,7 @@ impl Node {
                 }
             }
             Body::PayloadRequest { shard, reply_to, payload } => {
-                if let Some(replica) = replicas.get_mut(&shard) {
+                if let Some(replica) = replicas.get(&shard) {
                     replica.serve_payload(sender, reply_to, payload, context)?;
                 }
             }

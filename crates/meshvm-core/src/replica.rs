@@ -1,9 +1,6 @@
 //! One shard on one node: its Raft group, its applied state and, while it leads, its `Leader`.
 
-use bytes::Bytes;
-use meshvm_protocol::{
-    INPUT_BYTES_MAX, NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest, unpack,
-};
+use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -110,7 +107,7 @@ impl Replica {
 
     /// Any replica may answer, because what it has applied is committed. It stays silent if it lacks the payload.
     pub(crate) fn serve_payload(
-        &mut self,
+        &self,
         sender: NodeId,
         reply_to: ShardId,
         payload: PayloadId,
@@ -121,21 +118,6 @@ impl Replica {
             PayloadId::Link(_, link) => read(&keys::link(link))?,
             PayloadId::JobDefinition(job) => read(&keys::job_definition(job))?,
             PayloadId::LaunchInput { serial, .. } => read(&keys::launch_input(serial))?,
-            PayloadId::InputPart { serial, range, .. } => {
-                let mut input = self.leader.as_ref().and_then(|leader| leader.get_resident_input(serial));
-                if input.is_none() {
-                    input = read(&keys::launch_input(serial))?.and_then(|packed| unpack(&packed, INPUT_BYTES_MAX).ok());
-                    if let (Some(leader), Some(input)) = (&mut self.leader, &input) {
-                        leader.cache_input(serial, input, context);
-                    }
-                }
-                match range {
-                    Some((start, end)) => {
-                        input.and_then(|input| input.get(start as usize..end as usize).map(Bytes::copy_from_slice))
-                    }
-                    None => input,
-                }
-            }
         };
         if let Some(data) = data {
             context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));

@@ -99,7 +99,6 @@ impl Leader {
             if token.transfer.get_attempt_id().is_atomic() {
                 self.propose_decision(inbound, &token, status, image, shard, context)?;
             } else {
-                self.remote_inputs.release(program.serial);
                 let tracer = Tracer { inbound: Some((&token, image)), epoch: self.epoch, context };
                 self.propose_result(inbound, program, status, &tracer.finish_trace(split_trace(image).0), context);
             }
@@ -114,7 +113,7 @@ impl Leader {
         } else if let Some(job) = self.find_job(program.job, shard, context)? {
             let stop = match arrival.origin {
                 Origin::Launch(_) => RunningStop::start(&job, &state.input, context),
-                Origin::Transfer { .. } => RunningStop::resume(&job, state, &arrival.input_parts, context),
+                Origin::Transfer { .. } => RunningStop::resume(&job, state, context),
             };
             match stop {
                 Ok(stop) => {
@@ -209,14 +208,6 @@ impl Leader {
             self.inbox.release(arrival.get_queue_key());
             let has_locks = attempt.is_some_and(|attempt| !attempt.participants.is_empty());
             self.block_stop(arrival, tracker.owner, has_locks, tracker.conflicts, context);
-            return Ok(STOP_OVERHEAD_GAS + gas);
-        }
-        if let Some(missing) = execution.stop.get_missing_input() {
-            let Execution { arrival, stop, .. } = execution;
-            let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
-            drop(stop.into_writes(context));
-            self.inbox.release(arrival.get_queue_key());
-            self.request_input(arrival, missing, stop_gas, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         }
         let Some(ending) = ending else {

@@ -20,7 +20,6 @@ mod partition_cache;
 mod partition_list;
 mod proposals;
 mod rebuild;
-mod remote_input;
 mod requests;
 mod results;
 mod stop_record;
@@ -43,7 +42,6 @@ use self::outbox::Outbox;
 use self::participant::{Participant, Release, load_locks};
 use self::proposals::{Completion, Inbound, Proposals};
 use self::rebuild::Rebuilder;
-use self::remote_input::RemoteInputs;
 pub(crate) use self::requests::create_busy_error;
 use self::results::ResultReaders;
 use self::waiters::Waiters;
@@ -69,7 +67,6 @@ pub(crate) struct Leader {
     outbox: Outbox,
     rebuilder: Rebuilder,
     launcher: Launcher,
-    remote_inputs: RemoteInputs,
     result_readers: ResultReaders,
     locks: LockTable,
     waiters: Waiters,
@@ -97,7 +94,6 @@ impl Leader {
             proposals: Proposals::default(),
             outbox: Outbox::revive(shard, epoch, context),
             rebuilder: Rebuilder::new(shard.id),
-            remote_inputs: RemoteInputs::default(),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
             locks: load_locks(shard, context)?,
@@ -156,7 +152,6 @@ impl Leader {
             || self.inbox.needs_tick()
             || self.executor.needs_tick()
             || self.rebuilder.needs_tick()
-            || self.remote_inputs.needs_tick()
             || self.participant.needs_tick()
             || self.waiters.needs_tick()
             || self.launcher.queued_count() > 0
@@ -196,9 +191,6 @@ impl Leader {
             }
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
                 self.handle_job_definition(job, &data, context);
-            }
-            CustodyMessage::PayloadResponse { payload: PayloadId::InputPart { home, serial, range }, data } => {
-                self.handle_input_part(home, serial, range, data);
             }
             CustodyMessage::PayloadResponse { payload, data } => {
                 if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {
@@ -333,7 +325,6 @@ impl Leader {
         self.participant.expire_reads(context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
-        self.tick_remote_inputs(shard, context);
         self.sweep_links(shard, context)?;
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
         if context.memory.are_memtables_full() && self.proposals.is_empty() && context.now >= self.next_disk_probe {

@@ -40,9 +40,6 @@ impl Leader {
                 (Some((token, &arrival.state.image[..])), Some(Inbound { id: token.id, holder: *holder }))
             }
         };
-        if let (None, None, Ending::Hopped(state)) = (predecessor, &attempt, &mut ending) {
-            self.remote_inputs.leave_at_home(arrival.get_program(), &mut state.input, context);
-        }
         let tracer = Tracer { inbound: predecessor, epoch: self.epoch, context };
         let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, ending, attempt);
         let image_bytes = state.image.len();

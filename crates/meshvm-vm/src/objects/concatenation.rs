@@ -81,8 +81,7 @@ impl Heap {
         let source = span.offset..span.offset + span.length;
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut self.words);
         if span.is_in_input {
-            let source = self.input.get(source).expect("`get_bytes` has read this range");
-            bytes[destination_offset..destination_offset + span.length].copy_from_slice(source);
+            bytes[destination_offset..destination_offset + span.length].copy_from_slice(&self.input[source]);
         } else {
             bytes.copy_within(source, destination_offset);
         }
