@@ -121,7 +121,7 @@ impl Machine {
 
     pub(crate) fn start_process(&mut self, scheduler: &mut Scheduler, scenario: &Scenario) -> Result<(), FatalError> {
         let boot_id = scheduler.random.random();
-        let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
+        let identity = Identity { node: self.id, boot_id, map: self.first_map.clone(), has_discarded_data: false };
         let mut recovery = Recovery::new(identity, scenario.config.clone(), self.disk.open_store())?;
         if std::mem::take(&mut self.has_corrupt_log) {
             self.disk.corrupt_log(recovery.replay_position(), &mut scheduler.random);

@@ -12,6 +12,7 @@ use crate::files::{IoContext, create_directory, is_corruption, report_corruption
 const LOCK_FILE: &str = "lock";
 const METADATA_FILE: &str = "node.json";
 const LOG_DIRECTORY: &str = "wal";
+const QUARANTINE_PREFIX: &str = "damaged-";
 const STORE_DIRECTORY: &str = "store";
 /// [`is_locked`] holds the lock for an instant, and a killed process holds it until the kernel has closed its files.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
@@ -73,10 +74,17 @@ impl DataDirectory {
         self.path.join(STORE_DIRECTORY)
     }
 
+    /// Whether the directory holds data that `quarantine` has moved aside.
+    pub fn has_quarantined_data(&self) -> io::Result<bool> {
+        let entries = fs::read_dir(&self.path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = entries.add_context("list", &self.path)?;
+        Ok(entries.iter().any(|entry| entry.file_name().to_string_lossy().starts_with(QUARANTINE_PREFIX)))
+    }
+
     /// Moves all data to a new subdirectory `damaged-N`, which leaves the node empty. The log and the store must be
     /// closed.
     pub fn quarantine(&self, cause: &str) -> io::Result<()> {
-        let mut candidates = (1u64..).map(|index| self.path.join(format!("damaged-{index}")));
+        let mut candidates = (1u64..).map(|index| self.path.join(format!("{QUARANTINE_PREFIX}{index}")));
         let destination = candidates.find(|candidate| !candidate.exists()).expect("the range is unbounded");
         create_directory(&destination)?;
         // The metadata goes first: after a crash in between, `open` finds data without it and moves the rest.

@@ -196,3 +196,18 @@ fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
     source.sandbox.write_file("backup/records.jsonl", records[1..].join("\n"));
     destination.run_client(&["restore", backup, "--overwrite"]).assert_error("is damaged");
 }
+
+#[test]
+fn cluster_whose_nodes_all_discard_damaged_data_stalls() {
+    let test = &TestCluster::start(ClusterOptions::new(3));
+    test.cluster.kill().unwrap();
+    for node in test.cluster.nodes() {
+        std::fs::write(node.data_directory.join("node.json"), "damaged").unwrap();
+    }
+    test.cluster.nodes().iter().for_each(|node| assert!(test.cluster.start_node(node.id).unwrap()));
+    wait_for_health(test, "every replica reports the loss", |health| {
+        let count_reports =
+            |problems: &[String]| problems.iter().filter(|text| text.contains("lost their disks")).count();
+        health.shards.iter().all(|shard| shard.leader.is_none() && count_reports(&shard.problems) == 3)
+    });
+}

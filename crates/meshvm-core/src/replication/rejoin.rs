@@ -34,6 +34,7 @@ pub(crate) struct RejoinAnswer {
     position: EntryId,
     /// The disk holds nothing of this shard.
     is_blank: bool,
+    has_discarded_data: bool,
     committed: Configuration,
     /// The later configurations in the log.
     pending: Vec<Configuration>,
@@ -43,7 +44,7 @@ impl RejoinAnswer {
     /// The answer of a node without a replica, whose map has the configuration `published`.
     pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
         let (epoch, position, pending) = Default::default();
-        Self { nonce, epoch, position, is_blank: true, committed: published, pending }
+        Self { nonce, epoch, position, is_blank: true, has_discarded_data: false, committed: published, pending }
     }
 }
 
@@ -96,12 +97,13 @@ impl Group {
         self.iter_possible_configurations().any(|configuration| configuration.version > 0)
     }
 
-    fn describe_disk(&self, nonce: u64) -> RejoinAnswer {
+    fn describe_disk(&self, nonce: u64, context: &Context) -> RejoinAnswer {
         RejoinAnswer {
             nonce,
             epoch: self.epoch(),
             position: self.get_last_entry().max(self.floor.unwrap_or_default()),
             is_blank: self.saved_vote.is_none(),
+            has_discarded_data: context.has_discarded_data,
             committed: self.configurations.committed,
             pending: self.configurations.pending.clone(),
         }
@@ -113,7 +115,10 @@ impl Group {
         }
         self.suspect_node(sender, context);
         self.log_pending_changes(context);
-        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(self.describe_disk(nonce))))]);
+        self.send_when_durable(
+            None,
+            vec![(sender, GroupMessage::RejoinAnswer(Box::new(self.describe_disk(nonce, context))))],
+        );
     }
 
     pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
@@ -127,7 +132,7 @@ impl Group {
             return self.finish_rejoin(context);
         }
         let (own_disk, witnesses, has_moved) =
-            (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
+            (self.describe_disk(nonce, context), self.list_witnesses(context), self.has_moved());
         let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
         if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
@@ -136,7 +141,7 @@ impl Group {
         let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
         if disks().filter(|disk| disk.is_blank).count() < 2 {
             self.finish_rejoin(context);
-        } else if has_moved || disks().any(|disk| disk.position.index > 0) {
+        } else if has_moved || disks().any(|disk| disk.position.index > 0 || disk.has_discarded_data) {
             // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
             // different times, so the next ones may differ.
             *rejoin = Rejoin { has_lost_quorum: true, ..Rejoin::new(nonce) };
@@ -165,7 +170,7 @@ impl Group {
 
     fn finish_rejoin(&mut self, context: &Context) {
         let Some(rejoin) = self.rejoin.take() else { return };
-        let own_disk = self.describe_disk(rejoin.nonce);
+        let own_disk = self.describe_disk(rejoin.nonce, context);
         let disks = || rejoin.answers.values().chain([&own_disk]);
         let (epoch, index) = self.configurations.committed.entry;
         // A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
