@@ -3,7 +3,7 @@
 **Problem.** A program must be able to write on many shards, all or nothing and serializably, without slowing plain
 programs and without collapsing under contention.
 
-Wall times below are from a 32-core machine that other builds kept at a load average of 55 to 110, so only ratios of
+Wall times below are from a 32-core machine that other builds kept at a load average of 45 to 110, so only ratios of
 alternating runs mean anything, and those are noisy. Simulated times are virtual and have no noise.
 
 ## The protocol
@@ -44,8 +44,8 @@ seconds and the repeated attempts. A window starts at 4 per home and grows by 1 
 
 A transfer has two stops that do almost nothing, so it is the worst case: to the plain program's launch, three stop
 records and result, it adds two footprints and two decisions, each with its transfer and acknowledgement. The CPU ratio
-of plain to atomic was 0.56 to 0.62 in 11 of 12 rounds, and 0.71 in one. The median ratios of throughput in four runs were 0.59,
-0.51, 0.45 and 0.53, so the goal of 0.6 is missed. The profile is flat: granting and releasing locks is 3% of the samples
+of plain to atomic was 0.56 to 0.64 in 13 of 15 rounds, and 0.45 and 0.71 in the others. The median ratios of throughput in
+five runs were 0.59, 0.51, 0.45, 0.53 and, at the lowest load, 0.63. So the goal of 0.6 is not met reliably. The profile is flat: granting and releasing locks is 3% of the samples
 of a run of both kinds, and the rest of the difference is in applying, encoding and sending the additional records.
 Not tried: one message for all decisions to a node, and keeping footprints out of the followers' memtables.
 
@@ -59,7 +59,8 @@ Not tried: one message for all decisions to a node, and keeping footprints out o
 - **A thundering herd** followed, in a chaos run of 50,000 programs: 142,000 lock waits and 115,000 rebuilds for 62,000
   stops. Each release woke thousands of plain waiters without state, which were rebuilt only to meet the next lock, whose
   holder queued behind them. Now a woken waiter that is blocked again is not requested, and atomic and plain tokens take
-  turns.
+  turns. That is not enough: `chaos --programs 50000 --nodes 8 --seed 4` had committed 890,000 stops, with 206,000 lock
+  waits and 138,000 rebuilds, and had not finished 70 s after its last round. Half the programs and rounds finish in 25 s.
 - **The first model was infinite** (29 GB before it was stopped). A holder may overtake a claim on its key, so under an
   unfair scheduler it can be wounded any number of times. In the model only first attempts overtake. With that, one
   workload of three atomic programs still did not finish in 30 s, and was reduced to two.
