@@ -8,7 +8,7 @@ use meshvm_protocol::{ClusterMap, NodeId};
 use meshvm_transport::Credentials;
 
 const IO_THREAD_COUNT_MAX: usize = 4;
-const DEFAULT_RELAY_THRESHOLD: usize = 512;
+const DEFAULT_RELAY_THRESHOLD: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
