@@ -9,11 +9,13 @@ use futures::future::{join_all, select_ok};
 use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials};
 use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
 
 use crate::ClusterHealth;
 use crate::scope::lock;
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const QUERY_CONCURRENCY: usize = 128;
 
 /// Keeps one connection to each node that it has queried.
 pub struct Monitor {
@@ -55,7 +57,12 @@ impl Monitor {
 
     /// Queries all members of `map` concurrently.
     pub fn get_node_statuses(&self, map: &ClusterMap, timeout: Duration) -> BTreeMap<NodeId, Result<NodeStatus>> {
-        let queries = map.members.values().map(|member| self.query_status(&member.address, timeout));
+        // A query's timeout starts when it gets its permit.
+        let permits = Semaphore::new(QUERY_CONCURRENCY);
+        let queries = map.members.values().map(|member| async {
+            let _permit = permits.acquire().await;
+            self.query_status(&member.address, timeout).await
+        });
         map.members.keys().copied().zip(self.runtime.block_on(join_all(queries))).collect()
     }
 

@@ -4,10 +4,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use meshvm_protocol::{ClusterId, Request, RequestError, Response};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::handshake::connect_to_cluster;
 use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError};
+
+/// Thousands of simultaneous handshakes would all time out (journal/scale.md).
+static HANDSHAKE_PERMITS: Semaphore = Semaphore::const_new(128);
 
 /// Matches a response to its request on one connection.
 pub type CallId = u64;
@@ -54,7 +57,9 @@ impl Connection {
         cluster_id: Option<ClusterId>,
         credentials: Option<&Credentials>,
     ) -> Result<Self, TransportError> {
+        let permit = HANDSHAKE_PERMITS.acquire().await;
         let (reader, writer) = connect_to_cluster(address, Role::Client, cluster_id, credentials).await?;
+        drop(permit);
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Mutex<Calls>>::default();
         tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone()));

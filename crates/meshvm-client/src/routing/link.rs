@@ -100,9 +100,11 @@ impl Link {
         slot.take_if(|pending| pending.peek().is_some_and(has_failed));
         let connect = || {
             let (address, cluster_id, credentials) = (self.address.clone(), self.cluster_id, self.credentials.clone());
-            async move { Connection::connect_to_cluster(&address, cluster_id, credentials.as_ref()).await }
-                .boxed()
-                .shared()
+            // A task, so that the attempt ends and frees its handshake permit even if no request waits for it any more.
+            let task = tokio::spawn(async move {
+                Connection::connect_to_cluster(&address, cluster_id, credentials.as_ref()).await
+            });
+            task.map(|outcome| outcome.unwrap_or(Err(TransportError::Closed))).boxed().shared()
         };
         slot.get_or_insert_with(connect).clone()
     }

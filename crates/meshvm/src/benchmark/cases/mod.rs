@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use super::remote::RemoteCluster;
 use super::session::Session;
+use super::target::Target;
 use super::{Report, Settings};
 use crate::options::GlobalOptions;
 
@@ -81,6 +82,8 @@ impl Case {
         let mut session = Session::prepare(&settings, &options, self.get_shape(), |_, _| Ok(cluster))?;
         session.import_records()?;
         if let Some(seconds) = settings.start_time {
+            // Otherwise the first sample would delay the job while it opens a connection to every node.
+            session.cluster.monitor().get_health()?;
             match (UNIX_EPOCH + Duration::from_secs(seconds.into())).duration_since(SystemTime::now()) {
                 Ok(delay) => std::thread::sleep(delay),
                 Err(error) => eprintln!("warning: the import ended {:.1?} after --start-at", error.duration()),
