@@ -103,9 +103,7 @@ BUGS = {
     "snapshot-acknowledged-before-checkpoint": plant(
         "replica.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
     ),
-    "rejoin-ignores-later-configurations": plant(
-        "replication/rejoin.rs", "self.learn_configuration(&committed);", ""
-    ),
+    "rejoin-ignores-later-configurations": plant("replication/rejoin.rs", "self.learn_configuration(&committed);", ""),
     "follower-keeps-old-configuration": plant("replication/group.rs", "if may_change_configuration {", "if false {"),
     "replica-deleted-before-removal": plant(
         "membership/mod.rs",
