@@ -10,7 +10,7 @@ pub struct Identity {
     pub boot_id: u64,
     /// Any committed version. The node uses the one on its disk if that is later.
     pub map: ClusterMap,
-    /// The node has set damaged data aside, so its blank disk is no sign of a new cluster.
+    /// The node has set damaged data aside, or was told that the cluster exists, so a blank disk means lost data.
     pub has_discarded_data: bool,
 }
 

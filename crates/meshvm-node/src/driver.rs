@@ -45,7 +45,7 @@ impl Driver {
             node: options.node,
             boot_id: rand::random(),
             map: options.map.clone(),
-            has_discarded_data: directory.has_quarantined_data()?,
+            has_discarded_data: options.is_existing_cluster || directory.has_quarantined_data()?,
         };
         let clock_origin = Instant::now();
         let config = Config { clock_origin: UNIX_EPOCH.elapsed().unwrap_or_default(), ..options.config.clone() };

@@ -199,11 +199,26 @@ fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
 
 #[test]
 fn cluster_whose_nodes_all_discard_damaged_data_stalls() {
+    assert_stall_after_loss(|test| {
+        // Without this file, the nodes are not told that the cluster exists.
+        std::fs::remove_file(test.cluster.nodes()[0].data_directory.with_file_name("founded")).unwrap();
+        for node in test.cluster.nodes() {
+            std::fs::write(node.data_directory.join("node.json"), "damaged").unwrap();
+        }
+    });
+}
+
+#[test]
+fn cluster_whose_directories_are_all_emptied_stalls() {
+    assert_stall_after_loss(|test| {
+        test.cluster.nodes().iter().for_each(|node| std::fs::remove_dir_all(&node.data_directory).unwrap());
+    });
+}
+
+fn assert_stall_after_loss(lose_data: impl FnOnce(&TestCluster)) {
     let test = &TestCluster::start(ClusterOptions::new(3));
     test.cluster.kill().unwrap();
-    for node in test.cluster.nodes() {
-        std::fs::write(node.data_directory.join("node.json"), "damaged").unwrap();
-    }
+    lose_data(test);
     test.cluster.nodes().iter().for_each(|node| assert!(test.cluster.start_node(node.id).unwrap()));
     wait_for_health(test, "every replica reports the loss", |health| {
         let count_reports =

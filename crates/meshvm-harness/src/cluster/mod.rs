@@ -25,6 +25,8 @@ use crate::{ClusterHealth, Monitor, TemporaryScope, wait_until};
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a node may take to exit after SIGTERM before it is killed, which loses nothing.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exists once the cluster has been healthy. From then on, empty node directories mean lost data.
+const FOUNDED_FILE: &str = "founded";
 
 pub struct LocalCluster {
     executable: PathBuf,
@@ -134,6 +136,7 @@ impl LocalCluster {
         command.args(["node", "start", "--data-dir"]).arg(&node.data_directory);
         command.args(["--node-id", &id.to_string(), "--cluster-name", &self.manifest.cluster_name]);
         command.arg("--members-file").arg(self.directory.join(MEMBERS_FILE));
+        command.args(self.directory.join(FOUNDED_FILE).exists().then_some("--existing-cluster"));
         command.args(options.shard_count.map(|shard_count| format!("--shards={shard_count}")));
         command.args(options.node_arguments.iter().map(|argument| argument.replace("{id}", &id.to_string())));
         node.spawn_process(command, self.scope.as_ref())
@@ -190,7 +193,8 @@ impl LocalCluster {
         });
         match (result, last_problem) {
             (Err(error), Some(problem)) => bail!("{error}\n{problem}"),
-            (result, _) => result,
+            (Err(error), None) => Err(error),
+            (Ok(()), _) => Ok(fs_err::write(self.directory.join(FOUNDED_FILE), "")?),
         }
     }
 

@@ -62,6 +62,9 @@ struct StartArguments {
     /// Run a process for every member on HOST, each with the data directory DIR/node-N
     #[arg(long, requires = "members", conflicts_with_all = ["advertise", "listen"])]
     host: Option<String>,
+    /// The cluster has run before, so a shard whose disks are all empty stalls instead of starting anew
+    #[arg(long = "existing-cluster")]
+    is_existing_cluster: bool,
     /// Drops the messages to the node ids in this file, for fault tests
     #[arg(long, hide = true, value_name = "FILE")]
     blocked_peers_file: Option<PathBuf>,
@@ -122,6 +125,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     ensure!(!meshvm_storage::is_locked(directory), "{} is in use by a running node", directory.display());
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
+    node_options.is_existing_cluster = arguments.is_existing_cluster || is_joining;
     node_options.blocked_peers_file = arguments.blocked_peers_file;
     let settings = arguments.settings;
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };
