@@ -23,7 +23,7 @@ TLS adds about 17 µs per hop, or 19 CPU-seconds per main job.
 
 ## Connections
 
-- One connection per direction, peer and lane, opened on first use and closed after 30 to 60 s without use. Two-way
+- One connection per direction, peer and lane, opened on first use and closed after 5 to 10 min without use. Two-way
   connections would halve the sockets, but need a tie-break for simultaneous opens; they were not built.
 - After a partition, TCP's retransmission backoff can keep a healed link silent for a minute. `TCP_USER_TIMEOUT` ends a
   peer connection after 2 s without an acknowledgement, and each new attempt lasts at most 1.5 s. A timeout is not
