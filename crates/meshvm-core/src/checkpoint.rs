@@ -104,6 +104,8 @@ pub(crate) struct Checkpointer {
     log_position: LogPosition,
     /// The latest checkpoint refers to nothing before this position; 0 if that is unknown.
     referenced_position: LogPosition,
+    /// How far the log may grow until the checkpoint in progress is written.
+    log_end_max: LogPosition,
     retained_entry_count: usize,
     /// Clients that wait for the checkpoint in progress, and for the next one.
     current_requests: Vec<RequestId>,
@@ -117,6 +119,7 @@ impl Checkpointer {
             phase: Phase::Idle,
             log_position,
             referenced_position: 0,
+            log_end_max: LogPosition::MAX,
             retained_entry_count: 0,
             current_requests: Vec::new(),
             next_requests: Vec::new(),
@@ -143,6 +146,8 @@ impl Checkpointer {
             self.current_requests.drain(..).for_each(|request| context.respond(request, Response::Done));
             self.begin_if_due(replicas, context);
         }
+        // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
+        context.memory.is_log_full = context.log.end() > self.log_end_max;
         match mem::replace(&mut self.phase, Phase::Writing) {
             Phase::AwaitingSync(checkpoint, position) if position <= context.synced_position => Some(*checkpoint),
             phase => {
@@ -173,6 +178,7 @@ impl Checkpointer {
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
         self.current_requests.append(&mut self.next_requests);
+        self.log_end_max = context.log.end() + 2 * context.config.checkpoint_log_bytes;
         self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.log.end());
     }
 
@@ -183,7 +189,7 @@ impl Checkpointer {
         context: &mut Context,
     ) {
         assert!(matches!(self.phase, Phase::Writing), "no checkpoint was being written");
-        self.phase = Phase::Idle;
+        (self.phase, self.log_end_max) = (Phase::Idle, LogPosition::MAX);
         context.counters.checkpoints_written += 1;
         let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
         let mut needed_position = self.referenced_position;

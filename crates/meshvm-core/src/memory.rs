@@ -94,6 +94,8 @@ pub(crate) struct Memory {
     pub memtable_limit: usize,
     /// The size of the active memtables, as of the last step.
     pub memtable_bytes: usize,
+    /// The log has grown by two checkpoint intervals while one checkpoint is being written.
+    pub is_log_full: bool,
     /// The links of all replicas, as of the last heartbeat.
     pub link_count: u64,
     /// The unsynced log bytes beyond which appends from leaders are dropped.
@@ -123,6 +125,7 @@ impl Memory {
             job_delay_limit: share(128),
             memtable_limit: share(7),
             memtable_bytes: 0,
+            is_log_full: false,
             link_count: 0,
             log_backlog_limit: share(8) as u64,
         }
@@ -138,7 +141,7 @@ impl Memory {
     }
 
     pub(crate) fn can_run_stop(&self) -> bool {
-        self.uncommitted_stops.has_room() && !self.are_memtables_full()
+        self.uncommitted_stops.has_room() && !self.must_await_checkpoint()
     }
 
     /// Whether links take about a third of the memtables.
@@ -147,7 +150,7 @@ impl Memory {
     }
 
     /// Whether writes must wait for a checkpoint.
-    pub(crate) fn are_memtables_full(&self) -> bool {
-        self.memtable_bytes > self.memtable_limit + self.memtable_limit / 4
+    pub(crate) fn must_await_checkpoint(&self) -> bool {
+        self.is_log_full || self.memtable_bytes > self.memtable_limit + self.memtable_limit / 4
     }
 }

@@ -327,7 +327,7 @@ impl Leader {
         self.rebuilder.tick(context);
         self.sweep_links(shard, context)?;
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
-        if context.memory.are_memtables_full() && self.proposals.is_empty() && context.now >= self.next_disk_probe {
+        if context.memory.must_await_checkpoint() && self.proposals.is_empty() && context.now >= self.next_disk_probe {
             self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;
             self.proposals.add_writes(Memtable::default(), Completion::Nothing, context);
         }

@@ -106,7 +106,7 @@ impl Leader {
     ) -> Result<(), Failure> {
         let is_bulk =
             matches!(request, ShardRequest::Launch { .. } | ShardRequest::Import { .. } | ShardRequest::ReadRecords(_));
-        if is_bulk && (!context.memory.uncommitted_requests.has_room() || context.memory.are_memtables_full()) {
+        if is_bulk && (!context.memory.uncommitted_requests.has_room() || context.memory.must_await_checkpoint()) {
             return Err(Failure::Immediate(create_busy_error(format!(
                 "node {} is waiting for its disk",
                 context.node

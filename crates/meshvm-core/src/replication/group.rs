@@ -179,7 +179,7 @@ impl Group {
                 self.election.record_leader_contact(context.now);
                 // The leader resends what is dropped here.
                 let backlog = context.log.end() - context.synced_position;
-                if backlog > context.memory.log_backlog_limit || context.memory.are_memtables_full() {
+                if backlog > context.memory.log_backlog_limit || context.memory.must_await_checkpoint() {
                     return;
                 }
             }

@@ -190,7 +190,7 @@ impl Snapshots {
         };
         if download.unanswered_count == REQUEST_COUNT_MAX {
             self.cancel_download(context);
-        } else if !context.memory.are_memtables_full() {
+        } else if !context.memory.must_await_checkpoint() {
             download.unanswered_count += 1;
             download.next_request = context.now + REQUEST_INTERVAL;
             let (index, start_after) = (download.applied.map(|applied| applied.index), download.last_key.clone());
