@@ -54,6 +54,8 @@ No run showed a lost, repeated or wrong write or result. It found these:
    **Open:** with seed 4, at a machine load above 110, it had not finished 150 s after the last fault, so that history
    was not checked. The cluster was healthy and advancing, with 25,000 blocked stops, and had rebuilt 115,000 states for
    62,000 committed stops. Probably each release wakes all plain waiters, which are rebuilt only to meet the next lock.
+   After a partial fix (`atomic.md`), that seed passed all checks on `6871b9e` at a load of about 25: 123 s, of which 87 s
+   after the last round. The mix is still slow.
 5. **One long builtin call delayed its neighbours.** Beside 24 programs on 3 nodes, a 10-hop program (16 ms alone) took
    62 ms if they looped, 238 ms if they ran into the memory limit, 1.4 s if each wrote 16 MB, and 4.5 s if they sorted
    a million ints in a loop. No election took place. Stops that overrun their slice are now paced: beside the

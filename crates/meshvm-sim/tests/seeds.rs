@@ -10,8 +10,6 @@ fn run_seed(seed: u64, mode: Mode) -> Report {
 
 #[test]
 fn seeds_uphold_every_promise_and_reach_every_mechanism() {
-    let counters = (0..100).flat_map(|seed| run_seed(seed, Mode::WithinPromise).counters);
-    let reached: BTreeSet<_> = counters.filter(|&(_, count)| count > 0).map(|(name, _)| name).collect();
     let mechanisms = [
         "attempts_repeated",
         "checkpoints_written",
@@ -35,7 +33,16 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
     let expected = (mechanisms.map(str::to_owned).into_iter())
         .chain(statuses.map(|status| format!("result {status}")))
         .chain(FaultKind::ALL.map(|kind| format!("fault {kind:?}")));
-    assert_eq!(expected.filter(|name| !reached.contains(name)).collect::<Vec<_>>(), [""; 0]);
+    let mut unreached: BTreeSet<_> = expected.collect();
+    // The first 100 seeds always run. Which of them reach a rare outcome changes with every change of timing.
+    for seed in 0..1000 {
+        if seed >= 100 && unreached.is_empty() {
+            break;
+        }
+        let counters = run_seed(seed, Mode::WithinPromise).counters;
+        unreached.retain(|name| counters.get(name).is_none_or(|&count| count == 0));
+    }
+    assert_eq!(unreached, BTreeSet::new());
 }
 
 #[test]
