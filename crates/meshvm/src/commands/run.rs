@@ -92,7 +92,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         placement: arguments.placement,
         max_attempts: arguments.max_attempts,
     };
-    let run_options = RunOptions { job_id: arguments.job_id, is_detached: arguments.detach, rate: arguments.rate };
+    // With a fixed id, repeating a retry launches nothing twice.
+    let job_id = arguments.job_id.or(arguments.retry_failed.as_ref().map(|earlier| format!("{earlier}-retry")));
+    let run_options = RunOptions { job_id, is_detached: arguments.detach, rate: arguments.rate };
     let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };
     let file_options = arguments.file_arguments.into_options(columns);
     block_on(async {
