@@ -178,7 +178,7 @@ impl Checkpointer {
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
         self.current_requests.append(&mut self.next_requests);
-        self.log_end_max = context.log.end() + 2 * context.config.checkpoint_log_bytes;
+        self.log_end_max = context.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
         self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.log.end());
     }
 

@@ -34,9 +34,9 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         .chain(statuses.map(|status| format!("result {status}")))
         .chain(FaultKind::ALL.map(|kind| format!("fault {kind:?}")));
     let mut unreached: BTreeSet<_> = expected.collect();
-    // The first 100 seeds always run. Which of them reach a rare outcome changes with every change of timing.
+    // The first 100 seeds must reach everything but a conflict, which is rare.
     for seed in 0..1000 {
-        if seed >= 100 && unreached.is_empty() {
+        if seed >= 100 && unreached != BTreeSet::from(["result Conflict".to_owned()]) {
             break;
         }
         let counters = run_seed(seed, Mode::WithinPromise).counters;
