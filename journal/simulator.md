@@ -37,8 +37,15 @@ All on 8 threads of a 32-core machine that other work had overloaded.
 | `6c445bb`, with atomic programs | 400,000 to 469,999 | 1 | 259 h | 803 s |
 | `a794792` | 500,000 to 509,999 | 0 | 37 h | 139 s |
 | `a794792`, `--beyond-promise` | 600,000 to 602,999; 1,186 stalled | 0 | 33 h | 100 s on 6 threads |
+| `6871b9e`, with membership changes | 1,000,000 to 1,099,999 | 2 | 397 h | 943 s on 14 threads |
 
-The failure, seed 469573, is the serializability checker's: the VM cuts an exception's message at 4,096 bytes, and the checker parses
+**Open:** in the last run, two shards stalled during a replica move while two of their members were impaired. No answer was wrong.
+
+- Seed 1024711: a member lost its log while others were restarting. Probably their floor names an uncommitted entry that only the lost log
+  had, so no candidate can reach it.
+- Seed 1090527: a member restarted while another stayed down. The move had made four voters, so the other two were no quorum.
+
+The failure of seed 469573 is the serializability checker's: the VM cuts an exception's message at 4,096 bytes, and the checker parses
 that message.
 
 What the 100,000 seeds reached:
