@@ -133,6 +133,7 @@ def test_pass_over_partitions_can_be_previewed_traced_and_retried(client: Client
     client.import_records([{"partition": "-pass/0", "key": "count", "value": 1}])
     (retried,) = client.run(program, partitions, retry_failed=job.id)
     assert (retried.id, client.get("-pass/0", "share")) == ("-pass/0", 8)
+    assert client.launch(program, partitions, retry_failed=job.id).id == f"{job.id}-retry"
 
 
 def test_in_memory_store_agrees_with_the_cluster(client: Client, tmp_path: Path) -> None:

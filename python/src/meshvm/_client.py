@@ -166,9 +166,12 @@ class Client:
     ) -> "Job":
         """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
 
-        A call with the same `job_id` launches only what is missing. Without `job_id` each call starts a new job.
+        A call with the same `job_id` launches only what is missing. Without `job_id` each call starts a new job,
+        except that a retry is named as by `meshvm run`, so that repeating it launches nothing twice.
         """
-        job = Job(self, f"job-{uuid.uuid4().hex}" if job_id is None else job_id)
+        if job_id is None:
+            job_id = f"job-{uuid.uuid4().hex}" if retry_failed is None else f"{retry_failed}-retry"
+        job = Job(self, job_id)
         options = format_options(
             job_id=job.id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
         )
