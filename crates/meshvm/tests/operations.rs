@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::process::Child;
 
 use meshvm_harness::workload::{Dataset, DatasetOptions, generate_dataset, get_workload_directory, verify_run};
-use meshvm_harness::{ClusterHealth, ClusterOptions, wait_until};
+use meshvm_harness::{ClusterHealth, ClusterOptions, NodeHealth, wait_until};
 use meshvm_protocol::NodeId;
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -24,14 +24,10 @@ struct Load<'a> {
 
 impl<'a> Load<'a> {
     fn start(test: &'a TestCluster) -> Self {
-        let options = DatasetOptions {
-            manifest_count: 1000,
-            invoice_bytes: 4096..=4096,
-            stop_counts: 5..=10,
-            ..DatasetOptions::new(5, PROGRAM_COUNT)
-        };
-        let dataset = generate_dataset(&options, test.sandbox.scope.directory()).unwrap();
-        test.run_client(&["import", "records.jsonl"]).assert_success();
+        Self::start_job(test, import_dataset(test))
+    }
+
+    fn start_job(test: &'a TestCluster, dataset: Dataset) -> Self {
         let load = Self { test, dataset, client: spawn_job(test, &[LAUNCH_RATE]) };
         load.wait_for_more_results();
         load
@@ -57,6 +53,28 @@ impl<'a> Load<'a> {
     }
 }
 
+fn import_dataset(test: &TestCluster) -> Dataset {
+    let options = DatasetOptions {
+        manifest_count: 1000,
+        invoice_bytes: 4096..=4096,
+        stop_counts: 5..=10,
+        ..DatasetOptions::new(5, PROGRAM_COUNT)
+    };
+    let dataset = generate_dataset(&options, test.sandbox.scope.directory()).unwrap();
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    dataset
+}
+
+/// Repeats the import until no node has the first entry of any shard, so that a new replica needs a snapshot.
+fn import_until_logs_are_truncated(test: &TestCluster) {
+    // A checkpoint retains `--checkpoint-log-size` of log, and so the first one may delete nothing.
+    let has_truncated_log = |node: &NodeHealth| node.counters.get("checkpoints_written") >= Some(&3);
+    wait_for_health(test, "every log is truncated", |health| {
+        test.run_client(&["import", "records.jsonl"]).assert_success();
+        health.nodes.iter().all(has_truncated_log)
+    });
+}
+
 fn spawn_job(test: &TestCluster, arguments: &[&str]) -> Child {
     let program_path = get_workload_directory().join("reconcile.py");
     let program = program_path.to_str().unwrap();
@@ -78,9 +96,13 @@ fn start_joining_node(test: &TestCluster, seeds: &str, directory: &str, address:
     node
 }
 
-fn wait_for_health(test: &TestCluster, description: &str, condition: impl Fn(&ClusterHealth) -> bool) {
-    let result = wait_until(description, TIMEOUT, || Ok(condition(&test.cluster.get_health())));
-    result.unwrap_or_else(|error| panic!("{error}: {}", test.cluster.get_health()));
+/// Returns the first health that satisfies `condition`.
+fn wait_for_health(test: &TestCluster, description: &str, condition: impl Fn(&ClusterHealth) -> bool) -> ClusterHealth {
+    let mut health = None;
+    let result = wait_until(description, TIMEOUT, || Ok(condition(health.insert(test.cluster.get_health()))));
+    let health = health.unwrap();
+    result.unwrap_or_else(|error| panic!("{error}: {health}"));
+    health
 }
 
 fn list_replica_counts(health: &ClusterHealth) -> Vec<usize> {
@@ -130,12 +152,19 @@ fn every_node_is_replaced_under_load() {
 fn replicas_of_a_dead_node_are_rebuilt_and_survive_a_second_failure() {
     let node_arguments = vec!["--rebuild-timeout=3".to_owned(), "--checkpoint-log-size=1MiB".to_owned()];
     let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(4), ..ClusterOptions::new(4) });
-    let load = Load::start(test);
+    let dataset = import_dataset(test);
+    import_until_logs_are_truncated(test);
+    let load = Load::start_job(test, dataset);
+    let old_health = wait_for_health(test, "the cluster is healthy", |health| health.is_healthy);
+    assert!(old_health.nodes[0].replica_count > 0);
     test.cluster.get_node(NodeId(1)).kill().unwrap();
-    wait_for_health(test, "the replicas are rebuilt", |health| {
+    let new_health = wait_for_health(test, "the replicas are rebuilt", |health| {
         list_replica_counts(health) == [0, 5, 5, 5] && health.shards.iter().all(|shard| shard.is_healthy())
     });
-    assert!(test.cluster.get_health().nodes.iter().any(|node| node.counters.get("snapshots_installed") > Some(&0)));
+    for (old, new) in old_health.nodes.iter().zip(&new_health.nodes).skip(1) {
+        let snapshot_count = new.counters["snapshots_installed"] - old.counters["snapshots_installed"];
+        assert!(snapshot_count as usize >= new.replica_count - old.replica_count, "{old:?} became {new:?}");
+    }
     test.run_client(&["node", "remove", "1"]).assert_success();
     // With its old disk, the removed node must neither serve nor disturb.
     test.cluster.start_node(NodeId(1)).unwrap();
