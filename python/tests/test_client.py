@@ -11,6 +11,8 @@ import pytest
 from meshvm import Client, MeshvmError, Partitions, Record
 from meshvm.testing import Store
 
+ENDLESS_HOP_COUNT = 4 * 10**9
+
 COUNTER_SOURCE = """
 from meshvm import add, hop
 
@@ -19,6 +21,18 @@ def main(request):
         hop(request["partition"])
         add("counter", "count", 1)
     return 12 // request["hop_count"]
+"""
+
+# A program with more than one hop finishes only after the record "open" exists.
+GATED_COUNTER_SOURCE = """
+from meshvm import add, get, hop
+
+def main(request):
+    for _ in range(request["hop_count"]):
+        hop(request["partition"])
+        add("counter", "count", 1)
+    while request["hop_count"] > 1 and get("open") is None:
+        hop(request["partition"])
 """
 
 DATA_ACCESS_SOURCE = """
@@ -96,17 +110,18 @@ def test_run_reports_each_status(client: Client, tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("job_id", ["resumed", None])
 def test_interrupted_run_resumes_without_repeating_writes(client: Client, tmp_path: Path, job_id: str | None) -> None:
-    program, partition = write_program(tmp_path, COUNTER_SOURCE), f"resume/{job_id}"
+    program, partition = write_program(tmp_path, GATED_COUNTER_SOURCE), f"resume/{job_id}"
     hop_counts = [1] + [1000] * 3
-    next(client.run(program, build_inputs(partition, hop_counts), job_id=job_id))
-    results = client.run(program, build_inputs(partition, hop_counts), job_id=job_id)
+    next(client.run(program, build_inputs(partition, hop_counts), job_id=job_id, max_hops=ENDLESS_HOP_COUNT))
+    client.import_records([{"partition": partition, "key": "open", "value": True}])
+    results = client.run(program, build_inputs(partition, hop_counts), job_id=job_id, max_hops=ENDLESS_HOP_COUNT)
     assert sorted(result.id for result in results) == ["0", "1", "2", "3"]
     assert client.get(partition, "counter") == {"count": sum(hop_counts)}
 
 
 def test_job_can_be_cancelled_and_deleted(client: Client, tmp_path: Path) -> None:
     program = write_program(tmp_path, COUNTER_SOURCE)
-    job = client.launch(program, build_inputs("cancel", [10**6]), max_hops=10**6)
+    job = client.launch(program, build_inputs("cancel", [ENDLESS_HOP_COUNT]), max_hops=ENDLESS_HOP_COUNT)
     assert job.id in [listed_job["id"] for listed_job in client.list_jobs()]
     job.cancel()
     (result,) = client.get_job(job.id).stream_results()
@@ -115,7 +130,7 @@ def test_job_can_be_cancelled_and_deleted(client: Client, tmp_path: Path) -> Non
     assert job.get_status()["id"] == job.id
     job.delete()
     with pytest.raises(MeshvmError, match="deleted"):
-        client.launch(program, build_inputs("cancel", [10**6]), job_id=job.id, max_hops=10**6)
+        client.launch(program, build_inputs("cancel", [ENDLESS_HOP_COUNT]), job_id=job.id, max_hops=ENDLESS_HOP_COUNT)
 
 
 def test_pass_over_partitions_can_be_previewed_traced_and_retried(client: Client, tmp_path: Path) -> None:

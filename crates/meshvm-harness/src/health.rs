@@ -90,6 +90,11 @@ impl ClusterHealth {
             shards,
         }
     }
+
+    /// Whether every shard is led by its preferred replica, so that no transfer of leadership is pending.
+    pub fn has_preferred_leaders(&self) -> bool {
+        self.shards.iter().all(|shard| shard.leader == Some(shard.replicas[0]))
+    }
 }
 
 impl ShardHealth {

@@ -10,7 +10,9 @@ mod polling;
 mod scope;
 pub mod workload;
 
-pub use cluster::{ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, choose_node_count};
+pub use cluster::{
+    ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, choose_node_count, find_private_addresses,
+};
 pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
 pub use machine::Machine;

@@ -1,12 +1,12 @@
 //! Three real nodes in one process, with their own sockets and data directories.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::routing::any;
+use meshvm_harness::find_private_addresses;
 use meshvm_node::{NodeError, NodeHandle, NodeOptions};
 use meshvm_protocol::{
     ClusterId, ClusterMap, Member, NodeId, NodeStatus, Record, RecordQuery, ReplicaRole, Request, Response, ShardId,
@@ -47,10 +47,9 @@ struct Cluster {
 impl Cluster {
     fn start(is_secured: bool) -> Self {
         let directory = TempDir::new().unwrap();
-        let listeners = NODES.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let addresses = find_private_addresses(NODES.len()).unwrap().into_iter();
         let members = addresses.map(|address| Member { failure_domain: address.clone(), address });
-        let map = ClusterMap::new(ClusterId(rand::random()), members.to_vec(), Some(1)).unwrap();
+        let map = ClusterMap::new(ClusterId(rand::random()), members.collect(), Some(1)).unwrap();
         let credentials = is_secured.then(|| {
             create_credentials(directory.path(), &[]).unwrap();
             Credentials::load_for_node(directory.path()).unwrap()
@@ -190,8 +189,10 @@ async fn a_leader_that_is_cut_off_is_replaced() {
     let mut cluster = Cluster::start(false);
     cluster.wait_until_caught_up().await;
     let leader = cluster.import_record().await;
+    // Messages to peers that did not listen yet are dropped too.
+    let old_drop_count = cluster.wait_for_status(leader, |_| true).await.counters["messages_dropped"];
     fs::write(cluster.build_path(leader, "blocked"), "1 2 3").unwrap();
-    cluster.wait_for_status(leader, |status| status.counters["messages_dropped"] > 10).await;
+    cluster.wait_for_status(leader, |status| status.counters["messages_dropped"] > old_drop_count + 10).await;
     assert_ne!(cluster.import_record().await, leader);
     fs::remove_file(cluster.build_path(leader, "blocked")).unwrap();
     cluster.wait_until_caught_up().await;

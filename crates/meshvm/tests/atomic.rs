@@ -128,9 +128,9 @@ fn adds_share_a_lock_unless_they_could_overflow() {
         &cluster,
         "run adder.py --input true --job-id holder --detach --max-hops 4000000000 --gas 1000000000000",
     );
-    let count_locks =
-        || cluster.cluster.get_health().nodes.iter().map(|node| node.gauges["stored_footprints"]).sum::<u64>();
-    wait_until("the holder has its lock", TIMEOUT, || Ok(count_locks() > 0)).unwrap();
+    cluster.wait_for_health("the holder has its lock", |health| {
+        health.nodes.iter().any(|node| node.gauges.get("stored_footprints") > Some(&0))
+    });
     write_inputs(&cluster, "adds.jsonl", (0..10).map(|_| json!(false)));
     run_command(&cluster, "run adder.py --inputs adds.jsonl").assert_success();
 

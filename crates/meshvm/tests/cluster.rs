@@ -3,12 +3,19 @@
 mod support;
 
 use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use meshvm_harness::{ClusterOptions, LocalCluster, wait_until};
 use meshvm_protocol::NodeId;
 use serde_json::Value;
 
 use self::support::{Sandbox, TIMEOUT, build_command, get_executable, wait_for_exit};
+
+/// Clusters that are not temporary share 127.0.0.1, where a new one may choose the ports of a node that is down.
+fn lock_localhost_ports() -> MutexGuard<'static, ()> {
+    static LOCK: Mutex<()> = Mutex::new(());
+    LOCK.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Kills the nodes that `cluster up` has detached, also if the test fails.
 struct DetachedCluster(LocalCluster);
@@ -42,8 +49,9 @@ fn assert_exported_value(sandbox: &Sandbox, options: &str, expected: u64) {
 
 #[test]
 fn data_survives_down_and_up() {
+    let _ports = lock_localhost_ports();
     let sandbox = Sandbox::new();
-    let (_cluster, status) = bring_up(&sandbox, "--nodes 3");
+    let (DetachedCluster(cluster), status) = &bring_up(&sandbox, "--nodes 3");
     for (id, node) in (1..).zip(status["nodes"].as_array().unwrap()) {
         assert!(node["id"] == id && node["pid"].is_u64(), "{node}");
         assert!(node["address"].as_str().unwrap().starts_with("127.0.0.1:"));
@@ -52,7 +60,9 @@ fn data_survives_down_and_up() {
     let address = format!("--address {}", status["address"].as_str().unwrap());
     import_value(&sandbox, &address, 1);
     let run_json = |arguments: &str| sandbox.run_meshvm(&format!("{arguments} --json")).assert_success().parse_json();
-    assert_eq!(list_pids(&run_json("cluster up --data-dir cluster")), list_pids(&status));
+    assert_eq!(list_pids(&run_json("cluster up --data-dir cluster")), list_pids(status));
+    // During a transfer of leadership, a shard has no leader for a moment.
+    wait_until("the leaders are final", TIMEOUT, || Ok(cluster.get_health().has_preferred_leaders())).unwrap();
     assert_eq!(run_json(&format!("cluster status {address}"))["is_available"], true);
     sandbox.run_meshvm("cluster up --data-dir cluster --nodes 4").assert_error("has 3 nodes");
 
@@ -66,6 +76,7 @@ fn data_survives_down_and_up() {
 
 #[test]
 fn up_restarts_nodes_with_an_old_or_empty_directory() {
+    let _ports = lock_localhost_ports();
     let sandbox = Sandbox::new();
     let (DetachedCluster(cluster), status) = &bring_up(&sandbox, "--nodes 3");
     let address = format!("--address {}", status["address"].as_str().unwrap());
@@ -90,6 +101,7 @@ fn up_restarts_nodes_with_an_old_or_empty_directory() {
 
 #[test]
 fn status_says_why_a_shard_is_stalled() {
+    let _ports = lock_localhost_ports();
     let sandbox = Sandbox::new();
     let (DetachedCluster(cluster), status) = &bring_up(&sandbox, "--nodes 3");
     cluster.kill().unwrap();
@@ -103,6 +115,7 @@ fn status_says_why_a_shard_is_stalled() {
 
 #[test]
 fn a_pid_that_is_not_a_node_is_never_signalled() {
+    let _ports = lock_localhost_ports();
     let sandbox = Sandbox::new();
     LocalCluster::create(get_executable(), &sandbox.get_path("cluster"), ClusterOptions::new(3)).unwrap();
     let mut bystander = sandbox.spawn_command(Command::new("sleep").arg("600"));
@@ -114,6 +127,7 @@ fn a_pid_that_is_not_a_node_is_never_signalled() {
 
 #[test]
 fn nodes_of_a_host_restart_with_only_their_directories_and_require_credentials() {
+    let _ports = lock_localhost_ports();
     let sandbox = Sandbox::new();
     // Only to find free ports.
     let ports = LocalCluster::create(get_executable(), &sandbox.get_path("ports"), ClusterOptions::new(3)).unwrap();

@@ -69,7 +69,7 @@ fn import_dataset(test: &TestCluster) -> Dataset {
 fn import_until_logs_are_truncated(test: &TestCluster) {
     // A checkpoint retains `--checkpoint-log-size` of log, and so the first one may delete nothing.
     let has_truncated_log = |node: &NodeHealth| node.counters.get("checkpoints_written") >= Some(&3);
-    wait_for_health(test, "every log is truncated", |health| {
+    test.wait_for_health("every log is truncated", |health| {
         test.run_client(&["import", "records.jsonl"]).assert_success();
         health.nodes.iter().all(has_truncated_log)
     });
@@ -96,15 +96,6 @@ fn start_joining_node(test: &TestCluster, seeds: &str, directory: &str, address:
     node
 }
 
-/// Returns the first health that satisfies `condition`.
-fn wait_for_health(test: &TestCluster, description: &str, condition: impl Fn(&ClusterHealth) -> bool) -> ClusterHealth {
-    let mut health = None;
-    let result = wait_until(description, TIMEOUT, || Ok(condition(health.insert(test.cluster.get_health()))));
-    let health = health.unwrap();
-    result.unwrap_or_else(|error| panic!("{error}: {health}"));
-    health
-}
-
 fn list_replica_counts(health: &ClusterHealth) -> Vec<usize> {
     health.nodes.iter().map(|node| node.replica_count).collect()
 }
@@ -126,10 +117,10 @@ fn every_node_is_replaced_under_load() {
             &addresses[index],
         ));
     }
-    wait_for_health(test, "the replicas are balanced", |health| list_replica_counts(health) == [2; 6]);
+    test.wait_for_health("the replicas are balanced", |health| list_replica_counts(health) == [2; 6]);
     assert_eq!(test.run_client(&["node", "drain", "1"]).assert_success().stdout, "node 1 is drained\n");
     test.run_client(&["node", "resume", "1"]).assert_success();
-    wait_for_health(test, "node 1 has replicas again", |health| list_replica_counts(health) == [2; 6]);
+    test.wait_for_health("node 1 has replicas again", |health| list_replica_counts(health) == [2; 6]);
 
     let address = addresses.join(",");
     for node in test.cluster.nodes() {
@@ -155,10 +146,10 @@ fn replicas_of_a_dead_node_are_rebuilt_and_survive_a_second_failure() {
     let dataset = import_dataset(test);
     import_until_logs_are_truncated(test);
     let load = Load::start_job(test, dataset);
-    let old_health = wait_for_health(test, "the cluster is healthy", |health| health.is_healthy);
+    let old_health = test.wait_for_health("the cluster is healthy", |health| health.is_healthy);
     assert!(old_health.nodes[0].replica_count > 0);
     test.cluster.get_node(NodeId(1)).kill().unwrap();
-    let new_health = wait_for_health(test, "the replicas are rebuilt", |health| {
+    let new_health = test.wait_for_health("the replicas are rebuilt", |health| {
         list_replica_counts(health) == [0, 5, 5, 5] && health.shards.iter().all(|shard| shard.is_healthy())
     });
     for (old, new) in old_health.nodes.iter().zip(&new_health.nodes).skip(1) {
@@ -198,14 +189,12 @@ fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
         .sandbox
         .write_file("endless.py", "from meshvm import hop\ndef main(input):\n    while True:\n        hop(\"p\")\n");
     source.sandbox.write_file("one.jsonl", r#"{"id": "1", "input": 0}"#);
-    let arguments = ["run", "endless.py", "--job-id=endless", "--inputs=one.jsonl", "--max-hops=1000000"];
-    let job = source.spawn_client(&arguments);
-    let count_launches =
-        || source.cluster.get_health().nodes.iter().map(|node| node.counters["programs_launched"]).sum::<u64>();
-    wait_until("the program runs", TIMEOUT, || Ok(count_launches() > PROGRAM_COUNT as u64)).unwrap();
+    let arguments =
+        ["run", "endless.py", "--job-id=endless", "--inputs=one.jsonl", "--max-hops=4000000000", "--detach"];
+    source.run_client(&arguments).assert_success();
     source.run_client(&["backup", "backup", "--timeout=1"]).assert_error("no backup was made");
     source.run_client(&["job", "cancel", "endless"]).assert_success();
-    wait_for_exit(job);
+    assert_eq!(source.run_client(&["job", "results", "endless"]).parse_json()["status"], "cancelled");
     source.run_client(&["backup", "backup"]).assert_success();
     source.run_client(&["backup", "backup"]).assert_error("exists");
 
@@ -249,7 +238,7 @@ fn assert_stall_after_loss(lose_data: impl FnOnce(&TestCluster)) {
     test.cluster.kill().unwrap();
     lose_data(test);
     test.cluster.nodes().iter().for_each(|node| assert!(test.cluster.start_node(node.id).unwrap()));
-    wait_for_health(test, "every replica reports the loss", |health| {
+    test.wait_for_health("every replica reports the loss", |health| {
         let count_reports =
             |problems: &[String]| problems.iter().filter(|text| text.contains("lost their disks")).count();
         health.shards.iter().all(|shard| shard.leader.is_none() && count_reports(&shard.problems) == 3)

@@ -77,6 +77,7 @@ fn running_programs_say_what_they_wait_for() {
     let mut partitions = vec!["long"; 999];
     partitions.push("endless");
     launch_program(&cluster, "plain.py", "long", &partitions, &[]);
+    wait_for_trace(&cluster, "long", "/position/partition", "endless");
     let trace = wait_for_trace(&cluster, "long", "/position/waits_for", "execution");
     let indexes = list_field(&trace, "index");
     assert!(indexes.len() < 500 && indexes[..3] == [0, 1, 2] && indexes.ends_with(&[json!(998), json!(999)]));
@@ -100,6 +101,7 @@ fn running_programs_say_what_they_wait_for() {
 fn transfer_that_a_new_leader_hands_on_is_shown_as_revived() {
     let cluster = start_cluster();
     launch_program(&cluster, "plain.py", "job", &["a", "endless"], &[]);
+    wait_for_trace(&cluster, "job", "/position/partition", "endless");
     let trace = wait_for_trace(&cluster, "job", "/position/waits_for", "execution");
     assert_eq!(trace["stops"][1]["revived_in_epoch"], Value::Null);
 

@@ -83,6 +83,7 @@ fn run_script<T: DeserializeOwned>(script: &str, arguments: &[&str], input: Stdi
         .args(["-B", "-W", "ignore"])
         .arg(get_test_path("differential").join(script))
         .args(arguments)
+        .env("PYTHONHASHSEED", "0")
         .stdin(input)
         .output()
         .unwrap_or_else(|error| panic!("cannot run {python}: {error}"));

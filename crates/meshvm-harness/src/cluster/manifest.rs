@@ -95,6 +95,11 @@ pub(super) fn choose_private_host() -> Ipv4Addr {
     if TcpListener::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST }
 }
 
+/// Returns `address_count` free addresses on a random loopback host, for nodes that a test starts itself.
+pub fn find_private_addresses(address_count: usize) -> Result<Vec<String>> {
+    find_free_addresses(choose_private_host(), address_count)
+}
+
 /// Takes consecutive ports where possible, which makes an overlap with a stopped cluster least likely.
 fn find_free_addresses(host: Ipv4Addr, address_count: usize) -> Result<Vec<String>> {
     let mut ports: Vec<_> = PORT_RANGE.collect();

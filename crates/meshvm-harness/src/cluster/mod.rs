@@ -17,7 +17,7 @@ use meshvm_transport::Credentials;
 use rustix::process::Signal;
 
 use self::manifest::{ClusterManifest, MEMBERS_FILE, choose_private_host};
-pub use self::manifest::{ClusterOptions, choose_node_count};
+pub use self::manifest::{ClusterOptions, choose_node_count, find_private_addresses};
 pub use self::node::LocalNode;
 use crate::{ClusterHealth, Monitor, TemporaryScope, wait_until};
 

@@ -81,8 +81,7 @@ impl Session {
 
     /// Nodes that start late take over their shards a moment after the cluster is healthy.
     fn wait_for_preferred_leaders(&self) {
-        let is_balanced =
-            || Ok(self.cluster.get_health().shards.iter().all(|shard| shard.leader == Some(shard.replicas[0])));
+        let is_balanced = || Ok(self.cluster.get_health().has_preferred_leaders());
         if let Err(error) = wait_until("every shard has its preferred leader", BALANCE_TIMEOUT, is_balanced) {
             eprintln!("warning: {error}");
         }

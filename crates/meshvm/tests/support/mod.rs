@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
-use meshvm_harness::{ClusterOptions, LocalCluster, TemporaryScope};
+use meshvm_harness::{ClusterHealth, ClusterOptions, LocalCluster, TemporaryScope, wait_until};
 use serde_json::Value;
 
 /// Long enough for a loaded machine with two cores. No test measures speed with it.
@@ -96,7 +96,7 @@ pub(crate) fn wait_for_exit(child: Child) -> Finished {
     child.wait_with_output().unwrap().into()
 }
 
-/// A healthy cluster, whose logs are printed if the test fails.
+/// A healthy cluster with its preferred leaders, whose logs are printed if the test fails.
 pub(crate) struct TestCluster {
     pub(crate) cluster: LocalCluster,
     pub(crate) sandbox: Sandbox,
@@ -105,7 +105,25 @@ pub(crate) struct TestCluster {
 impl TestCluster {
     pub(crate) fn start(options: ClusterOptions) -> Self {
         let sandbox = Sandbox::new();
-        Self { cluster: LocalCluster::start_temporary(get_executable(), &sandbox.scope, options).unwrap(), sandbox }
+        let cluster = LocalCluster::start_temporary(get_executable(), &sandbox.scope, options).unwrap();
+        let test = Self { cluster, sandbox };
+        // A node that starts late takes over its shards seconds later, which would be a fault that no test planned.
+        test.wait_for_health("every shard has its preferred leader", ClusterHealth::has_preferred_leaders);
+        test
+    }
+
+    /// Returns the first health that satisfies `condition`.
+    #[track_caller]
+    pub(crate) fn wait_for_health(
+        &self,
+        description: &str,
+        condition: impl Fn(&ClusterHealth) -> bool,
+    ) -> ClusterHealth {
+        let mut health = None;
+        let result = wait_until(description, TIMEOUT, || Ok(condition(health.insert(self.cluster.get_health()))));
+        let health = health.unwrap();
+        assert!(result.is_ok(), "{result:?}: {health}");
+        health
     }
 
     /// Starts a client command in the sandbox.
