@@ -51,7 +51,5 @@ Reading the code found one more: a delayed map could make a node delete a replic
 
 ## Known limits
 
-- If every founding replica of a shard is wiped at once and started with the founding member list, nothing on those
-  nodes says that the shard has moved. They form an empty shard unless a later map reaches them first.
 - A restart next to a dead, not yet replaced member stalls that replica, as it does without moves.
 - A map is sent and logged whole, so a change costs bytes in proportion to the square of the cluster's size.

@@ -37,3 +37,19 @@ A random id per data directory detects an empty disk, but not an old copy. So ev
 replica asks both peers. The cost: a replica that restarts while one peer is down waits for that peer. That is a second failure, in
 which a stall is allowed and a duplicate is not. The floor that it learns is logged and passed on in its own answers, so a second
 disk loss before it has caught up stalls the shard instead of losing a commit.
+
+## A new shard or a lost one
+
+Three empty disks look the same in both cases. A lost shard that starts empty accepts a retried launch a second time.
+
+| Option | Outcome |
+|---|---|
+| Start whenever all three disks are empty | The first version. 4 of 1,000 seeds with several wiped disks ran launches twice. |
+| Start only if the node's other shards show no loss | Missed a loss on all nodes, which is any triple loss in a cluster of three. |
+| An `--existing-cluster` option, and a marker file for `cluster up` | Safe only if the operator edits the command line after the first start. |
+| An `--init` option of `node start` | Not built. It would stay in the service file. |
+| **`meshvm cluster init`** | Chosen. It asks every member, then tells each process by its boot id, so a delayed request is harmless. |
+
+The command is refused if any node has data, or if all nodes are initialized. Refusing as soon as one node is initialized would
+make an interrupted command unrepeatable, and with 4,000 nodes an interruption is likely. Nothing can run twice in a cluster that
+has accepted no job.

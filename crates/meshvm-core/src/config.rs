@@ -10,8 +10,6 @@ pub struct Identity {
     pub boot_id: u64,
     /// Any committed version. The node uses the one on its disk if that is later.
     pub map: ClusterMap,
-    /// The node has set damaged data aside, or was told that the cluster exists, so a blank disk means lost data.
-    pub has_discarded_data: bool,
 }
 
 /// No setting affects safety.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    ClusterMap, Initialization, NodeId, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest,
+};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
@@ -155,6 +157,18 @@ impl Node {
         }
     }
 
+    fn get_initialization(&self) -> Initialization {
+        let context = &self.context;
+        let has_data =
+            |replica: &Replica| replica.shard.ledger.has_data() || replica.group.entries().has_unapplied_data();
+        Initialization {
+            cluster_id: context.map.cluster_id,
+            boot_id: context.boot_id,
+            is_complete: self.replicas.values().all(|replica| replica.group.has_durable_vote(context)),
+            has_data: context.map.version > 0 || self.replicas.values().any(has_data),
+        }
+    }
+
     fn advance_clock(&mut self, now: Timestamp) {
         if now > self.context.now {
             let pause = self.context.liveness.record_step(now, self.deadline);
@@ -169,6 +183,14 @@ impl Node {
         let response = match request {
             Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
+            Request::GetInitialization => Response::Initialization(self.get_initialization()),
+            Request::Initialize { boot_id } => {
+                // A delayed request must not reach a later process, whose disk may have been emptied.
+                if boot_id == self.context.boot_id {
+                    self.replicas.values_mut().for_each(|replica| replica.group.permit_initialization());
+                }
+                Response::Initialization(self.get_initialization())
+            }
             Request::Checkpoint => {
                 self.checkpointer.request(id);
                 return Ok(());
@@ -212,8 +234,6 @@ impl Node {
                 if context.liveness.record_message(sender, boot_id, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
                 }
-                let has_rejoin_answer =
-                    messages.iter().any(|(_, message)| matches!(message, GroupMessage::RejoinAnswer(_)));
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, message, context);
@@ -224,9 +244,6 @@ impl Node {
                             RejoinAnswer::describe_absence(nonce, context.map.get_replica_set(shard).configuration);
                         context.send_to_group(sender, shard, GroupMessage::RejoinAnswer(Box::new(answer)));
                     }
-                }
-                if has_rejoin_answer && replicas.values().all(|replica| replica.group.has_ruled_out_loss(context)) {
-                    replicas.values_mut().for_each(|replica| replica.group.confirm_new_shard(context));
                 }
             }
             Body::Custody(shard, message) => {

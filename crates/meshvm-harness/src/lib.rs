@@ -4,6 +4,7 @@
 mod cluster;
 mod files;
 mod health;
+mod initializer;
 mod machine;
 mod monitor;
 mod polling;
@@ -15,6 +16,7 @@ pub use cluster::{
 };
 pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
+pub use initializer::{Initializer, InitializerProgress};
 pub use machine::Machine;
 pub use monitor::{Monitor, QUERY_TIMEOUT};
 pub use polling::wait_until;

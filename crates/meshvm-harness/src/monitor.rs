@@ -52,18 +52,30 @@ impl Monitor {
     }
 
     pub fn get_node_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {
-        self.runtime.block_on(self.query_status(address, timeout))
+        self.runtime.block_on(self.call_node(address, Request::GetNodeStatus, timeout)).and_then(extract_status)
     }
 
     /// Queries all members of `map` concurrently.
     pub fn get_node_statuses(&self, map: &ClusterMap, timeout: Duration) -> BTreeMap<NodeId, Result<NodeStatus>> {
-        // A query's timeout starts when it gets its permit.
-        let permits = Semaphore::new(QUERY_CONCURRENCY);
-        let queries = map.members.values().map(|member| async {
+        let requests = map.members.keys().map(|&node| (node, Request::GetNodeStatus));
+        let responses = self.call_nodes(map, requests, timeout).into_iter();
+        responses.map(|(node, response)| (node, response.and_then(extract_status))).collect()
+    }
+
+    /// Sends each request to its member of `map`, concurrently.
+    pub fn call_nodes(
+        &self,
+        map: &ClusterMap,
+        requests: impl IntoIterator<Item = (NodeId, Request)>,
+        timeout: Duration,
+    ) -> BTreeMap<NodeId, Result<Response>> {
+        // A request's timeout starts when it gets its permit.
+        let permits = &Semaphore::new(QUERY_CONCURRENCY);
+        let calls = requests.into_iter().map(|(node, request)| async move {
             let _permit = permits.acquire().await;
-            self.query_status(&member.address, timeout).await
+            (node, self.call_node(&map.members[&node].address, request, timeout).await)
         });
-        map.members.keys().copied().zip(self.runtime.block_on(join_all(queries))).collect()
+        self.runtime.block_on(join_all(calls)).into_iter().collect()
     }
 
     pub fn get_health(&self) -> Result<ClusterHealth> {
@@ -85,13 +97,6 @@ impl Monitor {
         ClusterHealth::assess(map, statuses)
     }
 
-    async fn query_status(&self, address: &str, timeout: Duration) -> Result<NodeStatus> {
-        match self.call_node(address, Request::GetNodeStatus, timeout).await? {
-            Response::NodeStatus(status) => Ok(status),
-            response => bail!("{address} sent {response:?} instead of its status"),
-        }
-    }
-
     async fn call_node(&self, address: &str, request: Request, timeout: Duration) -> Result<Response> {
         let call = async {
             let open_connection = lock(&self.connections).get(address).filter(|open| !open.is_closed()).cloned();
@@ -104,5 +109,12 @@ impl Monitor {
         };
         let response = tokio::time::timeout(timeout, call).await.ok();
         response.with_context(|| format!("{address} did not answer within {timeout:?}"))?.context(address.to_owned())
+    }
+}
+
+fn extract_status(response: Response) -> Result<NodeStatus> {
+    match response {
+        Response::NodeStatus(status) => Ok(status),
+        response => bail!("the node sent {response:?} instead of its status"),
     }
 }

@@ -41,12 +41,7 @@ impl Driver {
         spawner: Arc<Spawner>,
     ) -> Result<Self, NodeError> {
         let store = Store::open(&directory.store_path())?;
-        let identity = Identity {
-            node: options.node,
-            boot_id: rand::random(),
-            map: options.map.clone(),
-            has_discarded_data: options.is_existing_cluster || directory.has_quarantined_data()?,
-        };
+        let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
         let config = Config { clock_origin: UNIX_EPOCH.elapsed().unwrap_or_default(), ..options.config.clone() };
         let mut recovery = Recovery::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;

@@ -15,8 +15,6 @@ pub struct NodeOptions {
     pub data_directory: PathBuf,
     pub node: NodeId,
     pub map: ClusterMap,
-    /// The cluster is known to have been founded, so a shard whose disks are empty has lost its data and must stall.
-    pub is_existing_cluster: bool,
     /// By default, the node's own address in `map`. Any address but loopback requires `credentials`.
     pub listen_address: Option<String>,
     pub config: Config,
@@ -43,7 +41,6 @@ impl NodeOptions {
             data_directory,
             node,
             map,
-            is_existing_cluster: false,
             listen_address: None,
             config: Config::default(),
             credentials: None,

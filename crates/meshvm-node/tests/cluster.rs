@@ -45,7 +45,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start(is_secured: bool) -> Self {
+    async fn start(is_secured: bool) -> Self {
         let directory = TempDir::new().unwrap();
         let addresses = find_private_addresses(NODES.len()).unwrap().into_iter();
         let members = addresses.map(|address| Member { failure_domain: address.clone(), address });
@@ -56,6 +56,11 @@ impl Cluster {
         });
         let mut cluster = Self { nodes: Default::default(), directory, map, credentials, records: Vec::new() };
         NODES.into_iter().for_each(|node| cluster.start_node(node));
+        for node in NODES {
+            let response = retry(async || cluster.call_node(node, Request::GetInitialization).await).await;
+            let Response::Initialization(state) = response else { panic!("{response:?}") };
+            cluster.call_node(node, Request::Initialize { boot_id: state.boot_id }).await.unwrap();
+        }
         cluster
     }
 
@@ -147,7 +152,7 @@ impl Cluster {
 
 #[tokio::test]
 async fn records_survive_failover_and_a_full_restart_over_tls() {
-    let mut cluster = Cluster::start(true);
+    let mut cluster = Cluster::start(true).await;
     cluster.wait_until_caught_up().await;
     let leader = cluster.import_record().await;
     let status = cluster.wait_for_status(leader, |_| true).await;
@@ -164,7 +169,7 @@ async fn records_survive_failover_and_a_full_restart_over_tls() {
 
 #[tokio::test]
 async fn a_node_with_a_damaged_store_keeps_the_files_and_rebuilds() {
-    let mut cluster = Cluster::start(false);
+    let mut cluster = Cluster::start(false).await;
     for _ in 0..10 {
         cluster.import_record().await;
     }
@@ -186,7 +191,7 @@ async fn a_node_with_a_damaged_store_keeps_the_files_and_rebuilds() {
 
 #[tokio::test]
 async fn a_leader_that_is_cut_off_is_replaced() {
-    let mut cluster = Cluster::start(false);
+    let mut cluster = Cluster::start(false).await;
     cluster.wait_until_caught_up().await;
     let leader = cluster.import_record().await;
     // Messages to peers that did not listen yet are dropped too.
@@ -201,7 +206,7 @@ async fn a_leader_that_is_cut_off_is_replaced() {
 
 #[tokio::test]
 async fn malformed_input_closes_only_its_connection() {
-    let mut cluster = Cluster::start(false);
+    let mut cluster = Cluster::start(false).await;
     cluster.wait_until_caught_up().await;
     let mut random = StdRng::seed_from_u64(1);
     let peer = PeerHello { cluster_id: cluster.map.cluster_id, source: NodeId(2), destination: NodeId(1), lane: 0 };
@@ -221,7 +226,7 @@ async fn malformed_input_closes_only_its_connection() {
 #[tokio::test]
 async fn a_client_that_does_not_read_gets_busy_and_delays_no_other() {
     const CALL_COUNT: CallId = 1000;
-    let mut cluster = Cluster::start(false);
+    let mut cluster = Cluster::start(false).await;
     cluster.wait_until_caught_up().await;
     let leader = cluster.import_record().await;
     let (mut reader, mut writer) = connect(cluster.get_address(leader), Role::Client, None).await.unwrap();
@@ -247,7 +252,7 @@ async fn assert_http_is_served(mut stream: impl AsyncRead + AsyncWrite + Unpin) 
 
 #[tokio::test]
 async fn the_port_serves_http() {
-    let cluster = Cluster::start(false);
+    let cluster = Cluster::start(false).await;
     cluster.wait_for_status(NodeId(1), |_| true).await;
     assert_http_is_served(TcpStream::connect(cluster.get_address(NodeId(1))).await.unwrap()).await;
 }
@@ -257,7 +262,7 @@ async fn a_secured_port_serves_https() {
     use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
     use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-    let cluster = Cluster::start(true);
+    let cluster = Cluster::start(true).await;
     cluster.wait_for_status(NodeId(1), |_| true).await;
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(cluster.directory.path().join("ca.pem")).unwrap()).unwrap();
@@ -270,7 +275,7 @@ async fn a_secured_port_serves_https() {
 
 #[tokio::test]
 async fn unsafe_or_conflicting_starts_are_refused() {
-    let cluster = Cluster::start(false);
+    let cluster = Cluster::start(false).await;
     cluster.wait_for_status(NodeId(1), |_| true).await;
     let options = cluster.build_options(NodeId(1));
     let start = |options| NodeHandle::start(options).stop().unwrap_err();

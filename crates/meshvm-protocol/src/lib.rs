@@ -25,7 +25,7 @@ pub use request::{
     BATCH_BYTES, MembershipChange, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest,
     WIRE_VERSION, WriteMark,
 };
-pub use status::{NodeStatus, ReplicaRole, ReplicaStatus};
+pub use status::{Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{
     StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry, read_trace,
 };

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, Member, NodeId, NodeState,
-    NodeStatus, ProgramResult, ShardId, TraceRequest, TraceResponse,
+    ClusterMap, Initialization, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, Member, NodeId,
+    NodeState, NodeStatus, ProgramResult, ShardId, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -24,6 +24,11 @@ pub enum Request {
     Checkpoint,
     /// Only the shard's leader answers; other nodes return `NotLeader`.
     Shard(ShardId, ShardRequest),
+    /// Any node answers with its `Initialization`.
+    GetInitialization,
+    /// Lets the node start those of its shards that have no entry, if its process is still `boot_id`. Returns
+    /// `Initialization`. Send it only if every member has answered `GetInitialization`, and none has data.
+    Initialize { boot_id: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +129,7 @@ pub enum Response {
     Done,
     Error(RequestError),
     WriteMark(WriteMark),
+    Initialization(Initialization),
 }
 
 /// If every shard is idle and has the same mark at two times, no record of the cluster has changed in between.

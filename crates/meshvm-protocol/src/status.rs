@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, ShardId};
+use crate::{ClusterId, Epoch, NodeId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -41,4 +41,16 @@ pub enum ReplicaRole {
     Candidate,
     /// Started, and not yet known to be caught up.
     Recovering,
+}
+
+/// What `meshvm cluster init` must know of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Initialization {
+    pub cluster_id: ClusterId,
+    /// Random for each start of the process.
+    pub boot_id: u64,
+    /// The disk records, for each replica of the node, that its shard has started.
+    pub is_complete: bool,
+    /// The cluster has accepted a job, a record or a change of membership.
+    pub has_data: bool,
 }

@@ -121,7 +121,7 @@ impl Machine {
 
     pub(crate) fn start_process(&mut self, scheduler: &mut Scheduler, scenario: &Scenario) -> Result<(), FatalError> {
         let boot_id = scheduler.random.random();
-        let identity = Identity { node: self.id, boot_id, map: self.first_map.clone(), has_discarded_data: false };
+        let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
         let mut recovery = Recovery::new(identity, scenario.config.clone(), self.disk.open_store())?;
         if std::mem::take(&mut self.has_corrupt_log) {
             self.disk.corrupt_log(recovery.replay_position(), &mut scheduler.random);
@@ -144,6 +144,11 @@ impl Machine {
             request_count: 0,
         });
         process.wake_by(scheduler, self.id, Duration::ZERO);
+        // The operator repeats `cluster init` until the disk loses data.
+        if !self.has_lost_data {
+            let (call_id, _) = scheduler.open_call(Duration::ZERO);
+            self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id });
+        }
         Ok(())
     }
 

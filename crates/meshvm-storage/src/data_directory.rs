@@ -74,13 +74,6 @@ impl DataDirectory {
         self.path.join(STORE_DIRECTORY)
     }
 
-    /// Whether the directory holds data that `quarantine` has moved aside.
-    pub fn has_quarantined_data(&self) -> io::Result<bool> {
-        let entries = fs::read_dir(&self.path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-        let entries = entries.add_context("list", &self.path)?;
-        Ok(entries.iter().any(|entry| entry.file_name().to_string_lossy().starts_with(QUARANTINE_PREFIX)))
-    }
-
     /// Moves all data to a new subdirectory `damaged-N`, which leaves the node empty. The log and the store must be
     /// closed.
     pub fn quarantine(&self, cause: &str) -> io::Result<()> {

@@ -142,7 +142,7 @@ fn nodes_of_a_host_restart_with_only_their_directories_and_require_credentials()
 
     let host =
         spawn_node(&format!("node start --data-dir host --host 127.0.0.1 --peers {peers} --credentials secrets"));
-    wait_until_available();
+    sandbox.run_meshvm(&format!("cluster init {client_options}")).assert_success();
     import_value(&sandbox, &client_options, 7);
     rustix::process::kill_process(rustix::process::Pid::from_child(&host), rustix::process::Signal::TERM).unwrap();
     wait_for_exit(host);

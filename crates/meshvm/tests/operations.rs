@@ -218,8 +218,6 @@ fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
 #[test]
 fn cluster_whose_nodes_all_discard_damaged_data_stalls() {
     assert_stall_after_loss(|test| {
-        // Without this file, the nodes are not told that the cluster exists.
-        std::fs::remove_file(test.cluster.nodes()[0].data_directory.with_file_name("founded")).unwrap();
         for node in test.cluster.nodes() {
             std::fs::write(node.data_directory.join("node.json"), "damaged").unwrap();
         }
@@ -240,7 +238,7 @@ fn assert_stall_after_loss(lose_data: impl FnOnce(&TestCluster)) {
     test.cluster.nodes().iter().for_each(|node| assert!(test.cluster.start_node(node.id).unwrap()));
     test.wait_for_health("every replica reports the loss", |health| {
         let count_reports =
-            |problems: &[String]| problems.iter().filter(|text| text.contains("lost their disks")).count();
+            |problems: &[String]| problems.iter().filter(|text| text.contains("no replica has any data")).count();
         health.shards.iter().all(|shard| shard.leader.is_none() && count_reports(&shard.problems) == 3)
     });
 }

@@ -111,6 +111,7 @@ impl State {
             _ if self.paused_node == Some(node) => return None,
             Request::GetClusterMap => Response::ClusterMap(map.clone()),
             Request::Checkpoint => Response::Done,
+            Request::GetInitialization | Request::Initialize { .. } => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status(map, node)),
             Request::Shard(shard, _) if self.leader != Some(node) => {
                 Response::Error(RequestError::NotLeader { shard, leader: self.leader })

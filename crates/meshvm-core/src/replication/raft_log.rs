@@ -79,6 +79,11 @@ impl RaftLog {
         (self.applied_index() + 1..).map_while(|index| self.get_id(index)).zip(&self.unapplied_data)
     }
 
+    /// Whether an unapplied entry is more than the empty one of a new leader.
+    pub(crate) fn has_unapplied_data(&self) -> bool {
+        self.unapplied_data.iter().any(|data| !data.is_empty())
+    }
+
     /// Applies the first unapplied entry, which must exist and be committed.
     pub(crate) fn apply_next(&mut self, shard: &mut Shard) -> Result<Vec<Applied>> {
         let data = self.unapplied_data.pop_front().expect("an entry is unapplied");

@@ -7,8 +7,8 @@
 //! peer may be the one that missed a commit.
 //!
 //! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
-//! again, empty and without its deduplication state. The node's other shards tell the two apart: they have replicas
-//! on other nodes, so a loss of several disks leaves one of them with entries and two blank replicas.
+//! again, empty and without its deduplication state. Nothing on the disks tells the two apart, so only
+//! `meshvm cluster init` starts a shard.
 //!
 //! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
 //! one, so the answers name the next configuration, and the replica asks its members as well, until nothing new turns
@@ -34,7 +34,6 @@ pub(crate) struct RejoinAnswer {
     position: EntryId,
     /// The disk holds nothing of this shard.
     is_blank: bool,
-    has_discarded_data: bool,
     committed: Configuration,
     /// The later configurations in the log.
     pending: Vec<Configuration>,
@@ -44,8 +43,17 @@ impl RejoinAnswer {
     /// The answer of a node without a replica, whose map has the configuration `published`.
     pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
         let (epoch, position, pending) = Default::default();
-        Self { nonce, epoch, position, is_blank: true, has_discarded_data: false, committed: published, pending }
+        Self { nonce, epoch, position, is_blank: true, committed: published, pending }
     }
+}
+
+/// Why a complete set of answers did not end the rejoin.
+#[derive(Clone, Copy)]
+enum Obstacle {
+    /// Two disks are blank, and the third has no entry.
+    NoEntries,
+    /// Two disks are blank, so committed entries may be lost.
+    LostQuorum,
 }
 
 #[derive(Default)]
@@ -53,10 +61,9 @@ pub(super) struct Rejoin {
     /// Random for each start of a replica.
     nonce: u64,
     answers: BTreeMap<NodeId, RejoinAnswer>,
-    /// The last complete set of answers showed that committed entries may be lost.
-    has_lost_quorum: bool,
-    /// The answers are complete and show a shard that is new, as far as its own replicas know.
-    appears_new: bool,
+    obstacle: Option<Obstacle>,
+    /// The operator has said that the cluster is new.
+    may_initialize: bool,
 }
 
 impl Rejoin {
@@ -81,9 +88,7 @@ impl Group {
     }
 
     pub(super) fn send_rejoin_queries(&self, context: &mut Context) {
-        let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| !rejoin.appears_new || self.has_moved()) else {
-            return;
-        };
+        let Some(rejoin) = &self.rejoin else { return };
         // A repeated answer may name a configuration without the node that is still missing.
         let is_repeated = self.has_moved() || context.map.get_replica_set(self.shard).is_moving();
         for node in self.list_witnesses(context) {
@@ -97,13 +102,12 @@ impl Group {
         self.iter_possible_configurations().any(|configuration| configuration.version > 0)
     }
 
-    fn describe_disk(&self, nonce: u64, context: &Context) -> RejoinAnswer {
+    fn describe_disk(&self, nonce: u64) -> RejoinAnswer {
         RejoinAnswer {
             nonce,
             epoch: self.epoch(),
             position: self.get_last_entry().max(self.floor.unwrap_or_default()),
             is_blank: self.saved_vote.is_none(),
-            has_discarded_data: context.has_discarded_data,
             committed: self.configurations.committed,
             pending: self.configurations.pending.clone(),
         }
@@ -115,62 +119,48 @@ impl Group {
         }
         self.suspect_node(sender, context);
         self.log_pending_changes(context);
-        self.send_when_durable(
-            None,
-            vec![(sender, GroupMessage::RejoinAnswer(Box::new(self.describe_disk(nonce, context))))],
-        );
+        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(self.describe_disk(nonce))))]);
     }
 
     pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
         let (nonce, committed) = (answer.nonce, answer.committed);
         let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| nonce == rejoin.nonce) else { return };
         rejoin.answers.insert(sender, answer);
-        rejoin.appears_new = false;
         self.learn_configuration(&committed);
         let committed = self.configurations.committed;
         if committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false }) {
             return self.finish_rejoin(context);
         }
         let (own_disk, witnesses, has_moved) =
-            (self.describe_disk(nonce, context), self.list_witnesses(context), self.has_moved());
+            (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
         let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
         if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
             return;
         }
         let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
-        if disks().filter(|disk| disk.is_blank).count() < 2 {
-            self.finish_rejoin(context);
-        } else if has_moved || disks().any(|disk| disk.position.index > 0 || disk.has_discarded_data) {
-            // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
-            // different times, so the next ones may differ.
-            *rejoin = Rejoin { has_lost_quorum: true, ..Rejoin::new(nonce) };
-        } else {
-            (rejoin.has_lost_quorum, rejoin.appears_new) = (false, true);
+        let has_entries = has_moved || disks().any(|disk| disk.position.index > 0);
+        if disks().filter(|disk| disk.is_blank).count() < 2 || (rejoin.may_initialize && !has_entries) {
+            return self.finish_rejoin(context);
         }
+        // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
+        // different times, so the next ones may differ.
+        rejoin.obstacle = Some(if has_entries { Obstacle::LostQuorum } else { Obstacle::NoEntries });
+        rejoin.answers.clear();
     }
 
     pub(crate) fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()
     }
 
-    /// Whether the peers have answered, and their answers show no loss of committed entries. A replica that is not
-    /// a member has nothing to lose.
-    pub(crate) fn has_ruled_out_loss(&self, context: &Context) -> bool {
-        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.appears_new)
-            || !self.configurations.committed.has_member(context.node)
-    }
-
-    /// Starts the shard empty if its replicas have found it to be new.
-    pub(crate) fn confirm_new_shard(&mut self, context: &Context) {
-        if self.rejoin.as_ref().is_some_and(|rejoin| rejoin.appears_new) && !self.has_moved() {
-            self.finish_rejoin(context);
-        }
+    /// Lets the shard start empty if no replica has an entry.
+    pub(crate) fn permit_initialization(&mut self) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = true);
     }
 
     fn finish_rejoin(&mut self, context: &Context) {
         let Some(rejoin) = self.rejoin.take() else { return };
-        let own_disk = self.describe_disk(rejoin.nonce, context);
+        let own_disk = self.describe_disk(rejoin.nonce);
         let disks = || rejoin.answers.values().chain([&own_disk]);
         let (epoch, index) = self.configurations.committed.entry;
         // A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
@@ -192,8 +182,11 @@ impl Group {
     /// Whether this replica has applied everything that it may have acknowledged before its start, and would not
     /// come back blank from a power loss. From then on the shard tolerates the loss of another disk.
     pub(crate) fn has_caught_up(&self, context: &Context) -> bool {
-        let is_member = self.saved_vote.is_some() && self.first_vote_position <= context.synced_position;
-        self.rejoin.is_none() && self.floor.is_none() && is_member
+        self.rejoin.is_none() && self.floor.is_none() && self.has_durable_vote(context)
+    }
+
+    pub(crate) fn has_durable_vote(&self, context: &Context) -> bool {
+        self.saved_vote.is_some() && self.first_vote_position <= context.synced_position
     }
 
     /// Says why this replica is not a working member of a shard with a leader.
@@ -214,13 +207,14 @@ impl Group {
                 }
                 .to_owned(),
             ),
-            Some(Rejoin { has_lost_quorum: true, .. }) => Some(
+            Some(Rejoin { obstacle: Some(Obstacle::LostQuorum), .. }) => Some(
                 "two of the three replicas have lost their disks, and the third may lack committed writes; \
                  put one of the lost data directories back"
                     .to_owned(),
             ),
-            Some(Rejoin { appears_new: true, .. }) => Some(
-                "no replica has any data, and the node's other shards have not confirmed that the cluster is new"
+            Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
+                "no replica has any data; if the cluster is new, run `meshvm cluster init`, and otherwise put the \
+                 lost data directories back"
                     .to_owned(),
             ),
             Some(Rejoin { answers, .. }) => Some(format!(

@@ -137,6 +137,10 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn has_data(&self) -> bool {
+        self.next_serial > 0 || self.write_batch_count > 0 || !self.consumed.is_empty()
+    }
+
     pub(crate) fn count_links(&self) -> u64 {
         self.link_counts.values().sum()
     }

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use meshvm_protocol::{ClusterId, ClusterMap, Member, REPLICA_COUNT};
@@ -46,6 +47,8 @@ pub(super) struct ClusterManifest {
     pub(super) cluster_name: String,
     pub(super) addresses: Vec<String>,
     pub(super) options: ClusterOptions,
+    /// Until the first start has succeeded. After that, empty node directories mean lost data.
+    pub(super) needs_initialization: AtomicBool,
 }
 
 impl ClusterManifest {
@@ -53,7 +56,8 @@ impl ClusterManifest {
         options.credentials = options.credentials.map(fs_err::canonicalize).transpose()?;
         options.log_directory.iter().try_for_each(fs_err::create_dir_all)?;
         let addresses = find_free_addresses(host, options.node_count)?;
-        let manifest = Self { cluster_name: format!("local-{:016x}", rand::random::<u64>()), addresses, options };
+        let cluster_name = format!("local-{:016x}", rand::random::<u64>());
+        let manifest = Self { cluster_name, addresses, options, needs_initialization: true.into() };
         manifest.build_map()?;
         Ok(manifest)
     }

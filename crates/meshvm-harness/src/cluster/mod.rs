@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,14 +20,12 @@ use rustix::process::Signal;
 use self::manifest::{ClusterManifest, MEMBERS_FILE, choose_private_host};
 pub use self::manifest::{ClusterOptions, choose_node_count, find_private_addresses};
 pub use self::node::LocalNode;
-use crate::{ClusterHealth, Monitor, TemporaryScope, wait_until};
+use crate::{ClusterHealth, Initializer, InitializerProgress, Monitor, TemporaryScope, wait_until};
 
 /// How long a start may take, replay of the logs included.
 pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a node may take to exit after SIGTERM before it is killed, which loses nothing.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// Exists once the cluster has been healthy. From then on, empty node directories mean lost data.
-const FOUNDED_FILE: &str = "founded";
 
 pub struct LocalCluster {
     executable: PathBuf,
@@ -136,7 +135,6 @@ impl LocalCluster {
         command.args(["node", "start", "--data-dir"]).arg(&node.data_directory);
         command.args(["--node-id", &id.to_string(), "--cluster-name", &self.manifest.cluster_name]);
         command.arg("--members-file").arg(self.directory.join(MEMBERS_FILE));
-        command.args(self.directory.join(FOUNDED_FILE).exists().then_some("--existing-cluster"));
         command.args(options.shard_count.map(|shard_count| format!("--shards={shard_count}")));
         command.args(options.node_arguments.iter().map(|argument| argument.replace("{id}", &id.to_string())));
         node.spawn_process(command, self.scope.as_ref())
@@ -184,18 +182,32 @@ impl LocalCluster {
     }
 
     fn poll_health(&self, timeout: Duration, mut handle_stopped: impl FnMut(&LocalNode) -> Result<()>) -> Result<()> {
-        let mut last_problem = None;
+        let (mut last_problem, mut initializer) = (None, Initializer::default());
         let result = wait_until("the cluster is healthy", timeout, || {
             last_problem = None;
             self.visit_stopped_nodes(&mut handle_stopped)?;
-            last_problem = Some(self.get_health()).filter(|health| !health.is_healthy);
+            last_problem = self.initialize_once(&mut initializer)?.or_else(|| {
+                Some(self.get_health()).filter(|health| !health.is_healthy).map(|health| health.to_string())
+            });
             Ok(last_problem.is_none())
         });
         match (result, last_problem) {
             (Err(error), Some(problem)) => bail!("{error}\n{problem}"),
             (Err(error), None) => Err(error),
-            (Ok(()), _) => Ok(fs_err::write(self.directory.join(FOUNDED_FILE), "")?),
+            (Ok(()), _) => Ok(()),
         }
+    }
+
+    /// Returns what the initialization of a new cluster waits for.
+    fn initialize_once(&self, initializer: &mut Initializer) -> Result<Option<String>> {
+        if self.manifest.needs_initialization.load(Ordering::Relaxed) {
+            if let InitializerProgress::Waiting(reason) = initializer.advance(&self.monitor, &self.map)? {
+                return Ok(Some(reason));
+            }
+            self.manifest.needs_initialization.store(false, Ordering::Relaxed);
+            self.manifest.store(&self.directory)?;
+        }
+        Ok(None)
     }
 
     fn visit_stopped_nodes(&self, mut visit: impl FnMut(&LocalNode) -> Result<()>) -> Result<()> {

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use meshvm_harness::{
-    ClusterHealth, ClusterOptions, LocalCluster, Machine, Monitor, NodeHealth, STARTUP_TIMEOUT, choose_node_count,
+    ClusterHealth, ClusterOptions, Initializer, InitializerProgress, LocalCluster, Machine, Monitor, NodeHealth,
+    STARTUP_TIMEOUT, choose_node_count,
 };
 use meshvm_protocol::NodeState;
 use serde::Serialize;
@@ -23,6 +24,7 @@ Examples:
   meshvm cluster up --data-dir ./cluster
   meshvm cluster up --data-dir ./small --nodes 3 -- --memory-budget 128MiB
   meshvm cluster status --data-dir ./cluster --json
+  meshvm cluster init --address a:7400
   meshvm cluster status --address a:7400
   meshvm cluster down --data-dir ./cluster";
 
@@ -39,6 +41,12 @@ enum Command {
     /// Starts nodes on free loopback ports, or restarts those of DIR that are not running, and waits until they serve
     #[command(after_help = EXAMPLES)]
     Up(UpArguments),
+    /// Starts the new cluster at --address, once all its nodes run; refused if any of them has been initialized
+    Init {
+        /// How long to wait until all nodes answer and the cluster is healthy
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        timeout: u32,
+    },
     /// Shows the nodes, and why any shard is degraded or stalled; with --address, exits with 1 if one is stalled
     Status {
         /// The directory of a local cluster [default: the cluster at --address]
@@ -86,30 +94,64 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         }
         Command::Status { directory: None } => {
             let addresses = options.require_addresses().context("--data-dir is not given")?;
-            let health = Monitor::new(addresses.to_vec(), options.load_client_options()?.credentials)?.get_health()?;
+            let health = create_monitor(options)?.get_health()?;
             let is_available = health.is_available;
             options.print_report(&StatusReport::new(addresses.join(","), health))?;
             return Ok(exit_code::from_success(is_available));
         }
+        Command::Init { timeout } => {
+            let (monitor, deadline) = (create_monitor(options)?, Instant::now() + Duration::from_secs(timeout.into()));
+            initialize_cluster(&monitor, deadline)?;
+            return wait_until_settled(&monitor, deadline, options);
+        }
         Command::Wait { timeout } => {
-            let monitor =
-                Monitor::new(options.require_addresses()?.to_vec(), options.load_client_options()?.credentials)?;
             let deadline = Instant::now() + Duration::from_secs(timeout.into());
-            loop {
-                let health = monitor.get_health();
-                let is_settled = health.as_ref().is_ok_and(|health| health.is_healthy && health.move_count == 0);
-                if is_settled || Instant::now() >= deadline {
-                    options.print_report(&StatusReport::new(options.address.join(","), health?))?;
-                    return Ok(exit_code::from_success(is_settled));
-                }
-                std::thread::sleep(POLL_INTERVAL);
-            }
+            return wait_until_settled(&create_monitor(options)?, deadline, options);
         }
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn create_monitor(options: &GlobalOptions) -> Result<Monitor> {
+    Monitor::new(options.require_addresses()?.to_vec(), options.load_client_options()?.credentials)
+}
+
+fn initialize_cluster(monitor: &Monitor, deadline: Instant) -> Result<()> {
+    let (mut initializer, mut map, mut last_reason) = (Initializer::default(), None, String::new());
+    loop {
+        let reason = match map.take().map_or_else(|| monitor.get_cluster_map(), Ok) {
+            Err(error) => format!("{error:#}"),
+            Ok(known_map) => match initializer.advance(monitor, map.insert(known_map))? {
+                InitializerProgress::Waiting(reason) => reason,
+                InitializerProgress::Finished => return Ok(()),
+                InitializerProgress::Refused(node) => bail!(
+                    "node {node} shows that the cluster is already initialized, so nothing was changed; \
+                     `meshvm cluster status` shows its health"
+                ),
+            },
+        };
+        ensure!(Instant::now() < deadline, "the cluster is not initialized after --timeout: {reason}");
+        if reason != last_reason {
+            eprintln!("waiting: {reason}");
+            last_reason = reason;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn wait_until_settled(monitor: &Monitor, deadline: Instant, options: &GlobalOptions) -> Result<ExitCode> {
+    loop {
+        let health = monitor.get_health();
+        let is_settled = health.as_ref().is_ok_and(|health| health.is_healthy && health.move_count == 0);
+        if is_settled || Instant::now() >= deadline {
+            options.print_report(&StatusReport::new(options.address.join(","), health?))?;
+            return Ok(exit_code::from_success(is_settled));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 fn open_cluster(directory: &Path) -> Result<LocalCluster> {

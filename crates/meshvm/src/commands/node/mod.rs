@@ -26,7 +26,7 @@ Examples:
   meshvm node start --data-dir /srv/meshvm --join a:7400,b:7400 --advertise d:7400 --credentials ./credentials
 
 Every node that founds a cluster needs the same members in the same order, the same --shards and the same --cluster-name.
-For a cluster on this machine alone, see `meshvm cluster up`.";
+Once all of them run, `meshvm cluster init` starts the cluster. For a cluster on this machine alone, see `meshvm cluster up`.";
 
 /// Runs nodes in the foreground, and drains and removes them
 #[derive(Args)]
@@ -62,9 +62,6 @@ struct StartArguments {
     /// Run a process for every member on HOST, each with the data directory DIR/node-N
     #[arg(long, requires = "members", conflicts_with_all = ["advertise", "listen"])]
     host: Option<String>,
-    /// The cluster has run before, so a shard whose disks are all empty stalls instead of starting anew
-    #[arg(long = "existing-cluster")]
-    is_existing_cluster: bool,
     /// Drops the messages to the node ids in this file, for fault tests
     #[arg(long, hide = true, value_name = "FILE")]
     blocked_peers_file: Option<PathBuf>,
@@ -125,7 +122,6 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     ensure!(!meshvm_storage::is_locked(directory), "{} is in use by a running node", directory.display());
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
-    node_options.is_existing_cluster = arguments.is_existing_cluster || is_joining;
     node_options.blocked_peers_file = arguments.blocked_peers_file;
     let settings = arguments.settings;
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };

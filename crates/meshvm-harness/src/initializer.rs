@@ -1,0 +1,72 @@
+//! The one-time start of a new cluster.
+//!
+//! Empty disks may be those of a cluster that has lost its data, so nodes start no shard until they are told to. They
+//! are told only after every member has shown that it has no data. An interrupted initialization can be repeated.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use meshvm_protocol::{ClusterMap, Initialization, NodeId, Request, Response};
+
+use crate::{Monitor, QUERY_TIMEOUT};
+
+pub enum InitializerProgress {
+    /// Says for which nodes the initialization waits.
+    Waiting(String),
+    Finished,
+    /// Nothing was changed, because this node shows that the cluster was initialized before.
+    Refused(NodeId),
+}
+
+#[derive(Default)]
+pub struct Initializer {
+    /// The last answer of each node. Only the nodes that are not complete are asked again.
+    answers: BTreeMap<NodeId, Initialization>,
+    has_begun: bool,
+}
+
+impl Initializer {
+    /// Sends one round of requests to the members of `map`. Call until the result is not `Waiting`.
+    pub fn advance(&mut self, monitor: &Monitor, map: &ClusterMap) -> Result<InitializerProgress> {
+        let has_all_answers = self.answers.len() == map.members.len();
+        // A node that restarts after clients have written data is not told again, because it may have lost that data.
+        let may_initialize = has_all_answers && self.answers.values().all(|answer| !answer.has_data);
+        let requests = map.members.keys().filter_map(|&node| match self.answers.get(&node) {
+            Some(answer) if answer.is_complete || !has_all_answers => None,
+            Some(answer) if may_initialize => Some((node, Request::Initialize { boot_id: answer.boot_id })),
+            _ => Some((node, Request::GetInitialization)),
+        });
+        let mut errors = Vec::new();
+        for (node, response) in monitor.call_nodes(map, requests.collect::<Vec<_>>(), QUERY_TIMEOUT) {
+            match response {
+                Ok(Response::Initialization(answer)) => drop(self.answers.insert(node, answer)),
+                Ok(response) => bail!("node {node} sent {response:?} instead of its initialization state"),
+                Err(error) => errors.push(format!("node {node}: {error:#}")),
+            }
+        }
+        self.has_begun |= may_initialize;
+        self.check_cluster_ids()?;
+        let complete_count = self.answers.values().filter(|answer| answer.is_complete).count();
+        let is_complete = complete_count == map.members.len();
+        let witness = self.answers.iter().find(|(_, answer)| answer.has_data || is_complete);
+        let pending_count = map.members.len() - complete_count;
+        Ok(match (witness, errors.first()) {
+            (Some((&node, _)), _) if !self.has_begun => InitializerProgress::Refused(node),
+            _ if is_complete => InitializerProgress::Finished,
+            (_, Some(error)) => InitializerProgress::Waiting(format!("{} nodes do not answer; {error}", errors.len())),
+            (_, None) => InitializerProgress::Waiting(format!("{pending_count} nodes wait for answers of their peers")),
+        })
+    }
+
+    fn check_cluster_ids(&self) -> Result<()> {
+        let Some((first_node, first)) = self.answers.first_key_value() else { return Ok(()) };
+        for (node, answer) in &self.answers {
+            ensure!(
+                answer.cluster_id == first.cluster_id,
+                "nodes {first_node} and {node} belong to different clusters; all nodes need the same members in the \
+                 same order, the same --shards and the same --cluster-name"
+            );
+        }
+        Ok(())
+    }
+}
