@@ -175,6 +175,7 @@ impl Replica {
                 Some(_) if outcomes.is_empty() => {}
                 Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
                 None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
+                    tracing::debug!(shard = %self.shard.id, "indexing the deferred writes");
                     self.shard.table.index_records()?;
                     self.leader = Some(Leader::new(&self.shard, self.group.epoch(), context)?);
                 }

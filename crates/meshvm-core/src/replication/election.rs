@@ -140,6 +140,7 @@ impl Group {
             && self.may_campaign(context)
         {
             self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
+            tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
             self.raw.campaign().expect("a voter can campaign");
         }
     }
@@ -162,6 +163,7 @@ impl Group {
                 self.election.failed_campaign_count += 1;
             }
             StateRole::Leader => {
+                tracing::debug!(shard = %self.shard, epoch = %role.0, "elected");
                 self.election.failed_campaign_count = 0;
                 self.election.next_handover = context.now + LEADER_DWELL_TIME;
             }

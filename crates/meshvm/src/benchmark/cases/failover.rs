@@ -60,6 +60,7 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
             }
             let busiest = leaders.into_iter().max_by_key(|(_, (stop_count, _))| *stop_count);
             let (node, (_, epochs)) = busiest.context("no data shard has a leader")?;
+            tracing::debug!(?fault, %node, "injecting a fault");
             let fault_time = Instant::now();
             fault.inject(cluster, node, link_directory)?;
             let failover_time = wait_for_failover(cluster, node, epochs).map(|()| fault_time.elapsed());
@@ -127,6 +128,7 @@ fn wait_for_failover(cluster: &LocalCluster, failed_node: NodeId, mut epochs: BT
                     && *first_stop_counts.entry((replica.shard, status.node)).or_insert(replica.stop_count)
                         < replica.stop_count
                 {
+                    tracing::debug!(shard = %replica.shard, "the shard commits stops again");
                     epochs.remove(&replica.shard);
                 }
             }
