@@ -136,8 +136,17 @@ BUGS = {
     ),
     "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
     "atomic-import-ignores-locks": plant("leader/requests.rs", "self.is_locked(partition, &table_key)", "false"),
-    "atomic-export-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
+    "atomic-scan-command-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
     "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner);", ""),
+    "cut-no-before-images": plant("leader/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"),
+    "cut-transfers-carry-no-clock": plant("leader/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
+    "cut-omits-late-decisions": plant("leader/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
+    "cut-omits-late-adds": plant("leader/cuts.rs", "writes.absorb(patches);", ""),
+    "cut-read-before-decisions-arrive": plant("leader/cuts.rs", "transfer.clock < clock", "false"),
+    "cut-ignores-fetched-stops": plant("leader/fetch.rs", "self.preserve_records(&writes, shard, context)?;", ""),
+    "cut-ignores-real-time": plant("leader/requests.rs", "is_access && self.cuts.is_starting()", "false"),
+    "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
+    "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
 }
 
 

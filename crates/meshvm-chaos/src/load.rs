@@ -41,6 +41,7 @@ pub(crate) fn run_load(
             .collect();
         let (log_rng, is_finished) = (SmallRng::from_rng(&mut rng), &is_finished);
         readers.push(scope.spawn(move || clients.transactions.read_logs(clients, log_rng, is_finished)));
+        readers.push(scope.spawn(move || clients.transactions.run_exports(clients, is_finished)));
         let started_at = Instant::now();
         let jobs = Rounds { clients, options, launch_flags: &launch_flags, injector, rng, report }.run(scope);
         let rounds_ended_at = Instant::now();

@@ -7,11 +7,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshvm_serializability::{History, Input, LOG_PREFIX, LogRead, Program, ProgramEnding, Records, Workload};
+use meshvm_serializability::{Export, History, Input, LOG_PREFIX, LogRead, Program, ProgramEnding, Records, Workload};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
@@ -20,11 +20,15 @@ use crate::history::{Record, ResultLine};
 
 const ATOMIC_FILE: &str = "atomic_transactions.py";
 const PLAIN_FILE: &str = "plain_transactions.py";
+const PARTITION_INFIX: &str = "-atomic/";
 const PARTITION_COUNT: usize = 12;
 const ACCOUNT_COUNT: usize = 6;
 /// The records are contended on purpose, so a larger load would only lengthen the run.
 const ROUND_PROGRAM_COUNT_MAX: usize = 400;
 const CANCEL_DELAY_MAX: Duration = Duration::from_millis(100);
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(15);
+/// The pause after an export, beyond its own duration.
+const EXPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// The jobs of a round: the program file, further options, and the share of the round's programs in eighths.
 const ROUND_JOBS: [(&str, &str, usize); 5] = [
     (ATOMIC_FILE, "--rate=200", 3),
@@ -52,6 +56,19 @@ pub(crate) struct Transactions {
     workload: Workload,
     pub jobs: Vec<TransactionJob>,
     reads: Mutex<Vec<LogRead>>,
+    #[serde(skip)]
+    exports: Mutex<Vec<Export>>,
+}
+
+/// A line of an export. Records of other workloads are dropped at once, because there can be millions.
+#[derive(Deserialize)]
+#[serde(from = "Record")]
+struct ExportLine(Option<Box<Record>>);
+
+impl From<Record> for ExportLine {
+    fn from(record: Record) -> Self {
+        Self(record.partition.contains(PARTITION_INFIX).then(|| Box::new(record)))
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
@@ -115,7 +132,7 @@ impl Transactions {
     pub(crate) fn generate(run_id: &str, seed: u64, main_program_count: usize, round_count: usize) -> Self {
         let (mut rng, mut jobs) = (SmallRng::seed_from_u64(seed), Vec::new());
         let mut workload = Workload {
-            partition_prefix: format!("{run_id}-atomic/"),
+            partition_prefix: format!("{run_id}{PARTITION_INFIX}"),
             partition_count: PARTITION_COUNT,
             account_count: ACCOUNT_COUNT,
             program_count: 0,
@@ -134,7 +151,7 @@ impl Transactions {
                 jobs.push(job);
             }
         }
-        Self { workload, jobs, reads: Mutex::default() }
+        Self { workload, jobs, reads: Mutex::default(), exports: Mutex::default() }
     }
 
     /// Writes the program files, and returns the records to import.
@@ -161,6 +178,27 @@ impl Transactions {
         Ok(())
     }
 
+    /// Exports again and again until `is_finished` is set.
+    pub(crate) fn run_exports(&self, clients: &Clients<'_>, is_finished: &AtomicBool) -> Result<()> {
+        let mut next_time = Duration::ZERO;
+        while !is_finished.load(Ordering::Relaxed) {
+            if clients.started_at.elapsed() < next_time {
+                thread::sleep(READ_INTERVAL);
+                continue;
+            }
+            let Execution { started_at, ended_at, exit_code, lines } =
+                clients.execute::<ExportLine>(&["export"], Some(EXPORT_TIMEOUT))?;
+            if exit_code == Some(0) {
+                let records = lines.into_iter().filter_map(|(_, line)| line.0);
+                let records = records.filter(|record| record.partition.starts_with(&self.workload.partition_prefix));
+                let records = records.map(|record| ((record.partition, record.key), record.value)).collect();
+                lock(&self.exports).push(Export { sent_time: started_at, received_time: ended_at, records });
+            }
+            next_time = ended_at + (ended_at - started_at) + EXPORT_INTERVAL;
+        }
+        Ok(())
+    }
+
     /// Reads the final records, and returns what was examined or the first violation.
     fn check_history(&self, clients: &Clients<'_>) -> Result<String> {
         let mut programs = Vec::new();
@@ -178,9 +216,12 @@ impl Transactions {
             anyhow::ensure!(is_read, "{partition} could not be read, so it may still be locked");
         }
         let aborted_count = programs.iter().flat_map(|program| &program.ending).filter(|end| end.is_aborted).count();
-        let history = History { programs, reads: &lock(&self.reads), final_records };
+        let history = History { programs, reads: &lock(&self.reads), exports: &lock(&self.exports), final_records };
         let count = meshvm_serializability::check_history(&self.workload, &history).map_err(anyhow::Error::msg)?;
-        Ok(format!("{count} transactions, {aborted_count} aborted programs, {} reads by clients", history.reads.len()))
+        let (read_count, export_count) = (history.reads.len(), history.exports.len());
+        Ok(format!(
+            "{count} transactions, {aborted_count} aborted programs, {read_count} reads, {export_count} exports"
+        ))
     }
 
     pub(crate) fn check(&self, clients: &Clients<'_>) -> Verdict {

@@ -13,6 +13,8 @@ pub enum ClientError {
     Unreachable { causes: String },
     #[error("shard {shard} served no request for {timeout:.0?}: {causes}")]
     ShardUnavailable { shard: ShardId, timeout: Duration, causes: String },
+    #[error("the shards did not reach a consistent cut within {0:.0?}; see `meshvm cluster status`")]
+    CutTimeout(Duration),
     /// The cluster refused the request, and would refuse it again.
     #[error(transparent)]
     Refused(#[from] RequestError),

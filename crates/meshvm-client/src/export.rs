@@ -9,7 +9,7 @@ use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
 
 /// The number of shards that an export reads at a time.
-const EXPORT_CONCURRENCY: usize = 64;
+pub(crate) const EXPORT_CONCURRENCY: usize = 64;
 
 /// Appends `record` as one line of JSON.
 pub fn write_record_line(record: &Record, output: &mut Vec<u8>) -> Result<()> {
@@ -19,6 +19,15 @@ pub fn write_record_line(record: &Record, output: &mut Vec<u8>) -> Result<()> {
     write_document(&record.value, output)?;
     output.extend_from_slice(b"}\n");
     Ok(())
+}
+
+/// Returns `records` as a block of JSON lines.
+pub(crate) async fn format_records(records: Vec<Record>) -> Result<Vec<u8>> {
+    run_blocking(move || {
+        let mut block = Vec::new();
+        records.iter().try_for_each(|record| write_record_line(record, &mut block)).map(|()| block)
+    })
+    .await
 }
 
 impl Client {
@@ -57,9 +66,8 @@ impl Client {
         self.stream_records(vec![self.map().locate_partition(partition)], query)
     }
 
-    /// Streams every record, as blocks of JSON lines. The records of a partition are in key order, but blocks of
-    /// different shards interleave. It is not a snapshot: each block is current when it is read.
-    pub fn export_records(&self) -> TaskStream<Vec<u8>> {
+    /// Like [`Client::export_records`], but without a cut: each block is current when it is read.
+    pub fn export_current_records(&self) -> TaskStream<Vec<u8>> {
         self.stream_records(self.map().data_shards().collect(), RecordQuery::default())
     }
 
@@ -92,11 +100,7 @@ impl Client {
             let Some(last) = records.last() else { break };
             query.start_after = Some(RecordCursor { partition: last.partition.clone(), key: last.key.clone() });
             query.limit = query.limit.map(|limit| limit.saturating_sub(records.len() as u64));
-            let block = run_blocking(move || {
-                let mut block = Vec::new();
-                records.iter().try_for_each(|record| write_record_line(record, &mut block)).map(|()| block)
-            });
-            if output.send(block.await?).await.is_err() || !has_more {
+            if output.send(format_records(records).await?).await.is_err() || !has_more {
                 break;
             }
         }

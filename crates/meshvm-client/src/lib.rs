@@ -18,6 +18,7 @@
 
 mod batching;
 mod catalog;
+mod cut;
 mod dry_run;
 mod error;
 mod export;

@@ -1,8 +1,6 @@
-//! What an operator needs: membership changes, and the marks that show a backup to be consistent.
+//! What an operator needs: membership changes.
 
-use std::collections::BTreeMap;
-
-use meshvm_protocol::{ClusterMap, MembershipChange, Response, ShardId, ShardRequest, WriteMark};
+use meshvm_protocol::{ClusterMap, MembershipChange, Response, ShardId, ShardRequest};
 
 use crate::{Client, ClientError, Result};
 
@@ -16,15 +14,5 @@ impl Client {
             }
             _ => Err(ClientError::unexpected_response("a cluster map")),
         }
-    }
-
-    /// Returns the mark of every data shard.
-    pub async fn get_write_marks(&self) -> Result<BTreeMap<ShardId, WriteMark>> {
-        let responses = self.broadcast_request(self.map().data_shards().collect(), ShardRequest::GetWriteMark).await?;
-        let extract_mark = |(shard, response)| match response {
-            Response::WriteMark(mark) => Ok((shard, mark)),
-            _ => Err(ClientError::unexpected_response("a write mark")),
-        };
-        responses.into_iter().map(extract_mark).collect()
     }
 }

@@ -56,6 +56,10 @@ define_counters! {
     lock_waits,
     attempts_wounded,
     attempts_repeated,
+    cuts_opened,
+    before_images_logged,
+    /// Before-images that received the adds of a program which was decided before their cut.
+    before_images_patched,
     links_collected,
     elections_started,
     leaderships_gained,

@@ -146,6 +146,7 @@ impl Node {
             ("stored_footprints", sum(|replica| replica.shard.ledger.footprint_count)),
             ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
+            ("stored_cuts", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_stored_cuts))),
             ("map_version", context.map.version),
             ("led_shards", sum(|replica| replica.leader.is_some().into())),
         ];

@@ -50,7 +50,10 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let message = error.to_string();
         match error {
-            ClientError::Unreachable { .. } | ClientError::ShardUnavailable { .. } => {
+            ClientError::Unreachable { .. }
+            | ClientError::ShardUnavailable { .. }
+            | ClientError::CutTimeout(_)
+            | ClientError::Refused(RequestError::CutClosed(_)) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
             }
             ClientError::Refused(RequestError::JobNotFound(_)) | ClientError::ProgramNotFound { .. } => {

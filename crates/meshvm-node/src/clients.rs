@@ -63,7 +63,7 @@ fn estimate_page_bytes(response: &Response) -> usize {
             .iter()
             .map(|result| size_of_val(result) + result.program_id.len() + result.packed_outcome.len())
             .sum(),
-        Response::Records { records, .. } => records
+        Response::Records { records, .. } | Response::CutPage { records, .. } => records
             .iter()
             .map(|record| size_of_val(record) + record.partition.len() + record.key.len() + record.value.len())
             .sum(),

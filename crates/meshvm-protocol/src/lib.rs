@@ -1,6 +1,7 @@
 //! The types that meshvm clients and nodes exchange. Messages between nodes are in `meshvm-core`.
 
 mod cluster_map;
+mod cut;
 mod ids;
 mod job;
 mod packing;
@@ -10,6 +11,9 @@ mod status;
 mod trace;
 
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT};
+pub use cut::{
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, CutStatus,
+};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, Launch, LockWait,
@@ -23,7 +27,7 @@ pub use packing::{UnpackError, pack, pack_quickly, unpack};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
     BATCH_BYTES, MembershipChange, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest,
-    WIRE_VERSION, WriteMark,
+    WIRE_VERSION,
 };
 pub use status::{Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, Initialization, JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, Member, NodeId,
-    NodeState, NodeStatus, ProgramResult, ShardId, TraceRequest, TraceResponse,
+    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, Initialization, JobDefinition, JobEvent, JobNumber,
+    JobProgress, JobRecord, Launch, Member, NodeId, NodeState, NodeStatus, ProgramResult, ShardId, TraceRequest,
+    TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -34,38 +35,69 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShardRequest {
     /// Metadata shard. Returns `Job`: the new record, or the existing one of that name if its definition matches.
-    CreateJob { name: String, definition: JobDefinition, fingerprint: Option<u128>, created_at_ms: u64 },
+    CreateJob {
+        name: String,
+        definition: JobDefinition,
+        fingerprint: Option<u128>,
+        created_at_ms: u64,
+    },
     /// Metadata shard. Returns `Job`.
-    GetJob { name: String },
+    GetJob {
+        name: String,
+    },
     /// Metadata shard. Returns `Job` after the change.
-    UpdateJob { name: String, event: JobEvent },
+    UpdateJob {
+        name: String,
+        event: JobEvent,
+    },
     /// Metadata shard. Returns `Jobs`: a page of the jobs that are not deleted, in name order; empty at the end.
     /// With `fingerprint`, only the open, unreleased jobs that have it.
-    ListJobs { start_after: Option<String>, fingerprint: Option<u128> },
+    ListJobs {
+        start_after: Option<String>,
+        fingerprint: Option<u128>,
+    },
 
     /// Stores the programs that the shard does not have yet, and returns `Launched` once they are durable.
     /// If any program conflicts, none is launched.
-    Launch { job: JobNumber, definition: JobDefinition, launches: Vec<Launch> },
+    Launch {
+        job: JobNumber,
+        definition: JobDefinition,
+        launches: Vec<Launch>,
+    },
     /// Returns `Results` from `first_index` of this shard's append-only result list. If there is none yet, the
     /// answer waits up to `ClusterMap::get_result_poll_timeout` and may be empty.
-    ReadResults { job: JobNumber, first_index: u64 },
+    ReadResults {
+        job: JobNumber,
+        first_index: u64,
+    },
     /// Returns `JobProgress`, confirmed by a quorum.
-    GetJobProgress { job: JobNumber },
+    GetJobProgress {
+        job: JobNumber,
+    },
     /// Makes every later stop of the job on this shard end its program as cancelled. Returns `JobProgress`.
-    CancelJob { job: JobNumber },
+    CancelJob {
+        job: JobNumber,
+    },
     /// Cancels the job and refuses its launches for ever. Returns `JobProgress`.
-    CloseJob { job: JobNumber },
+    CloseJob {
+        job: JobNumber,
+    },
     /// Removes what the shard stores of a job that is closed and has no unfinished program on any shard.
     /// Returns `Done`.
-    PurgeJob { job: JobNumber },
+    PurgeJob {
+        job: JobNumber,
+    },
 
     /// Applies a batch once. `import_id` is random per import, and `batch_index` counts its batches on this shard
     /// from 0; a batch that arrives before its predecessor gets `Busy`. Returns `Done`.
-    Import { import_id: u128, batch_index: u64, records: Vec<Record> },
+    Import {
+        import_id: u128,
+        batch_index: u64,
+        records: Vec<Record>,
+    },
     /// Returns `Records`, confirmed by a quorum.
     ReadRecords(RecordQuery),
-    /// Returns `WriteMark`, confirmed by a quorum.
-    GetWriteMark,
+    Cut(CutId, CutRequest),
 
     /// Returns `Trace`.
     Trace(JobNumber, TraceRequest),
@@ -128,17 +160,13 @@ pub enum Response {
     Trace(TraceResponse),
     Done,
     Error(RequestError),
-    WriteMark(WriteMark),
+    CutStatus(CutStatus),
+    /// With `next`, continue after it, even if `records` is empty.
+    CutPage {
+        records: Vec<Record>,
+        next: Option<RecordCursor>,
+    },
     Initialization(Initialization),
-}
-
-/// If every shard is idle and has the same mark at two times, no record of the cluster has changed in between.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteMark {
-    /// The launches and import batches that the shard has ever accepted.
-    pub input_count: u64,
-    /// All programs with this home have their result, and no atomic program has locks here.
-    pub is_idle: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -159,4 +187,9 @@ pub enum RequestError {
     LaunchConflict(String),
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "shard {0} has closed the cut of this export, because the client was silent for too long or one stop replaced \
+         more than {CUT_COPY_BYTES_MAX} bytes of records; the output is incomplete, so repeat the command"
+    )]
+    CutClosed(ShardId),
 }

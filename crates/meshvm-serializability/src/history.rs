@@ -16,6 +16,7 @@ pub struct History<'a> {
     /// The programs for which a launch was sent.
     pub programs: Vec<Program<'a>>,
     pub reads: &'a [LogRead],
+    pub exports: &'a [Export],
     /// The workload's partitions after the last program has ended.
     pub final_records: Records,
 }
@@ -45,4 +46,12 @@ pub struct LogRead {
     pub received_time: Duration,
     /// In key order.
     pub keys: Vec<String>,
+}
+
+/// The workload's partitions in a complete export, while programs run.
+#[derive(Clone, Debug)]
+pub struct Export {
+    pub sent_time: Duration,
+    pub received_time: Duration,
+    pub records: Records,
 }

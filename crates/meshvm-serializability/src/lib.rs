@@ -3,7 +3,7 @@
 //! A transaction is an atomic program or one stop of a plain program. The checker derives the dependencies between
 //! transactions from what they have read and from real time. It then runs them one at a time, in an order that respects
 //! the dependencies, and requires the same reads and the same final records. So a history that passes is strictly
-//! serializable, whatever the first step may have missed.
+//! serializable, whatever the first step may have missed. Each export is a further transaction that reads all records.
 
 mod history;
 mod order;
@@ -14,14 +14,14 @@ mod transaction;
 mod visibility;
 mod workload;
 
-pub use history::{History, LogRead, Program, ProgramEnding, Records};
+pub use history::{Export, History, LogRead, Program, ProgramEnding, Records};
 pub use workload::{IMPORTED_KEY, Input, LOG_PREFIX, Workload, build_source};
 
 /// Returns the number of transactions, or describes the first violation.
 pub fn check_history(workload: &Workload, history: &History<'_>) -> Result<usize, String> {
     let transactions = transaction::list_transactions(history)?;
     visibility::check_reads(history)?;
-    let order = order::sort_transactions(&transactions)?;
+    let order = order::sort_steps(&transactions, history.exports)?;
     replay::check_replay(workload, &order, &history.final_records)?;
-    Ok(order.len())
+    Ok(transactions.len())
 }

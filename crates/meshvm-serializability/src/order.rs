@@ -1,13 +1,15 @@
 //! Sorts transactions by their dependencies: write-read, read-write, write-write, program order and real time.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt;
 use std::ops::Bound;
 
 use petgraph::algo::{kosaraju_scc, toposort};
 use petgraph::graph::{DiGraph, NodeIndex};
 use serde_json::Value;
 
-use crate::transaction::Transaction;
+use crate::Export;
+use crate::transaction::{Transaction, format_log_key};
 use crate::workload::{ACCOUNT_PREFIX, Operation};
 
 /// A partition and a key.
@@ -105,31 +107,72 @@ impl<'a> Writes<'a> {
     }
 }
 
-/// Adds one node per launch and result, in a chain, so that real time takes a linear number of edges.
-fn add_real_time(transactions: &[Transaction<'_>], edges: &mut Vec<(usize, usize)>) {
+#[derive(Clone, Copy)]
+pub(crate) enum Step<'a> {
+    Transaction(&'a Transaction<'a>),
+    Export(&'a Export),
+}
+
+impl fmt::Display for Step<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Transaction(transaction) => transaction.fmt(formatter),
+            Self::Export(export) => write!(formatter, "the export at {:?}", export.sent_time),
+        }
+    }
+}
+
+/// Places the export after the transactions whose first log record it has, and before the other writers.
+fn place_export(node: usize, export: &Export, transactions: &[Transaction<'_>], edges: &mut Vec<(usize, usize)>) {
+    for (index, Transaction { program, first_index, stops, commits }) in transactions.iter().enumerate() {
+        if *commits && !program.input.is_read_only {
+            let address = (stops[0].0.partition.clone(), format_log_key(program.input.index, *first_index));
+            edges.push(if export.records.contains_key(&address) { (index, node) } else { (node, index) });
+        }
+    }
+}
+
+/// Adds one node per request and response, in a chain, so that real time takes a linear number of edges.
+fn add_real_time(steps: &[Step<'_>], edges: &mut Vec<(usize, usize)>) {
     let mut moments = Vec::new();
-    for (index, Transaction { program, first_index, .. }) in transactions.iter().enumerate() {
-        moments.push((program.sent_time, false, index));
-        moments.extend(program.ending.as_ref().map(|ending| (ending.received_time, true, index)));
-        edges.extend((*first_index > 0).then(|| (index - 1, index)));
+    for (index, step) in steps.iter().enumerate() {
+        let (sent_time, received_time) = match step {
+            Step::Transaction(Transaction { program, first_index, .. }) => {
+                edges.extend((*first_index > 0).then(|| (index - 1, index)));
+                (program.sent_time, program.ending.as_ref().map(|ending| ending.received_time))
+            }
+            Step::Export(export) => (export.sent_time, Some(export.received_time)),
+        };
+        moments.push((sent_time, false, index));
+        moments.extend(received_time.map(|time| (time, true, index)));
     }
     moments.sort();
-    for (node, (_, is_result, index)) in (transactions.len()..).zip(moments) {
+    for (node, (_, is_result, index)) in (steps.len()..).zip(moments) {
         edges.extend([(node, node + 1), if is_result { (index, node) } else { (node, index) }]);
     }
 }
 
-pub(crate) fn sort_transactions<'a>(transactions: &'a [Transaction<'a>]) -> Result<Vec<&'a Transaction<'a>>, String> {
+pub(crate) fn sort_steps<'a>(
+    transactions: &'a [Transaction<'a>],
+    exports: &'a [Export],
+) -> Result<Vec<Step<'a>>, String> {
+    let steps: Vec<_> = transactions.iter().map(Step::Transaction).chain(exports.iter().map(Step::Export)).collect();
     let (writes, mut edges) = (Writes::collect(transactions), Vec::new());
-    for (index, transaction) in transactions.iter().enumerate() {
-        writes.find_dependencies(index, transaction, &mut edges);
+    for (index, step) in steps.iter().enumerate() {
+        match step {
+            Step::Transaction(transaction) => writes.find_dependencies(index, transaction, &mut edges),
+            Step::Export(export) => place_export(index, export, transactions, &mut edges),
+        }
     }
-    add_real_time(transactions, &mut edges);
+    add_real_time(&steps, &mut edges);
     let graph: DiGraph<(), (), usize> = DiGraph::from_edges(edges.into_iter().filter(|(from, to)| from != to));
-    let select = |nodes: Vec<NodeIndex<usize>>| nodes.into_iter().filter_map(|node| transactions.get(node.index()));
+    let select = |nodes: Vec<NodeIndex<usize>>| nodes.into_iter().filter_map(|node| steps.get(node.index()).copied());
     toposort(&graph, None).map(|nodes| select(nodes).collect()).map_err(|_| {
         let cycle = kosaraju_scc(&graph).into_iter().filter(|nodes| nodes.len() > 1).min_by_key(Vec::len);
-        let names: Vec<_> = select(cycle.unwrap_or_default()).take(10).map(ToString::to_string).collect();
+        let mut cycle = cycle.unwrap_or_default();
+        // Exports have the highest indexes, and must not be cut off.
+        cycle.sort_by_key(|&node| std::cmp::Reverse(node));
+        let names: Vec<_> = select(cycle).take(10).map(|step| step.to_string()).collect();
         format!("no serial order exists, because the dependencies form a cycle among {}", names.join(", "))
     })
 }

@@ -1,7 +1,10 @@
 //! Runs transactions one at a time on a reference store.
 
+use std::fmt;
+
 use serde_json::{Value, json};
 
+use crate::order::Step;
 use crate::transaction::{Transaction, format_log_key};
 use crate::workload::{INITIAL_CENTS, Operation};
 use crate::{IMPORTED_KEY, Records, Workload};
@@ -96,19 +99,28 @@ fn check_audit(workload: &Workload, audit: &Transaction<'_>) -> Result<(), Strin
     if actual == expected { Ok(()) } else { Err(format!("{audit} found a total of {actual}, expected {expected}")) }
 }
 
-pub(crate) fn check_replay(workload: &Workload, order: &[&Transaction<'_>], actual: &Records) -> Result<(), String> {
-    let mut store = Store::new(workload);
-    for transaction in order {
-        if transaction.program.input.is_audit {
-            check_audit(workload, transaction)?;
-        }
-        store.run_transaction(transaction)?;
-    }
-    for address in store.records.keys().chain(actual.keys()).filter(|(_, key)| key != IMPORTED_KEY) {
-        let (expected, actual) = (store.records.get(address), actual.get(address));
+fn compare_records(name: impl fmt::Display, expected: &Records, actual: &Records) -> Result<(), String> {
+    for address in expected.keys().chain(actual.keys()).filter(|(_, key)| key != IMPORTED_KEY) {
+        let (expected, actual) = (expected.get(address), actual.get(address));
         if expected != actual {
-            return Err(format!("the export has {address:?} = {actual:?}, expected {expected:?}"));
+            return Err(format!("{name} has {address:?} = {actual:?}, expected {expected:?}"));
         }
     }
     Ok(())
+}
+
+pub(crate) fn check_replay(workload: &Workload, order: &[Step<'_>], final_records: &Records) -> Result<(), String> {
+    let mut store = Store::new(workload);
+    for step in order {
+        match step {
+            Step::Transaction(transaction) => {
+                if transaction.program.input.is_audit {
+                    check_audit(workload, transaction)?;
+                }
+                store.run_transaction(transaction)?;
+            }
+            Step::Export(export) => compare_records(step, &store.records, &export.records)?,
+        }
+    }
+    compare_records("the final export", &store.records, final_records)
 }

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::replay::Store;
 use crate::transaction::format_log_key;
 use crate::workload::Operation;
-use crate::{History, Input, LogRead, Program, ProgramEnding, Workload, check_history};
+use crate::{Export, History, Input, LogRead, Program, ProgramEnding, Workload, check_history};
 
 fn read(key: &str) -> Operation {
     Operation::Read { key: key.to_owned() }
@@ -16,6 +16,10 @@ fn read(key: &str) -> Operation {
 
 fn change(key: &str) -> Operation {
     Operation::Change { key: key.to_owned(), cents: 1 }
+}
+
+fn create_workload() -> Workload {
+    Workload { partition_prefix: "p".into(), partition_count: 1, account_count: 2, program_count: 2 }
 }
 
 /// Runs two concurrent atomic programs, one operation per stop, without locks. `schedule` names the program of each
@@ -26,7 +30,7 @@ fn check_schedule(
     reads: &[LogRead],
     edit: fn(&mut History<'_>),
 ) -> Result<usize, String> {
-    let workload = Workload { partition_prefix: "p".into(), partition_count: 1, account_count: 2, program_count: 2 };
+    let workload = create_workload();
     let inputs = [0, 1].map(|index| {
         let stops = programs[index].iter().map(|operation| workload.create_stop(0, [operation.clone()])).collect();
         Input { index, stops, is_read_only: false, is_audit: false }
@@ -44,7 +48,7 @@ fn check_schedule(
         Program { input, is_atomic: true, sent_time: Duration::ZERO, ending: Some(ending) }
     };
     let programs = inputs.iter().zip(outputs).map(create_program).collect();
-    let mut history = History { programs, reads, final_records: store.records };
+    let mut history = History { programs, reads, exports: &[], final_records: store.records };
     edit(&mut history);
     check_history(&workload, &history)
 }
@@ -79,7 +83,7 @@ fn stale_reads_partial_commits_and_lost_writes_are_violations() {
     assert_eq!(check(|_| ()), Ok(2));
     assert_violation(check(|history| history.programs[1].sent_time = Duration::from_secs(6)), "cycle");
     assert_violation(check(|history| drop(history.final_records.remove(&("p0".into(), "log/0/1".into())))), "logs");
-    assert_violation(check(|history| drop(history.final_records.pop_first())), "the export has");
+    assert_violation(check(|history| drop(history.final_records.pop_first())), "the final export has");
     let abort = |history: &mut History<'_>| {
         let ending = history.programs[0].ending.as_mut().unwrap();
         (ending.status, ending.is_aborted) = (Status::Cancelled, true);
@@ -96,4 +100,24 @@ fn stale_reads_partial_commits_and_lost_writes_are_violations() {
     assert_eq!(check_reads(&[(1, &[]), (2, &["log/0/0", "log/0/1"])]), Ok(2));
     assert_violation(check_reads(&[(1, &["log/0/0"]), (2, &["log/0/0"])]), "lacks log/0/1");
     assert_violation(check_reads(&[(1, &["log/7/0"])]), "no committed transaction");
+}
+
+#[test]
+fn export_must_equal_a_prefix_of_the_serial_order() {
+    /// Adds an export at `seconds` that has the final records with `keys`, and the initial ones otherwise.
+    fn add_export(history: &mut History<'_>, seconds: u64, keys: &[&str]) {
+        let mut records = create_workload().build_initial_records();
+        records.extend(history.final_records.clone().into_iter().filter(|((_, key), _)| keys.contains(&&key[..])));
+        let time = Duration::from_secs(seconds);
+        history.exports = Vec::leak(vec![Export { sent_time: time, received_time: time, records }]);
+    }
+    const FIRST_PROGRAM: &[&str] = &["account/0", "log/0/0", "account/1", "log/0/1"];
+    let programs = [vec![change("account/0"), change("account/1")], vec![read("account/0")]];
+    let check = |edit| check_schedule(&programs, &[0, 0, 1], &[], edit);
+    assert_eq!(check(|history| add_export(history, 1, &[])), Ok(2));
+    assert_eq!(check(|history| add_export(history, 1, FIRST_PROGRAM)), Ok(2));
+    assert_violation(check(|history| add_export(history, 1, &FIRST_PROGRAM[..2])), "the export at 1s has");
+    assert_violation(check(|history| add_export(history, 1, &FIRST_PROGRAM[2..])), "the export at 1s has");
+    assert_violation(check(|history| add_export(history, 1, &["log/1/0"])), "cycle among the export");
+    assert_violation(check(|history| add_export(history, 6, FIRST_PROGRAM)), "cycle among the export");
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::Outcome;
+use meshvm_protocol::{Outcome, Record};
 
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
@@ -20,6 +20,8 @@ pub(crate) struct History {
     pub(crate) reads: Vec<PartitionRead>,
     /// Reads of the transaction workload while programs ran.
     pub(crate) log_reads: Vec<meshvm_serializability::LogRead>,
+    /// Exports from consistent cuts while programs ran.
+    pub(crate) exports: Vec<ExportHistory>,
     /// By partition: the records after all jobs were deleted.
     pub(crate) final_records: BTreeMap<String, PartitionRecords>,
 }
@@ -44,4 +46,10 @@ pub(crate) struct PartitionRead {
     pub(crate) sent_time: Duration,
     pub(crate) received_time: Duration,
     pub(crate) records: PartitionRecords,
+}
+
+pub(crate) struct ExportHistory {
+    pub(crate) sent_time: Duration,
+    pub(crate) received_time: Duration,
+    pub(crate) records: Vec<Record>,
 }

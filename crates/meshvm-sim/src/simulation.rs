@@ -35,6 +35,7 @@ const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
 const LEAK_GAUGES: &[&str] = &[
     "stored_footprints",
+    "stored_cuts",
     "lock_bytes",
     "blocked_stops",
     "ghost_bytes",

@@ -12,6 +12,7 @@ fn run_seed(seed: u64, mode: Mode) -> Report {
 fn seeds_uphold_every_promise_and_reach_every_mechanism() {
     let mechanisms = [
         "attempts_repeated",
+        "before_images_logged",
         "checkpoints_written",
         "duplicate_offers",
         "fenced_entries",

@@ -177,7 +177,7 @@ fn rolling_restart_fails_no_program() {
 }
 
 #[test]
-fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
+fn backup_is_made_while_a_job_runs_and_is_restored_into_a_cluster_of_another_size() {
     let source = &TestCluster::start(ClusterOptions::new(3));
     let record = r#"{"partition": "p\n", "key": "", "value": [1.0, 1, -0.0, 1e300, 9223372036854775807, "é", {"b": null, "a": {}}]}"#;
     source.sandbox.write_file("special.jsonl", record);
@@ -192,10 +192,9 @@ fn backup_waits_for_jobs_and_is_restored_into_a_cluster_of_another_size() {
     let arguments =
         ["run", "endless.py", "--job-id=endless", "--inputs=one.jsonl", "--max-hops=4000000000", "--detach"];
     source.run_client(&arguments).assert_success();
-    source.run_client(&["backup", "backup", "--timeout=1"]).assert_error("no backup was made");
+    source.run_client(&["backup", "backup"]).assert_success();
     source.run_client(&["job", "cancel", "endless"]).assert_success();
     assert_eq!(source.run_client(&["job", "results", "endless"]).parse_json()["status"], "cancelled");
-    source.run_client(&["backup", "backup"]).assert_success();
     source.run_client(&["backup", "backup"]).assert_error("exists");
 
     let destination = TestCluster::start(ClusterOptions::new(5));

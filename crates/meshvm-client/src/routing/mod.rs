@@ -48,6 +48,8 @@ pub struct ClientOptions {
     pub request_timeout: Duration,
     /// The launches or records that one run or import holds in memory until they are acknowledged.
     pub unacknowledged_bytes_max: u32,
+    /// How long the cluster keeps the cut of an export whose client is silent.
+    pub cut_timeout: Duration,
 }
 
 impl Default for ClientOptions {
@@ -58,6 +60,7 @@ impl Default for ClientOptions {
             request_timeout: Duration::from_secs(120),
             // Covers 1 GB/s at a commit latency of 200 ms.
             unacknowledged_bytes_max: 192 << 20,
+            cut_timeout: Duration::from_secs(30),
         }
     }
 }

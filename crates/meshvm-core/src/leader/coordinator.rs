@@ -149,7 +149,8 @@ impl Leader {
             writes.delete(keys::attempt(program.serial));
         }
         let commits = status == Status::Completed;
-        let decision = Decision { program, attempt: attempt.number, commits, participants: attempt.participants };
+        let (participants, clock) = (attempt.participants, self.cuts.clock);
+        let decision = Decision { program, attempt: attempt.number, commits, participants, clock };
 
         let result = Tracer { inbound: Some((token, image)), epoch: self.epoch, context }.finish_trace(&packed_outcome);
         let batch = self.proposals.open_batch();

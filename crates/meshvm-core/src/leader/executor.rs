@@ -221,6 +221,9 @@ impl Leader {
             footprint =
                 Footprint { writes: footprint.into_writes(&self.proposals.read(shard))?, ..Footprint::default() };
         }
+        if attempt.is_none() {
+            self.preserve_records(&footprint.writes, shard, context)?;
+        }
         self.inbox.release(arrival.get_queue_key());
         let image_bytes = self.propose_ending(arrival, attempt, footprint, ending, context);
         Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)

@@ -98,19 +98,21 @@ impl Leader {
         delegate: NodeId,
         shard: &Shard,
         context: &mut Context,
-    ) -> bool {
+    ) -> Result<bool> {
         let FetchedStop { token, version, stop, writes } = fetched;
         let queue = token.transfer.queue;
         if self.fetches.current_copies.get(&queue).is_none_or(|(current, _)| *current != version) {
-            return false;
+            return Ok(false);
         }
         self.fetches.invalidate(queue);
         let is_acceptable = self.is_uncontended(&token, shard) && context.memory.can_run_stop();
-        let Some(writes) = decode_writes(&writes).ok().filter(|_| is_acceptable) else { return false };
+        let Some(writes) = decode_writes(&writes).ok().filter(|_| is_acceptable) else { return Ok(false) };
         let inbound = Inbound { id: token.id, holder: delegate };
         self.inbox.admit_without_state(token, delegate);
+        self.advance_cut_clock(token.transfer.clock, context);
+        self.preserve_records(&writes, shard, context)?;
         self.propose_stop(Some(inbound), stop, writes, None, Successor::Delegate(inbound), context);
-        true
+        Ok(true)
     }
 }
 

@@ -7,9 +7,11 @@
 //! A hop passes through `inbox`, `executor`, `stop_record`, `proposals` and, once committed, `outbox`. Atomic
 //! programs add `participant` and `waiters` at the data, and `coordinator` at the home.
 
+mod before_images;
 mod catalog;
 mod collector;
 mod coordinator;
+mod cuts;
 mod executor;
 mod fetch;
 mod inbox;
@@ -33,6 +35,7 @@ use meshvm_vm::State;
 
 use self::collector::Sweep;
 use self::coordinator::Coordinator;
+use self::cuts::Cuts;
 use self::executor::Executor;
 use self::fetch::Fetches;
 pub(crate) use self::fetch::{CopyVersion, FetchedStop};
@@ -72,6 +75,7 @@ pub(crate) struct Leader {
     waiters: Waiters,
     participant: Participant,
     coordinator: Coordinator,
+    cuts: Cuts,
     /// Includes the uncommitted tail.
     job_flags: JobFlags,
     sweep: Sweep,
@@ -100,6 +104,7 @@ impl Leader {
             waiters: Waiters::default(),
             participant: Participant::default(),
             coordinator: Coordinator::default(),
+            cuts: Cuts::load(shard, context.now)?,
             job_flags: shard.ledger.job_flags.clone(),
             sweep: Sweep::new(shard),
             next_disk_probe: context.now,
@@ -147,8 +152,13 @@ impl Leader {
         self.waiters.len() as u64
     }
 
+    pub(crate) fn count_stored_cuts(&self) -> u64 {
+        self.cuts.count_stored() as u64
+    }
+
     pub(crate) fn needs_tick(&self) -> bool {
         self.outbox.needs_tick()
+            || self.cuts.count_stored() > 0
             || self.inbox.needs_tick()
             || self.executor.needs_tick()
             || self.rebuilder.needs_tick()
@@ -183,7 +193,8 @@ impl Leader {
             }
             CustodyMessage::FetchedStop(fetched) => {
                 let token = fetched.token;
-                if check_epoch(&[token], sender, context) && !self.commit_fetched_stop(*fetched, sender, shard, context)
+                if check_epoch(&[token], sender, context)
+                    && !self.commit_fetched_stop(*fetched, sender, shard, context)?
                 {
                     context
                         .send(sender, Body::Fetch { shard: shard.id, id: token.id, message: FetchMessage::Conflict });
@@ -214,6 +225,7 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) {
+        self.advance_cut_clock(token.transfer.clock, context);
         if shard.ledger.is_consumed(token.id) {
             context.counters.duplicate_offers += 1;
             self.acknowledge_inbound(Inbound { id: token.id, holder }, context);
@@ -221,7 +233,8 @@ impl Leader {
             if !self.inbox.is_admitted(token.id) {
                 self.inbox.admit_without_state(token, holder);
                 let (attempt, inbound) = (token.transfer.get_attempt_id(), Some(Inbound { id: token.id, holder }));
-                self.participant.releases.push_back(Release { attempt, commits, inbound });
+                let commit_clock = commits.then_some(token.transfer.clock);
+                self.participant.releases.push_back(Release { attempt, commit_clock, inbound });
             }
         } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
             context.counters.fenced_states += 1;
@@ -322,6 +335,7 @@ impl Leader {
         self.fetches.expire(context.now);
         self.tick_executor(shard.id, context);
         self.tick_waiters(context);
+        self.tick_cuts(shard, context)?;
         self.participant.expire_reads(context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);

@@ -28,7 +28,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// The end of an attempt, as a participant learns it.
 pub(super) struct Release {
     pub attempt: AttemptId,
-    pub commits: bool,
+    /// If the attempt commits, the cut clock at which its home decided that.
+    pub commit_clock: Option<u32>,
     /// The transfer that carried the decision. Without one, the home has answered that the attempt is doomed.
     pub inbound: Option<Inbound>,
 }
@@ -151,12 +152,12 @@ impl Leader {
 
     /// A long stop on the partition may go on: what it has accessed so far does not conflict with the released locks.
     fn propose_release(&mut self, release: Release, shard: &Shard, context: &mut Context) -> Result<()> {
-        let Release { attempt, commits, inbound } = release;
+        let Release { attempt, commit_clock, inbound } = release;
         let (mut writes, mut stop_indexes) = (Memtable::default(), Vec::new());
         if let Some(Holder { stops, footprint, .. }) = self.locks.release(attempt) {
             stop_indexes.extend(stops.iter().map(|&(stop_index, _)| stop_index));
-            if commits {
-                writes = footprint.into_writes(&self.proposals.read(shard))?;
+            if let Some(clock) = commit_clock {
+                writes = self.commit_footprint(footprint, clock, shard, context)?;
             }
         } else if inbound.is_none() {
             return Ok(());

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, INPUT_BYTES_MAX, JobDefinition, JobNumber, KEY_BYTES_MAX, Launch, NAME_BYTES_MAX, PARTITION_BYTES_MAX,
-    RECORD_BYTES_MAX, Record, RecordQuery, RequestError, Response, ShardId, ShardRequest,
+    BATCH_BYTES, CutRequest, INPUT_BYTES_MAX, JobDefinition, JobNumber, KEY_BYTES_MAX, Launch, NAME_BYTES_MAX,
+    PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RecordCursor, RecordQuery, RequestError, Response, ShardId,
+    ShardRequest,
 };
 
 use super::partition_list::list_partitions;
@@ -84,7 +85,7 @@ impl Leader {
         Ok(())
     }
 
-    fn respond_after(
+    pub(super) fn respond_after(
         &mut self,
         writes: Memtable,
         id: RequestId,
@@ -104,8 +105,12 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let is_bulk =
+        let is_access =
             matches!(request, ShardRequest::Launch { .. } | ShardRequest::Import { .. } | ShardRequest::ReadRecords(_));
+        if is_access && self.cuts.is_starting() {
+            return Err(Failure::Immediate(create_busy_error("an export is starting")));
+        }
+        let is_bulk = is_access || matches!(request, ShardRequest::Cut(_, CutRequest::Read { .. }));
         if is_bulk && (!context.memory.uncommitted_requests.has_room() || context.memory.must_await_checkpoint()) {
             return Err(Failure::Immediate(create_busy_error(format!(
                 "node {} is waiting for its disk",
@@ -130,15 +135,13 @@ impl Leader {
                 let response = self.answer_trace_request(job, request, shard, context)?;
                 context.respond(id, Response::Trace(response));
             }
-            ShardRequest::GetWriteMark => {
-                let response = Response::WriteMark(shard.ledger.get_write_mark());
-                self.respond_after(Memtable::default(), id, response, 0, context);
-            }
+            ShardRequest::Cut(cut, request) => self.handle_cut_request(id, cut, request, shard, context)?,
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
             ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard)?,
             ShardRequest::Import { import_id, batch_index, records } => {
                 let writes = self.decide_import(import_id, batch_index, records, shard, context)?;
+                self.preserve_records(&writes, shard, context)?;
                 self.respond_after(writes, id, Response::Done, 0, context);
             }
             ShardRequest::ReadRecords(query) => {
@@ -270,6 +273,11 @@ impl Leader {
             check_length("a record key", key.len(), KEY_BYTES_MAX)?;
             check_length("a record value", value.len(), RECORD_BYTES_MAX)?;
             check_shard(partition, context.map.locate_partition(partition), shard.id)?;
+            meshvm_document::validate(value).map_err(|error| {
+                create_invalid_failure(format!(
+                    "the value of key {key:?} of partition {partition:?} is malformed: {error}"
+                ))
+            })?;
             let table_key = keys::record(partition, key);
             if self.is_locked(partition, &table_key) {
                 let reason = format!("an atomic program has locked key {key:?} of partition {partition:?}");
@@ -333,12 +341,16 @@ fn check_query(query: &RecordQuery) -> Result<(), Failure> {
     if let Some(partition) = &query.partition {
         check_length("the partition name", partition.len(), PARTITION_BYTES_MAX)?;
     } else if let Some(cursor) = &query.start_after {
-        check_length("the cursor's partition name", cursor.partition.len(), PARTITION_BYTES_MAX)?;
-        check_length("the cursor's key", cursor.key.len(), KEY_BYTES_MAX)?;
+        check_cursor(cursor)?;
     }
     Ok(())
 }
 
-fn measure_record(record: &Record) -> usize {
+pub(super) fn check_cursor(cursor: &RecordCursor) -> Result<(), Failure> {
+    check_length("the cursor's partition name", cursor.partition.len(), PARTITION_BYTES_MAX)?;
+    check_length("the cursor's key", cursor.key.len(), KEY_BYTES_MAX)
+}
+
+pub(super) fn measure_record(record: &Record) -> usize {
     size_of::<u64>() + record.partition.len() + record.key.len() + record.value.len()
 }

@@ -59,7 +59,8 @@ impl Leader {
         successor: Successor,
         context: &mut Context,
     ) {
-        let PreparedStop { destination, outbound, link, superseded_link } = stop;
+        let PreparedStop { destination, mut outbound, link, superseded_link } = stop;
+        outbound.clock = self.cuts.clock;
         context.counters.link_bytes_proposed += link.len() as u64;
         let state_bytes = if let Successor::Local(state) = &successor { measure_state(state) } else { 0 };
         let write_bytes = 2 * writes.memory_bytes() + footprint.as_ref().map_or(0, Bytes::len);

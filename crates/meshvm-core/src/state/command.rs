@@ -76,6 +76,8 @@ pub(crate) struct Decision {
     pub attempt: u32,
     pub commits: bool,
     pub participants: Vec<ShardId>,
+    /// See [`Transfer::clock`].
+    pub clock: u32,
 }
 
 impl Decision {
@@ -90,6 +92,7 @@ impl Decision {
             state_bytes: 0,
             chain: ChainSize::default(),
             link_index: 0,
+            clock: self.clock,
         }
     }
 }

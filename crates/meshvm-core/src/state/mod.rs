@@ -10,7 +10,7 @@ pub(crate) mod link;
 
 use std::collections::BTreeMap;
 
-use meshvm_protocol::{Configuration, JobNumber, JobProgress, ShardId, WriteMark};
+use meshvm_protocol::{Configuration, JobNumber, JobProgress, ShardId};
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,7 @@ pub(crate) struct Ledger {
     next_serial: u64,
     /// The `Write` commands that were not empty.
     write_batch_count: u64,
+
     pub finished_serials: RangeSet<u64>,
     /// The jobs that have programs with this home.
     pub jobs: BTreeMap<JobNumber, HomeJob>,
@@ -127,14 +128,6 @@ impl Ledger {
 
     pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
         self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default()
-    }
-
-    pub(crate) fn get_write_mark(&self) -> WriteMark {
-        let has_unfinished_programs = self.finished_serials.gaps(&(0..self.next_serial)).next().is_some();
-        WriteMark {
-            input_count: self.next_serial + self.write_batch_count,
-            is_idle: !has_unfinished_programs && self.footprint_count == 0,
-        }
     }
 
     pub(crate) fn has_data(&self) -> bool {

@@ -99,6 +99,7 @@ impl PreparedStop {
             state_bytes: state_bytes as u32,
             chain,
             link_index: 0,
+            clock: 0,
         };
         (Self { destination, outbound, link, superseded_link }, state)
     }

@@ -38,6 +38,10 @@ enum Space {
     JobCounter,
     /// Serial: what the home knows about the doomed attempts of an unfinished program.
     Attempt,
+    /// The cut clock and the open cuts.
+    Cuts,
+    /// Cut clock, record key: the document at that cut, or empty if there was none.
+    BeforeImage,
 }
 
 #[inline(always)]
@@ -188,4 +192,16 @@ pub(crate) fn fingerprint(fingerprint: u128, job_name: &str) -> Key {
 
 pub(crate) fn job_counter() -> Key {
     join(Space::JobCounter, &[])
+}
+
+pub(crate) fn cuts() -> Key {
+    join(Space::Cuts, &[])
+}
+
+pub(crate) fn all_before_images() -> Key {
+    join(Space::BeforeImage, &[])
+}
+
+pub(crate) fn before_image(clock: u32, record_key: &[u8]) -> Key {
+    join(Space::BeforeImage, &[&clock.to_be_bytes(), record_key])
 }

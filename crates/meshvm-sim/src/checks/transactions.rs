@@ -1,7 +1,7 @@
 //! Passes the history of the transaction workload to its checker.
 
 use meshvm_protocol::Status;
-use meshvm_serializability::{Program, ProgramEnding};
+use meshvm_serializability::{Export, Program, ProgramEnding};
 use serde_json::Value;
 
 use crate::history::{History, ReceivedResult};
@@ -57,7 +57,14 @@ pub(super) fn check_transactions(scenario: &Scenario, history: &History) -> Resu
             final_records.insert((partition.clone(), key.clone()), decode_document(value));
         }
     }
-    let history = meshvm_serializability::History { programs, reads: &history.log_reads, final_records };
+    let exports = history.exports.iter().map(|export| {
+        let records = export.records.iter().filter(|record| record.partition.starts_with(&workload.partition_prefix));
+        let records =
+            records.map(|record| ((record.partition.clone(), record.key.clone()), decode_document(&record.value)));
+        Export { sent_time: export.sent_time, received_time: export.received_time, records: records.collect() }
+    });
+    let exports = &Vec::from_iter(exports);
+    let history = meshvm_serializability::History { programs, reads: &history.log_reads, exports, final_records };
     let result = meshvm_serializability::check_history(workload, &history);
     result.map(drop).map_err(|description| violation!(TransactionsAreSerializable, "{description}"))
 }

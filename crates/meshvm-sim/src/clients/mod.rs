@@ -1,5 +1,6 @@
 //! The simulated clients. They are futures that the simulation polls after each completed call.
 
+mod exports;
 mod jobs;
 mod operator;
 mod records;

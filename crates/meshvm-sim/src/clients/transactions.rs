@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join_all, try_join3};
 use meshvm_protocol::{Record, RecordQuery};
 use meshvm_serializability::{IMPORTED_KEY, LOG_PREFIX, LogRead};
 use rand::Rng;
@@ -25,7 +25,7 @@ impl Context {
         try_join_all(imports).await.map(drop)
     }
 
-    /// Reads every partition's logs, and imports a record that programs read, until the faults end.
+    /// Reads every partition's logs, exports, and imports a record that programs read, until the faults end.
     pub(super) async fn access_transaction_records(&self, scenario: &Scenario) -> Result<(), Violation> {
         let workload = &scenario.transactions;
         if workload.partition_count == 0 {
@@ -48,7 +48,7 @@ impl Context {
             }
             Ok(())
         };
-        try_join(try_join_all(readers), importer).await.map(drop)
+        try_join3(try_join_all(readers), importer, self.run_exports(scenario)).await.map(drop)
     }
 
     async fn read_logs(&self, partition: String) -> Result<(), Violation> {

@@ -1,14 +1,12 @@
 //! `meshvm backup` and `meshvm restore`.
 //!
-//! A backup is an export between two equal sets of write marks, so it shows the records at one instant, with no
-//! program half done. Its manifest is written last.
+//! A backup is an export, which is a consistent cut, and a manifest that is written last.
 
 use std::fmt;
 use std::hash::Hasher;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -23,17 +21,13 @@ use crate::options::GlobalOptions;
 const FORMAT_VERSION: u32 = 1;
 const MANIFEST_FILE: &str = "backup.json";
 const RECORDS_FILE: &str = "records.jsonl";
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Writes a consistent copy of all records, at a time when no job or import runs
+/// Writes a copy of all records as of one instant, while jobs go on
 #[derive(Args)]
 pub(crate) struct BackupArguments {
     /// A directory that holds no backup
     #[arg(value_name = "DIR")]
     directory: PathBuf,
-    /// Start no further attempt after this long
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    timeout: u32,
 }
 
 /// Verifies a backup and loads it into an empty cluster of any size
@@ -87,22 +81,16 @@ impl fmt::Display for Report {
 }
 
 pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let BackupArguments { directory, timeout } = arguments;
+    let BackupArguments { directory } = arguments;
     for path in [MANIFEST_FILE, RECORDS_FILE].map(|name| directory.join(name)) {
         ensure!(!path.exists(), "{} exists: delete it, or choose another directory", path.display());
     }
-    let deadline = Instant::now() + Duration::from_secs(timeout.into());
+
     let records_path = directory.join(RECORDS_FILE);
     let manifest = block_on(async {
         let client = options.connect().await?;
         fs_err::create_dir_all(&directory)?;
-        loop {
-            if let Some(manifest) = copy_records(&client, &records_path).await? {
-                return Ok(manifest);
-            }
-            ensure!(Instant::now() < deadline, "jobs or imports were running for {timeout} s, so no backup was made");
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
+        copy_records(&client, &records_path).await
     });
     let manifest = manifest.inspect_err(|_| drop(fs_err::remove_file(&records_path)))?;
     meshvm_harness::replace_file(&directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
@@ -110,12 +98,7 @@ pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions)
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns `None` if a record may have changed during the copy.
-async fn copy_records(client: &Client, path: &Path) -> Result<Option<Manifest>> {
-    let marks = client.get_write_marks().await?;
-    if marks.values().any(|mark| !mark.is_idle) {
-        return Ok(None);
-    }
+async fn copy_records(client: &Client, path: &Path) -> Result<Manifest> {
     let (mut file, mut digest) = (fs_err::File::create(path)?, Digest::default());
     let (mut blocks, progress_bar) = (client.export_records(), create_progress_bar(None, "records"));
     while let Some(block) = blocks.next().await? {
@@ -123,11 +106,8 @@ async fn copy_records(client: &Client, path: &Path) -> Result<Option<Manifest>> 
         digest.add_block(&block);
         progress_bar.set_position(digest.line_count);
     }
-    if client.get_write_marks().await? != marks {
-        return Ok(None);
-    }
     file.sync_all()?;
-    Ok(Some(digest.to_manifest()))
+    Ok(digest.to_manifest())
 }
 
 pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOptions) -> Result<ExitCode> {
@@ -135,7 +115,7 @@ pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOption
     let records_path = verify_backup(&directory)?;
     let summary = block_on(async {
         let client = options.connect().await?;
-        let is_accepted = overwrite || client.export_records().next().await?.is_none();
+        let is_accepted = overwrite || client.export_current_records().next().await?.is_none();
         ensure!(is_accepted, "the cluster has records; pass --overwrite to restore on top of them");
         let source = Source::open(&records_path)?;
         Ok(client.import_records(source, &FileOptions::default(), &ImportProgress::default()).await?)

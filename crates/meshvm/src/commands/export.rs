@@ -10,19 +10,25 @@ use super::block_on;
 use crate::data_output::DataOutput;
 use crate::options::GlobalOptions;
 
-/// Writes every record as JSON Lines
+/// Writes every record as JSON Lines, as of one instant, while jobs go on
 #[derive(Args)]
 #[command(after_help = "Example:\n  meshvm export --output records.jsonl")]
 pub(crate) struct Arguments {
     /// [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Read each page as it is then, so programs may be half visible; starts even if some shards are unavailable
+    #[arg(long)]
+    allow_inconsistent: bool,
 }
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     block_on(async {
         let client = options.connect().await?;
-        DataOutput::open(arguments.output.as_deref())?.write_records(client.export_records()).await?;
+        let output = DataOutput::open(arguments.output.as_deref())?;
+        let blocks =
+            if arguments.allow_inconsistent { client.export_current_records() } else { client.export_records() };
+        output.write_records(blocks).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -1,0 +1,280 @@
+//! A shard's part in consistent cuts (see `meshvm_protocol::CutRequest`).
+//!
+//! Once the shard's clock has reached an open cut, the first change of each record logs its before-image. The cut is
+//! the records overlaid with those images. An atomic program is in the cut if its home decided it below the cut's
+//! clock, even if the decision arrives here later. The clock, the open cuts and the images are in the replicated
+//! table, so a new leader continues them.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{
+    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutSettings, CutStatus, RequestError, Response,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Leader;
+use super::before_images::{collect_before_images, patch_before_images, read_cut_page};
+use super::proposals::Completion;
+use super::requests::{Failure, check_cursor, create_busy_error, create_invalid_failure, measure_record};
+use crate::context::Context;
+use crate::error::{Result, decode, encode};
+use crate::io::{RequestId, Timestamp};
+use crate::locks::Footprint;
+use crate::state::Shard;
+use crate::store::{Key, Memtable, keys};
+use crate::token::TransferKind;
+
+const OPEN_CUT_COUNT_MAX: usize = 16;
+/// A client may advance the clock by at most this, so that it cannot exhaust the clock by mistake.
+const CLOCK_STEP_MAX: u32 = 1 << 16;
+/// The number of before-images of closed cuts that one tick deletes.
+const DELETION_COUNT_MAX: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct OpenCut {
+    id: CutId,
+    settings: CutSettings,
+    /// A new leader restarts both timeouts.
+    #[serde(skip)]
+    opened_at: Timestamp,
+    #[serde(skip)]
+    renewed_at: Timestamp,
+}
+
+/// Includes the uncommitted tail.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Cuts {
+    pub clock: u32,
+    open_cuts: Vec<OpenCut>,
+    /// The before-images from this key on may belong to closed cuts.
+    #[serde(skip)]
+    deletion_cursor: Option<Key>,
+}
+
+impl Cuts {
+    pub(super) fn load(shard: &Shard, now: Timestamp) -> Result<Self> {
+        let Some(stored) = shard.table.read().get_inline(&keys::cuts())? else { return Ok(Self::default()) };
+        let mut cuts = Self { deletion_cursor: Some(keys::all_before_images()), ..decode(stored)? };
+        cuts.open_cuts.iter_mut().for_each(|cut| (cut.opened_at, cut.renewed_at) = (now, now));
+        Ok(cuts)
+    }
+
+    /// Counts the open cuts, and one for all closed cuts whose before-images are not deleted yet.
+    pub(super) fn count_stored(&self) -> usize {
+        self.open_cuts.len() + usize::from(self.deletion_cursor.is_some())
+    }
+
+    /// Whether other shards may have passed a cut that this one has not reached. What a client starts now may follow
+    /// from something after that cut, so it must not be in the cut.
+    pub(super) fn is_starting(&self) -> bool {
+        self.open_cuts.iter().any(|cut| cut.settings.clock > self.clock)
+    }
+
+    /// Returns the distinct clocks of the open cuts that the shard has reached. Cuts with one clock share images.
+    fn list_started_clocks(&self) -> SmallVec<[u32; 4]> {
+        let mut clocks: SmallVec<_> =
+            self.open_cuts.iter().map(|cut| cut.settings.clock).filter(|&clock| clock <= self.clock).collect();
+        clocks.dedup();
+        clocks
+    }
+
+    /// Returns the clock of the cut, if it is open.
+    fn renew(&mut self, id: CutId, now: Timestamp) -> Option<u32> {
+        let cut = self.open_cuts.iter_mut().find(|cut| cut.id == id)?;
+        cut.renewed_at = now;
+        Some(cut.settings.clock)
+    }
+}
+
+/// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
+fn is_settled(shard: &Shard, clock: u32) -> Result<bool> {
+    let committed = shard.table.read().get_inline(&keys::cuts())?.map(decode::<Cuts>).transpose()?;
+    let mut transfers = shard.ledger.outbox.values().flat_map(|queue| queue.unacknowledged.values());
+    Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
+        && !transfers
+            .any(|transfer| transfer.kind == TransferKind::Decision { commits: true } && transfer.clock < clock))
+}
+
+impl Leader {
+    pub(super) fn handle_cut_request(
+        &mut self,
+        request_id: RequestId,
+        id: CutId,
+        request: CutRequest,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let clock = self.cuts.renew(id, context.now);
+        let mut status = CutStatus { clock: self.cuts.clock, is_open: clock.is_some(), is_settled: false };
+        match (request, clock) {
+            (CutRequest::Renew, _) => {
+                context.respond(request_id, Response::CutStatus(status));
+                return Ok(());
+            }
+            (CutRequest::Read { start_after, limit }, Some(clock)) if clock <= self.cuts.clock => {
+                start_after.iter().try_for_each(check_cursor)?;
+                let (records, next) = read_cut_page(&self.proposals.read(shard), clock, start_after, limit)?;
+                let bytes = records.iter().map(measure_record).sum();
+                self.respond_after(
+                    Memtable::default(),
+                    request_id,
+                    Response::CutPage { records, next },
+                    bytes,
+                    context,
+                );
+                return Ok(());
+            }
+            (CutRequest::Read { .. }, _) => return Err(Failure::Confirmed(RequestError::CutClosed(shard.id))),
+            (CutRequest::Open(settings), None) if settings.clock > self.cuts.clock => {
+                self.open_cut(id, settings, context)?;
+                status.is_open = true;
+            }
+            (CutRequest::Start, Some(clock)) => {
+                self.advance_cut_clock(clock, context);
+                status.is_settled = is_settled(shard, clock)?;
+            }
+            (CutRequest::Close, _) => {
+                self.close_cuts(|cut| cut.id == id, context);
+                status.is_open = false;
+            }
+            (CutRequest::Open(_) | CutRequest::Start, _) => {}
+        }
+        self.respond_after(Memtable::default(), request_id, Response::CutStatus(status), 0, context);
+        Ok(())
+    }
+
+    fn open_cut(&mut self, id: CutId, settings: CutSettings, context: &mut Context) -> Result<(), Failure> {
+        let clock_max = self.cuts.clock.saturating_add(CLOCK_STEP_MAX);
+        if settings.clock > clock_max
+            || settings.start_timeout > CUT_START_TIMEOUT_MAX
+            || settings.timeout > CUT_TIMEOUT_MAX
+        {
+            let limits =
+                CutSettings { clock: clock_max, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+            return Err(create_invalid_failure(format!("{settings:?} exceed the limits {limits:?}")));
+        }
+        if self.cuts.open_cuts.len() >= OPEN_CUT_COUNT_MAX {
+            let reason = format!("{OPEN_CUT_COUNT_MAX} exports or backups are in progress, which is the limit");
+            return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        context.counters.cuts_opened += 1;
+        self.cuts.open_cuts.push(OpenCut { id, settings, opened_at: context.now, renewed_at: context.now });
+        self.cuts.open_cuts.sort_by_key(|cut| cut.settings.clock);
+        self.propose_cuts(context);
+        Ok(())
+    }
+
+    fn close_cuts(&mut self, is_selected: impl Fn(&OpenCut) -> bool, context: &Context) {
+        if self.cuts.open_cuts.extract_if(.., |cut| is_selected(cut)).count() > 0 {
+            self.cuts.deletion_cursor = Some(keys::all_before_images());
+            self.propose_cuts(context);
+        }
+    }
+
+    fn propose_cuts(&mut self, context: &Context) {
+        let mut writes = Memtable::default();
+        writes.put(keys::cuts(), encode(&self.cuts)[..].into());
+        self.proposals.add_writes(writes, Completion::Nothing, context);
+    }
+
+    /// Must be called with the clock of a transfer before the command that consumes it. Advancing is always safe: a
+    /// shard that has passed a cut refuses to open it.
+    pub(super) fn advance_cut_clock(&mut self, clock: u32, context: &Context) {
+        if clock > self.cuts.clock {
+            self.cuts.clock = clock;
+            self.propose_cuts(context);
+        }
+    }
+
+    /// Must be called before the command of each plain stop and import.
+    #[inline]
+    pub(super) fn preserve_records(&mut self, writes: &Memtable, shard: &Shard, context: &mut Context) -> Result<()> {
+        if self.cuts.open_cuts.is_empty() {
+            return Ok(());
+        }
+        self.propose_before_images(writes, &self.cuts.list_started_clocks(), shard, context)
+    }
+
+    /// Returns the writes of the command that commits `footprint`, whose home decided it at `decision_clock`.
+    pub(super) fn commit_footprint(
+        &mut self,
+        footprint: Footprint,
+        decision_clock: u32,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Memtable> {
+        if self.cuts.open_cuts.is_empty() {
+            return footprint.into_writes(&self.proposals.read(shard));
+        }
+        let clocks = self.cuts.list_started_clocks();
+        let (earlier_cuts, later_cuts) = clocks.split_at(clocks.partition_point(|&clock| clock <= decision_clock));
+        let patches = patch_before_images(&self.proposals.read(shard), &footprint, later_cuts)?;
+        let mut writes = footprint.into_writes(&self.proposals.read(shard))?;
+        self.propose_before_images(&writes, earlier_cuts, shard, context)?;
+        match patches {
+            Some(patches) => {
+                context.counters.before_images_patched += patches.len() as u64;
+                writes.absorb(patches);
+            }
+            None => self.abort_cuts(later_cuts, context),
+        }
+        Ok(writes)
+    }
+
+    /// An image that is committed without the command that follows it equals its record, so it is harmless.
+    fn propose_before_images(
+        &mut self,
+        writes: &Memtable,
+        clocks: &[u32],
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let images = collect_before_images(&self.proposals.read(shard), writes, clocks)?;
+        match images {
+            None => self.abort_cuts(clocks, context),
+            Some(images) if images.is_empty() => {}
+            Some(images) => {
+                context.counters.before_images_logged += images.len() as u64;
+                let reservation = context.memory.uncommitted_stops.reserve(2 * images.memory_bytes());
+                self.proposals.add_writes(images, Completion::Nothing, context).reservations.push(reservation);
+            }
+        }
+        Ok(())
+    }
+
+    fn abort_cuts(&mut self, clocks: &[u32], context: &Context) {
+        tracing::warn!(shard = %self.shard, "closing the cuts of exports, because one stop replaces too much data");
+        self.close_cuts(|cut| clocks.contains(&cut.settings.clock), context);
+    }
+
+    /// Enforces the timeouts, and deletes before-images of closed cuts.
+    pub(super) fn tick_cuts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
+        let now = context.now;
+        self.close_cuts(|cut| now - cut.renewed_at >= cut.settings.timeout, context);
+        let overdue_cuts = self.cuts.open_cuts.iter().filter(|cut| now - cut.opened_at >= cut.settings.start_timeout);
+        self.advance_cut_clock(overdue_cuts.map(|cut| cut.settings.clock).max().unwrap_or(0), context);
+
+        let Some(first_key) = self.cuts.deletion_cursor.take_if(|_| context.memory.can_run_stop()) else {
+            return Ok(());
+        };
+        let (open_clocks, mut deletions) = (self.cuts.list_started_clocks(), Memtable::default());
+        self.proposals.read(shard).scan(&keys::all_before_images(), &first_key, |key, _| {
+            let open_prefix =
+                open_clocks.iter().map(|&clock| keys::before_image(clock, &[])).find(|prefix| key.starts_with(prefix));
+            // Record keys start with a byte below 0xff, so this skips all images of an open cut.
+            let next_key = open_prefix.map(|prefix| keys::extend(&prefix, &[0xff]));
+            self.cuts.deletion_cursor = next_key.or((deletions.len() == DELETION_COUNT_MAX).then(|| key.into()));
+            if self.cuts.deletion_cursor.is_some() {
+                return Ok(ControlFlow::Break(()));
+            }
+            deletions.delete(key.into());
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if !deletions.is_empty() {
+            let reservation = context.memory.uncommitted_stops.reserve(2 * deletions.memory_bytes());
+            self.proposals.add_writes(deletions, Completion::Nothing, context).reservations.push(reservation);
+        }
+        Ok(())
+    }
+}

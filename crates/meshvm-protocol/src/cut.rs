@@ -1,0 +1,91 @@
+//! Consistent cuts: the records of all shards at one point of the serial order, readable while programs run.
+//!
+//! Each shard has a logical clock. A transfer carries the clock of its source, and advances that of its destination
+//! before it is consumed. The cut at clock `n` contains the stops, imports and decisions that were logged below `n`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::RecordCursor;
+
+/// The limit on `CutSettings::timeout`.
+pub const CUT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
+/// The limit on `CutSettings::start_timeout`.
+pub const CUT_START_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+/// A shard closes its cuts rather than copy more than this for one stop, atomic program or import batch.
+pub const CUT_COPY_BYTES_MAX: usize = 32 << 20;
+const INITIAL_START_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Random for each attempt to open a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutId(pub u128);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutSettings {
+    pub clock: u32,
+    /// Until its clock reaches the cut, a shard defers launches, imports and reads, so that the cut agrees with real
+    /// time. After this long it advances its clock by itself.
+    pub start_timeout: Duration,
+    /// A shard closes the cut after this long without a request for it.
+    pub timeout: Duration,
+}
+
+/// `Read` returns `CutPage`, and the others return `CutStatus`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutRequest {
+    /// Only restarts the timeout. The answer is not confirmed by a quorum.
+    Renew,
+    /// Opens the cut, unless the shard's clock has reached it.
+    Open(CutSettings),
+    /// Advances the shard's clock to the cut, if that is open.
+    Start,
+    /// Valid once every shard has answered `Start` with `is_settled`.
+    Read {
+        start_after: Option<RecordCursor>,
+        limit: Option<u64>,
+    },
+    Close,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutStatus {
+    pub clock: u32,
+    pub is_open: bool,
+    /// Answers `Start`: every decision that this shard logged before the cut is committed at its participants.
+    pub is_settled: bool,
+}
+
+/// The client's side of opening a cut, as rounds in which one request goes to every data shard.
+pub struct CutOpener {
+    pub id: CutId,
+    /// The request of the next round.
+    pub request: CutRequest,
+    start_timeout: Duration,
+    timeout: Duration,
+}
+
+impl CutOpener {
+    pub fn new(id: CutId, timeout: Duration) -> Self {
+        Self { id, request: CutRequest::Renew, start_timeout: INITIAL_START_TIMEOUT, timeout }
+    }
+
+    /// Takes the answers of all data shards, and returns whether the cut can be read.
+    pub fn finish_round(&mut self, statuses: &[CutStatus]) -> bool {
+        self.request = match self.request {
+            CutRequest::Renew | CutRequest::Close => {
+                if self.request == CutRequest::Close {
+                    // Requests of the failed attempt may still be in flight.
+                    self.id.0 = self.id.0.wrapping_add(1);
+                    self.start_timeout = CUT_START_TIMEOUT_MAX.min(2 * self.start_timeout);
+                }
+                let clock = statuses.iter().map(|status| status.clock.saturating_add(1)).max().unwrap_or(1);
+                CutRequest::Open(CutSettings { clock, start_timeout: self.start_timeout, timeout: self.timeout })
+            }
+            _ if statuses.iter().any(|status| !status.is_open) => CutRequest::Close,
+            CutRequest::Start if statuses.iter().all(|status| status.is_settled) => return true,
+            _ => CutRequest::Start,
+        };
+        false
+    }
+}

@@ -1,0 +1,202 @@
+//! Consistent cuts against a real cluster.
+
+mod support;
+
+use std::time::Duration;
+
+use meshvm_client::{Client, ClientError, ClientOptions};
+use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_protocol::{
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, Record, RequestError, Response, ShardId, ShardRequest,
+};
+use serde_json::{Value, json};
+use support::{TIMEOUT, TestCluster, wait_for_exit};
+use tokio::runtime::Runtime;
+
+const ACCOUNT_COUNT: usize = 200;
+const INITIAL_CENTS: u64 = 1_000_000;
+
+struct Bank {
+    test: TestCluster,
+    runtime: Runtime,
+    client: Client,
+}
+
+impl Bank {
+    fn start() -> Self {
+        let (test, runtime) = (TestCluster::start(ClusterOptions::new(3)), Runtime::new().unwrap());
+        let addresses: Vec<_> = test.cluster.nodes().iter().map(|node| node.address.clone()).collect();
+        let client = runtime.block_on(Client::connect(&addresses, ClientOptions::default())).unwrap();
+        let bank = Self { test, runtime, client };
+        bank.test.sandbox.write_file("transfer.py", include_str!("../../../examples/bank/transfer.py"));
+        let create_account = |index| json!({"partition": format!("account/{index}"), "key": "balance", "value": {"cents": INITIAL_CENTS}});
+        bank.import_records((0..ACCOUNT_COUNT).map(create_account));
+        bank
+    }
+
+    fn write_lines(&self, file_name: &str, lines: impl Iterator<Item = Value>) {
+        self.test.sandbox.write_file(file_name, lines.map(|line| format!("{line}\n")).collect::<String>());
+    }
+
+    fn import_records(&self, records: impl Iterator<Item = Value>) {
+        self.write_lines("records.jsonl", records);
+        self.test.run_client(&["import", "records.jsonl"]).assert_success();
+    }
+
+    fn write_transfers(&self, transfer_count: usize) {
+        let create_transfer = |index: usize| {
+            let [source, destination] = [index, 7 * index + 1].map(|number| (number % ACCOUNT_COUNT).to_string());
+            json!({"id": index.to_string(), "input": {"source": source, "destination": destination, "cents": index % 97}})
+        };
+        self.write_lines("transfers.jsonl", (0..transfer_count).map(create_transfer));
+    }
+
+    fn send_request(&self, shard: ShardId, request: ShardRequest) -> Result<Response, ClientError> {
+        self.runtime.block_on(self.client.send_request(shard, request))
+    }
+
+    fn open_cut(&self, id: u128, timeout: Duration) -> CutId {
+        let mut opener = CutOpener::new(CutId(id << 64), timeout);
+        loop {
+            let get_status =
+                |shard| match self.send_request(shard, ShardRequest::Cut(opener.id, opener.request.clone())) {
+                    Ok(Response::CutStatus(status)) => status,
+                    response => panic!("{response:?}"),
+                };
+            let statuses: Vec<_> = self.client.map().data_shards().map(get_status).collect();
+            if opener.finish_round(&statuses) {
+                return opener.id;
+            }
+        }
+    }
+
+    fn read_cut(&self, id: CutId) -> Result<Vec<Record>, ClientError> {
+        let mut all_records = Vec::new();
+        for shard in self.client.map().data_shards() {
+            let mut cursor = Some(None);
+            while let Some(start_after) = cursor {
+                let request = ShardRequest::Cut(id, CutRequest::Read { start_after, limit: Some(10) });
+                let Response::CutPage { records, next } = self.send_request(shard, request)? else { panic!() };
+                all_records.extend(records);
+                cursor = next.map(Some);
+            }
+        }
+        Ok(all_records)
+    }
+
+    #[track_caller]
+    fn assert_cut(&self, id: CutId, expected: &[Record]) {
+        assert_eq!(self.read_cut(id).unwrap(), expected);
+    }
+
+    fn wait_until_cuts_are_deleted(&self) {
+        let is_deleted = || {
+            let health = self.test.cluster.get_health();
+            Ok(health.nodes.iter().all(|node| node.gauges.get("stored_cuts") == Some(&0)))
+        };
+        wait_until("no cut is stored", TIMEOUT, is_deleted).unwrap();
+    }
+}
+
+#[test]
+fn cut_is_unchanged_by_writes_and_by_restarts_of_all_nodes() {
+    let bank = Bank::start();
+    let id = bank.open_cut(1, CUT_TIMEOUT_MAX);
+    let expected = bank.read_cut(id).unwrap();
+    assert_eq!(expected.len(), ACCOUNT_COUNT);
+
+    bank.write_transfers(ACCOUNT_COUNT);
+    bank.test.run_client(&["run", "transfer.py", "--inputs=transfers.jsonl"]).assert_success();
+    bank.assert_cut(id, &expected);
+    bank.test
+        .sandbox
+        .write_file("close.py", "from meshvm import delete, hop\ndef main(_):\n hop('account/3')\n delete('balance')");
+    bank.test.run_client(&["run", "close.py", "--input=0"]).assert_success();
+    bank.import_records((0..50).map(|index| json!({"partition": format!("account/{index}"), "key": "a", "value": 0})));
+    bank.assert_cut(id, &expected);
+    bank.test.cluster.kill().unwrap();
+    bank.test.cluster.start(TIMEOUT).unwrap();
+    bank.assert_cut(id, &expected);
+
+    let current = bank.test.run_client(&["export"]).assert_success().parse_json_lines();
+    assert_eq!(current.len(), ACCOUNT_COUNT - 1 + 50 + 1);
+    bank.assert_cut(id, &expected);
+    for shard in bank.client.map().data_shards() {
+        bank.send_request(shard, ShardRequest::Cut(id, CutRequest::Close)).unwrap();
+    }
+    bank.wait_until_cuts_are_deleted();
+}
+
+#[test]
+fn every_export_has_the_total_while_transfers_run_and_nodes_crash() {
+    let bank = Bank::start();
+    bank.write_transfers(100_000);
+    let arguments = ["run", "transfer.py", "--inputs=transfers.jsonl", "--job-id=transfers", "--rate=1000"];
+    let mut transfers = bank.test.spawn_client(&[&arguments[..], &["--output=results.jsonl"]].concat());
+    for round_index in 0..12 {
+        let exports = [(); 2].map(|()| bank.test.spawn_client(&["export"]));
+        let node = &bank.test.cluster.nodes()[round_index / 4];
+        if round_index % 4 == 3 {
+            node.kill().unwrap();
+        }
+        for export in exports {
+            let records = wait_for_exit(export).assert_success().parse_json_lines();
+            let total: u64 = records.iter().filter_map(|record| record["value"]["cents"].as_u64()).sum();
+            assert_eq!(total, INITIAL_CENTS * ACCOUNT_COUNT as u64);
+        }
+        bank.test.cluster.start(TIMEOUT).unwrap();
+        let count_results = || {
+            bank.test
+                .cluster
+                .get_health()
+                .nodes
+                .iter()
+                .map(|node| node.counters.get("results_committed").copied().unwrap_or(0))
+                .sum::<u64>()
+        };
+        let result_count = count_results();
+        wait_until("transfers run", TIMEOUT, || Ok(count_results() > result_count || transfers.try_wait()?.is_some()))
+            .unwrap();
+    }
+    transfers.kill().unwrap();
+    transfers.wait().unwrap();
+    bank.wait_until_cuts_are_deleted();
+}
+
+#[test]
+fn cut_that_times_out_or_would_copy_too_much_is_deleted_and_refuses_reads() {
+    let bank = Bank::start();
+    let assert_closed = |id| {
+        let outcome = bank.read_cut(id);
+        assert!(matches!(outcome, Err(ClientError::Refused(RequestError::CutClosed(_)))), "{outcome:?}");
+    };
+    let id = bank.open_cut(1, Duration::from_secs(3));
+    bank.import_records((0..50).map(|index| json!({"partition": index.to_string(), "key": "a", "value": 0})));
+    bank.wait_until_cuts_are_deleted();
+    assert_closed(id);
+
+    let source = "from meshvm import delete, hop, put\ndef main(is_filling):\n for index in range(10):\n  \
+                  if is_filling or index == 0: hop('large')\n  \
+                  put(str(index), 'x' * 4_000_000) if is_filling else delete(str(index))";
+    bank.test.sandbox.write_file("large.py", source);
+    bank.test.run_client(&["run", "large.py", "--input=true"]).assert_success();
+    let id = bank.open_cut(2, CUT_TIMEOUT_MAX);
+    bank.test.run_client(&["run", "large.py", "--input=false"]).assert_success();
+    assert_closed(id);
+}
+
+#[test]
+fn node_refuses_an_import_batch_with_a_malformed_value() {
+    let bank = Bank::start();
+    let shard = bank.client.map().locate_partition("p");
+    let malformed_values: [&[u8]; 5] = [b"", b"\xc1", b"\x92\x01", b"\xa1\xff", b"\x82\xa1k\x01\xa1k\x02"];
+    for value in malformed_values {
+        let records = [("good", meshvm_document::NIL), ("malformed", value)].into_iter();
+        let records =
+            records.map(|(key, value)| Record { partition: "p".into(), key: key.into(), value: value.into() });
+        let request = ShardRequest::Import { import_id: 1, batch_index: 0, records: records.collect() };
+        let message = bank.send_request(shard, request).unwrap_err().to_string();
+        assert!(message.starts_with(r#"the value of key "malformed" of partition "p" is malformed: "#), "{message}");
+    }
+    assert_eq!(bank.test.run_client(&["scan", "p"]).assert_success().stdout, "");
+}
