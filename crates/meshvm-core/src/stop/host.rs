@@ -5,13 +5,15 @@ use std::ops::ControlFlow;
 use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 
 use crate::error::{FatalError, Result};
-use crate::store::{Memtable, TableReader, keys};
+use crate::store::{GapCache, Memtable, TableReader, keys};
 
 pub(super) struct StopHost<'a, 'r> {
     pub reader: TableReader<'r>,
     /// The table key of the partition's empty record key.
     pub partition_prefix: &'a [u8],
     pub writes: &'a mut Memtable,
+    /// Describes `writes` over `reader`. A host lasts for one slice, during which `reader` cannot change.
+    pub gaps: GapCache,
     pub scanned_bytes: usize,
     /// A failed read, after which the stop is void.
     pub failure: Option<FatalError>,
@@ -51,7 +53,7 @@ impl Host for StopHost<'_, '_> {
     }
 
     fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
-        let reader = self.reader.overlay([&*self.writes]);
+        let reader = self.reader.overlay([&*self.writes]).with_gap_cache(&self.gaps);
         let visit = |key: &[u8], value: &[u8]| {
             self.scanned_bytes += key.len() + value.len();
             visit(key, value)
@@ -62,7 +64,9 @@ impl Host for StopHost<'_, '_> {
     }
 
     fn put(&mut self, key: &str, value: &[u8]) {
-        self.writes.put(keys::extend(self.partition_prefix, key.as_bytes()), value.into());
+        let key = keys::extend(self.partition_prefix, key.as_bytes());
+        self.gaps.record_put(&key);
+        self.writes.put(key, value.into());
     }
 
     fn delete(&mut self, key: &str) {

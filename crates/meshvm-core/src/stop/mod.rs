@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::locks::LockTable;
 use crate::modules::LoadedJob;
-use crate::store::{Key, Memtable, TableReader, keys};
+use crate::store::{GapCache, Key, Memtable, TableReader, keys};
 
 /// A machine that has grown beyond this is freed instead of reused.
 const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
@@ -84,6 +84,7 @@ impl RunningStop {
             reader,
             partition_prefix: &self.partition_prefix,
             writes: &mut self.writes,
+            gaps: GapCache::default(),
             scanned_bytes: 0,
             failure: None,
         };

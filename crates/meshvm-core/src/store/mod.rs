@@ -3,6 +3,7 @@
 //! Writes go to a memtable, which a checkpoint later merges into the driver's store. A link or launch input stays in
 //! the write-ahead log until it is old, so that of a program which finishes soon is written to disk only once.
 
+mod gaps;
 pub(crate) mod keys;
 mod memtable;
 mod partition_copy;
@@ -11,6 +12,7 @@ mod table;
 mod value;
 mod writes;
 
+pub(crate) use gaps::GapCache;
 pub(crate) use keys::{Key, LinkId};
 pub(crate) use memtable::Memtable;
 pub(crate) use partition_copy::PartitionCopy;

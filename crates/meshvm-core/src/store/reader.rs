@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
 
-use super::{Memtable, PartitionCopy, TableId, ValueRef, keys};
+use super::gaps::{GapFinder, Jump, LayerGaps};
+use super::{GapCache, Memtable, PartitionCopy, TableId, ValueRef, keys};
 use crate::error::Result;
 use crate::io::StoreView;
 
@@ -23,16 +24,17 @@ pub(crate) struct TableReader<'a> {
     base: Base<'a>,
     /// The oldest first.
     layers: SmallVec<[&'a Memtable; 8]>,
+    gap_caches: SmallVec<[LayerGaps<'a>; 2]>,
 }
 
 impl<'a> TableReader<'a> {
     pub(super) fn from_store(table: TableId, store: &'a dyn StoreView, has_records: bool) -> Self {
-        Self { base: Base::Store { table, store, has_records }, layers: SmallVec::new() }
+        Self { base: Base::Store { table, store, has_records }, layers: SmallVec::new(), gap_caches: SmallVec::new() }
     }
 
     /// Sees only the records of one partition.
     pub(crate) fn from_copy(copy: &'a PartitionCopy) -> Self {
-        Self { base: Base::Copy(copy), layers: SmallVec::new() }
+        Self { base: Base::Copy(copy), layers: SmallVec::new(), gap_caches: SmallVec::new() }
     }
 
     /// Adds newer layers, the oldest first.
@@ -40,9 +42,19 @@ impl<'a> TableReader<'a> {
     where
         'a: 'b,
     {
-        let mut reader = TableReader { base: self.base, layers: SmallVec::from_slice(&self.layers[..]) };
+        let mut reader = TableReader {
+            base: self.base,
+            layers: SmallVec::from_slice(&self.layers[..]),
+            gap_caches: SmallVec::from_slice(&self.gap_caches[..]),
+        };
         reader.layers.extend(layers.into_iter().filter(|layer| !layer.is_empty()));
         reader
+    }
+
+    /// Lets scans of records use `cache`, which describes the base and the layers so far.
+    pub(crate) fn with_gap_cache(mut self, cache: &'a GapCache) -> Self {
+        self.gap_caches.push((cache, self.layers.len()));
+        self
     }
 
     fn check_records(&self, key_or_prefix: &[u8]) {
@@ -72,60 +84,80 @@ impl<'a> TableReader<'a> {
         &self,
         prefix: &[u8],
         first_key: &[u8],
-        visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
+        mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         self.check_records(prefix);
-        let first_key = first_key.max(prefix);
-        match self.base {
-            Base::Store { table, store, .. } => {
-                let store_prefix = table.build_store_key(prefix);
-                let mut cursor = store.scan(&table.build_store_key(first_key))?;
-                let read_next = || {
-                    let stored = cursor.next().transpose()?.filter(|(key, _)| key.starts_with(&store_prefix));
-                    Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
-                };
-                self.merge(prefix, first_key, read_next, visit)
+        let mut gap_finder = GapFinder::new(if keys::is_record(prefix) { &self.gap_caches } else { &[] });
+        let mut jump: Option<Jump<'a>> = None;
+        loop {
+            let (first_key, base_key, base_layer_count) = match &jump {
+                None => (first_key.max(prefix), first_key.max(prefix), 0),
+                Some(Jump { key, gap_end, layer_count }) => (*key, &gap_end[..], *layer_count),
+            };
+            let get_first_key = |layer_index| if layer_index < base_layer_count { base_key } else { first_key };
+            let next_jump = match self.base {
+                Base::Store { table, store, .. } => {
+                    let store_prefix = table.build_store_key(prefix);
+                    let mut cursor = store.scan(&table.build_store_key(base_key))?;
+                    let read_next = || {
+                        let stored = cursor.next().transpose()?.filter(|(key, _)| key.starts_with(&store_prefix));
+                        Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
+                    };
+                    self.merge(prefix, get_first_key, read_next, &mut gap_finder, &mut visit)?
+                }
+                Base::Copy(copy) => {
+                    let mut records = copy.iter(prefix, base_key);
+                    self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
+                }
+            };
+            if next_jump.is_none() {
+                return Ok(());
             }
-            Base::Copy(copy) => {
-                let mut records = copy.iter(prefix, first_key);
-                self.merge(prefix, first_key, || Ok(records.next()), visit)
-            }
+            jump = next_jump;
         }
     }
 
-    fn merge(
+    /// Visits keys until the scan ends, or reaches a gap that it can jump over.
+    fn merge<'k>(
         &self,
         prefix: &[u8],
-        first_key: &[u8],
+        get_first_key: impl Fn(usize) -> &'k [u8],
         mut read_stored: impl FnMut() -> Result<Option<(&'a [u8], &'a [u8])>>,
+        gap_finder: &mut GapFinder<'a, '_>,
         mut visit: impl FnMut(&'a [u8], ValueRef<'a>) -> Result<ControlFlow<()>>,
-    ) -> Result<()> {
-        // Each cursor is a layer's next slot and the rest. Newer layers come first, so they win ties.
+    ) -> Result<Option<Jump<'a>>> {
+        // Each cursor is a layer's next slot, the rest and its index. Newer layers come first, so they win ties.
         let mut cursors: SmallVec<[_; 4]> = SmallVec::new();
-        for layer in self.layers.iter().rev() {
-            let mut rest = layer.iter_from(first_key).take_while(|(key, _)| key.starts_with(prefix));
-            cursors.extend(rest.next().map(|head| (head, rest)));
+        for (layer_index, layer) in self.layers.iter().enumerate().rev() {
+            let mut rest = layer.iter_from(get_first_key(layer_index)).take_while(|(key, _)| key.starts_with(prefix));
+            cursors.extend(rest.next().map(|head| (head, rest, layer_index)));
         }
         let mut stored = read_stored()?;
         loop {
-            let recent = cursors.iter().map(|(head, _)| *head).min_by_key(|(key, _)| *key);
+            let recent = cursors.iter().map(|(head, _, index)| (*head, *index)).min_by_key(|((key, _), _)| *key);
             while let Some((key, value)) = stored {
-                let order = recent.map(|(recent_key, _)| key.cmp(recent_key));
+                let order = recent.map(|((recent_key, _), _)| key.cmp(recent_key));
                 if order.is_some_and(|order| order.is_gt()) {
                     break;
                 }
+                if order.is_some_and(|order| order.is_lt()) {
+                    gap_finder.pass_record();
+                }
                 if order.is_none_or(|order| order.is_lt()) && visit(key, ValueRef::Inline(value))?.is_break() {
-                    return Ok(());
+                    return Ok(None);
                 }
                 stored = read_stored()?;
             }
-            let Some((key, value)) = recent else { return Ok(()) };
-            if let Some(value) = value
-                && visit(key, value)?.is_break()
-            {
-                return Ok(());
+            let Some(((key, value), layer_index)) = recent else { return Ok(None) };
+            if let Some(value) = value {
+                gap_finder.pass_record();
+                if visit(key, value)?.is_break() {
+                    return Ok(None);
+                }
+            } else if let Some(jump) = gap_finder.pass_tombstone(key, layer_index) {
+                return Ok(Some(jump));
             }
-            cursors.retain(|(head, rest)| head.0 != key || rest.next().map(|next| *head = next).is_some());
+            cursors.retain(|(head, rest, _)| head.0 != key || rest.next().map(|next| *head = next).is_some());
         }
     }
 }

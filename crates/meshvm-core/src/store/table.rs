@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::writes::{encode_write, visit_writes};
-use super::{Key, LoggedValue, Memtable, Slice, TableReader, Value, decode_writes, keys};
+use super::{GapCache, Key, LoggedValue, Memtable, Slice, TableReader, Value, decode_writes, keys};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreView};
 
@@ -57,6 +57,8 @@ pub(crate) struct Table {
     /// The deferred writes of `frozen` are in `active` too.
     is_frozen_indexed: bool,
     store: Rc<dyn StoreView>,
+    /// Records are written only by `apply_writes`, which keeps this valid.
+    gaps: GapCache,
 }
 
 impl Table {
@@ -69,13 +71,19 @@ impl Table {
             frozen: None,
             is_frozen_indexed: false,
             store,
+            gaps: GapCache::default(),
         }
     }
 
     pub(crate) fn apply_writes(&mut self, Slice(writes): Slice<'_>) -> Result<()> {
-        visit_writes(writes, |key, value| match &mut self.deferred_writes {
-            Some(deferred_writes) if keys::is_record(key) => encode_write(key, value, deferred_writes),
-            _ => self.active.write(key, value),
+        visit_writes(writes, |key, value| {
+            if value.is_some() {
+                self.gaps.record_put(key);
+            }
+            match &mut self.deferred_writes {
+                Some(deferred_writes) if keys::is_record(key) => encode_write(key, value, deferred_writes),
+                _ => self.active.write(key, value),
+            }
         })
     }
 
@@ -114,6 +122,7 @@ impl Table {
     pub(crate) fn finish_checkpoint(&mut self, store: Rc<dyn StoreView>) {
         self.frozen = None;
         self.store = store;
+        self.gaps = GapCache::default();
     }
 
     pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
@@ -123,7 +132,7 @@ impl Table {
     pub(crate) fn read(&self) -> TableReader<'_> {
         let has_records = self.deferred_writes.is_none();
         let reader = TableReader::from_store(self.id, &*self.store, has_records);
-        reader.overlay(self.iter_memtables())
+        reader.overlay(self.iter_memtables()).with_gap_cache(&self.gaps)
     }
 
     /// The oldest first.
