@@ -72,19 +72,16 @@ impl Checkpoint {
         }
         let mut cache = UnpackedCommands::default();
         for table in &self.tables {
-            table.visit_memtables(|memtable| {
-                for (key, value) in memtable.iter_from(&[]) {
-                    let key = &table.id.build_store_key(key);
-                    match value {
-                        Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
-                        Some(ValueRef::Logged(value)) => {
-                            sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
-                        }
-                        None => sink(StoreWrite::Delete { key })?,
+            for (key, value) in table.iter_writes()? {
+                let key = &table.id.build_store_key(key);
+                match value {
+                    Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
+                    Some(ValueRef::Logged(value)) => {
+                        sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
                     }
+                    None => sink(StoreWrite::Delete { key })?,
                 }
-                Ok(())
-            })?;
+            }
         }
         Ok(())
     }

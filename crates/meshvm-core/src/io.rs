@@ -85,6 +85,8 @@ pub enum Input {
     CheckpointWritten(Rc<dyn StoreView>),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
     PeerUnreachable(NodeId),
+    /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
+    MemoryMeasured(usize),
 }
 
 /// What the driver must do. The core emits a message or response only once its preconditions are durable.

@@ -47,6 +47,7 @@ pub use checkpoint::Checkpoint;
 pub use config::{Config, Identity};
 pub use error::FatalError;
 pub use io::{Effects, Input, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp};
+pub use memory::MEMORY_PRESSURE_PERCENT;
 pub use message::{Lane, PeerMessage};
 pub use node::Node;
 pub use recovery::Recovery;

@@ -1,7 +1,16 @@
 //! The division of a node's memory budget, and the accounting of each part.
+//!
+//! The parts add up to more than the budget, because they are rarely full together, and they omit the allocator's
+//! overhead. So the driver measures the process, and the limits shrink as it nears the budget.
 
 use std::cell::Cell;
 use std::rc::Rc;
+
+/// The part of the budget above which the limits shrink.
+pub const MEMORY_PRESSURE_PERCENT: usize = 60;
+/// The part of the budget at which they reach `SCALE_MIN`.
+const FULL_PRESSURE_PERCENT: usize = 80;
+const SCALE_MIN: f64 = 0.2;
 
 /// A byte count with a limit. The limit is soft: one item may exceed it, so an item of any size makes progress.
 pub(crate) struct Pool {
@@ -131,6 +140,33 @@ impl Memory {
         }
     }
 
+    /// Sets the limits of the queues and caches that drain by themselves, for a process of `measured_bytes`.
+    pub(crate) fn scale_limits(&mut self, budget_bytes: usize, measured_bytes: usize) {
+        let excess_percent = 100.0 * measured_bytes as f64 / budget_bytes as f64 - MEMORY_PRESSURE_PERCENT as f64;
+        let pressure = (excess_percent / (FULL_PRESSURE_PERCENT - MEMORY_PRESSURE_PERCENT) as f64).clamp(0.0, 1.0);
+        let mut scaled = Self::new((budget_bytes as f64 * (1.0 - pressure * (1.0 - SCALE_MIN))) as usize);
+        for (limit, scaled_limit) in self.list_scalable_limits().zip(scaled.list_scalable_limits()) {
+            *limit = *scaled_limit;
+        }
+    }
+
+    /// Omits the memtables, whose checkpoint needs memory, and the pools that programs hold for long.
+    fn list_scalable_limits(&mut self) -> impl Iterator<Item = &mut usize> {
+        let pools = [
+            &mut self.inbox,
+            &mut self.requested_states,
+            &mut self.uncommitted_stops,
+            &mut self.uncommitted_requests,
+            &mut self.moving_ghosts,
+            &mut self.waiting_ghosts,
+            &mut self.delegated_states,
+            &mut self.rebuilds,
+            &mut self.partition_copies,
+            &mut self.launch_inputs,
+        ];
+        pools.into_iter().map(|pool| &mut pool.limit).chain([&mut self.partition_limit, &mut self.start_limit])
+    }
+
     pub(crate) fn can_start_program(&self) -> bool {
         let pools = [&self.inbox, &self.uncommitted_stops, &self.moving_ghosts, &self.delegated_states];
         pools.into_iter().map(Pool::used).sum::<usize>() < self.start_limit
@@ -152,5 +188,24 @@ impl Memory {
     /// Whether writes must wait for a checkpoint.
     pub(crate) fn must_await_checkpoint(&self) -> bool {
         self.is_log_full || self.memtable_bytes > self.memtable_limit + self.memtable_limit / 4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_shrink_near_the_budget_and_recover() {
+        const BUDGET_BYTES: usize = 500 << 20;
+        let mut memory = Memory::new(BUDGET_BYTES);
+        let (full_limit, memtable_limit) = (memory.inbox.limit, memory.memtable_limit);
+        let _reservation = memory.inbox.reserve(full_limit / 2);
+        for (measured_percent, expected_percent) in [(60, 100), (70, 60), (80, 20), (500, 20), (10, 100)] {
+            memory.scale_limits(BUDGET_BYTES, BUDGET_BYTES / 100 * measured_percent);
+            assert!(memory.inbox.limit.abs_diff(full_limit / 100 * expected_percent) <= 1, "at {measured_percent}%");
+            assert_eq!(memory.inbox.has_room(), expected_percent > 50);
+            assert_eq!(memory.memtable_limit, memtable_limit);
+        }
     }
 }

@@ -76,6 +76,7 @@ impl Node {
             Input::Request { id, request } => self.handle_request(id, request)?,
             Input::LogSynced(position) => context.record_sync(position),
             Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
+            Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
             Input::PeerUnreachable(node) => {
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
             }

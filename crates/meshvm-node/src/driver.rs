@@ -17,6 +17,7 @@ use crate::clients::Responder;
 use crate::disk::{CheckpointWriter, SharedLog, SnapshotView};
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::{IoMode, IoRuntime, Spawner};
+use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
 use crate::{NodeError, NodeOptions};
@@ -30,6 +31,7 @@ pub(crate) struct Driver {
     node: Node,
     clock_origin: Instant,
     metrics: Arc<Metrics>,
+    memory_monitor: Option<MemoryMonitor>,
 }
 
 impl Driver {
@@ -65,6 +67,7 @@ impl Driver {
             log,
             clock_origin,
             metrics,
+            memory_monitor: MemoryMonitor::open(options),
         })
     }
 
@@ -122,6 +125,11 @@ impl Driver {
             // The events keep their permits until they are handled, so producers cannot prolong this round.
             events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
             let now = self.read_clock();
+            if let Some(bytes) =
+                self.memory_monitor.as_mut().and_then(|monitor| monitor.poll(self.clock_origin + now.0))
+            {
+                self.node.handle(now, Input::MemoryMeasured(bytes))?;
+            }
             for event in events.drain(..) {
                 if self.handle_event(now, event)?.is_break() {
                     return Ok(None);

@@ -14,6 +14,7 @@ mod inbox;
 mod io_runtime;
 mod lifecycle;
 mod listener;
+mod memory_monitor;
 mod metrics;
 mod options;
 mod peers;

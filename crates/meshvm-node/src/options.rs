@@ -29,6 +29,9 @@ pub struct NodeOptions {
     pub relay_threshold: usize,
     /// Without credentials, processes of the same user connect through a Unix socket, unless this is set.
     pub is_tcp_only: bool,
+    /// Makes the allocator return its free pages to the system. Set it only if the node has the process to itself:
+    /// the node then also holds the process's anonymous memory within its budget.
+    pub release_free_memory: Option<fn()>,
     /// Off by default; fault tests turn it on to cut links without privileges (journal/transport.md). Messages to the
     /// node ids in this file, separated by white space, are dropped. The file is read every 50 ms.
     #[doc(hidden)]
@@ -48,6 +51,7 @@ impl NodeOptions {
             io_thread_count: None,
             relay_threshold: DEFAULT_RELAY_THRESHOLD,
             is_tcp_only: false,
+            release_free_memory: None,
             blocked_peers_file: None,
         }
     }

@@ -13,6 +13,8 @@ use crate::scheduler::{Event, ProcessEvent, Scheduler};
 
 /// Every step takes virtual time, so that a busy node cannot stop the clock.
 const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
+/// One of this many consecutive seeds runs under memory pressure.
+const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
 
 pub(crate) struct Machine {
     id: NodeId,
@@ -235,6 +237,13 @@ impl Machine {
         let now = Timestamp(scheduler.now + self.clock_offset);
         for input in process.inputs.drain(..) {
             process.node.handle(now, input)?;
+        }
+        if scenario.seed % MEMORY_PRESSURE_SEED_PERIOD == MEMORY_PRESSURE_SEED_PERIOD - 1 {
+            // The measurement rises from 0 to the budget, and falls back, once per second.
+            let fraction = scheduler.now.as_secs_f64().fract();
+            process
+                .node
+                .handle(now, Input::MemoryMeasured((scenario.config.memory_budget_bytes as f64 * fraction) as usize))?;
         }
         let deadline = process.node.step(now, effects)?;
         let step_duration = STEP_DURATION_MIN + scheduler.draw_duration(scenario.step_duration_max);

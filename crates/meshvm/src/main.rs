@@ -1,5 +1,6 @@
 //! The `meshvm` command line. Data goes to stdout; progress and diagnostics go to stderr.
 
+mod allocator;
 mod benchmark;
 mod commands;
 mod data_output;
@@ -12,9 +13,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::writes::{encode_write, visit_writes};
-use super::{GapCache, Key, LoggedValue, Memtable, Slice, TableReader, Value, decode_writes, keys};
+use super::writes::{encode_write, sort_writes, visit_writes};
+use super::{GapCache, Key, LoggedValue, Memtable, Slice, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreView};
 
@@ -37,10 +37,9 @@ pub(crate) struct FrozenTable {
 }
 
 impl FrozenTable {
-    /// Passes the writes to `visit`, as sorted runs of which the later ones win.
-    pub(crate) fn visit_memtables(&self, mut visit: impl FnMut(&Memtable) -> Result<()>) -> Result<()> {
-        visit(&self.memtable)?;
-        visit(&decode_writes(&self.deferred_writes)?)
+    /// Returns the writes as two sorted runs, of which the later one wins.
+    pub(crate) fn iter_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
+        Ok(self.memtable.iter_from(&[]).chain(sort_writes(&self.deferred_writes)?))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The encoding of a sequence of writes, as log entries and fetched partitions carry it.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Memtable, ValueRef};
@@ -29,12 +31,22 @@ pub(crate) fn encode_write(key: &[u8], value: Option<&[u8]>, buffer: &mut Vec<u8
     encode_into(&(Slice(key), value.map(Slice)), buffer);
 }
 
-pub(super) fn visit_writes(mut writes: &[u8], mut visit: impl FnMut(&[u8], Option<&[u8]>)) -> Result<()> {
+pub(super) fn visit_writes<'a>(mut writes: &'a [u8], mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>)) -> Result<()> {
     while !writes.is_empty() {
         let (key, value) = decode_next(&mut writes)?;
         visit(key, value);
     }
     Ok(())
+}
+
+/// Returns the last write of each key, in key order. Unlike `decode_writes`, it copies no key or value.
+pub(super) fn sort_writes(writes: &[u8]) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
+    let mut sorted = Vec::new();
+    visit_writes(writes, |key, value| sorted.push((key, value)))?;
+    // A later write has a higher address.
+    sorted.sort_unstable_by_key(|&(key, _)| (key, Reverse(key.as_ptr())));
+    sorted.dedup_by_key(|(key, _)| *key);
+    Ok(sorted.into_iter().map(|(key, value)| (key, value.map(ValueRef::Inline))))
 }
 
 pub(crate) fn decode_writes(writes: &[u8]) -> Result<Memtable> {

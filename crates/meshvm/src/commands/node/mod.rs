@@ -123,6 +123,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
     node_options.blocked_peers_file = arguments.blocked_peers_file;
+    node_options.release_free_memory = Some(crate::allocator::release_free_memory);
     let settings = arguments.settings;
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };
     settings.apply(&mut node_options)?;
