@@ -63,8 +63,33 @@ is appended. `tests/log.rs` checks this at every byte offset.
   transactions are not atomic. So the list is compiled with 2,048 entries, and after each 16 MiB the store puts and
   deletes a 4 MiB value, which makes LMDB write its dirty pages out. `tests/store_memory.rs` puts 150 MB in one
   transaction, with values of 200 B, 34 KB and 1 MiB, and requires under 64 MiB of anonymous memory.
-- **Damage.** A checksum per value was not enough: on a truncated file LMDB aborted the process in `mdb_cursor_next`,
-  and would do so at every start. A store of up to 256 MiB, or one that is shorter than its header says, is now read
-  completely by a forked child at start, and a crash of the child counts as corruption. In a larger store a damaged
-  value is found on use, but a damaged page header can still crash the node or hide keys, and damage to the newest
-  meta page makes the store look like an older checkpoint.
+
+## A damaged store
+
+LMDB has no checksums and trusts its page headers. A checksum per value finds wrong bytes, but a damaged entry count or
+branch key hides keys, and other damage crashes the process at every start.
+
+| Option | Outcome |
+|---|---|
+| Read the whole store at the start, in a forked child | Built first, and removed. It misses damage that appears later, and was limited to 256 MiB because its time grows with the store. |
+| A checksum per page, in a second file | Not built. It also finds outdated pages, but needs a second parser of LMDB's private format. |
+| Another store, with block checksums | Not tried. The core borrows values from the map, and all measurements rest on LMDB. |
+| **A chain of keys, and a signal handler** | Each entry has a hash of the previous key, so every lookup and scan proves that nothing is missing. A crash inside LMDB leaves a marker file and executes the node again, which then rebuilds. |
+
+`tests/store_damage.rs` damages one page at random (truncation, fill, a copy of another page, bit flips), then looks up
+every key and commits twice, without the verification at the start. Of 6,000 cases in a release build, 2,022 ended in a
+report of corruption, 2,156 in a crash and a restart, and 11 in an I/O error from a write. The rest changed no answer,
+and none gave a wrong one.
+
+The chain cannot tell an earlier version of a leaf with the same first and last neighbours from the current one. With such
+versions in the free pages, case 1,499 of the same test copied one over its successor and gave a wrong answer. So each commit
+also stores the sum of all checksums, which the start of a store up to 256 MiB verifies. A larger store is exposed to a disk
+that loses a synced write of a page whose previous content was that same leaf. Damage to the newest meta page can make
+the store an older checkpoint, which is safe, like any old disk.
+
+The cost, in µs per operation, with 2 million values of 200 bytes in tmpfs, on a busy 32-core VM, alternating runs:
+
+| | Sorted load | Overwrite | Insert | Hit | Miss | Scan of 20 |
+|---|---|---|---|---|---|---|
+| value checksums | 1.5, 1.6, 1.6 | 14.2, 10.7, 10.5 | 11.8, 9.3, 10.8 | 2.2, 2.2, 2.7 | 2.1, 2.1, 2.5 | 6.0, 5.8, 7.0 |
+| with the chain | 1.6, 1.8, 1.6 | 11.4, 14.1, 13.5 | 11.7, 12.3, 14.1 | 2.5, 2.4, 3.1 | 3.0, 3.2, 4.1 | 6.6, 7.2, 8.9 |

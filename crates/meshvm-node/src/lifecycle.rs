@@ -7,7 +7,9 @@ use std::thread::{self, JoinHandle};
 
 use meshvm_core::{DISK_FORMAT_VERSION, FatalError};
 use meshvm_protocol::NodeId;
-use meshvm_storage::{DataDirectory, DataDirectoryError, NodeMetadata, is_corruption};
+use meshvm_storage::{
+    DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -54,7 +56,10 @@ impl From<FatalError> for NodeError {
 }
 
 /// Runs a node on the calling thread until SIGTERM, SIGINT or an error.
+///
+/// If a damaged store crashes the process, the process executes its command line again, and the node rebuilds its data.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
+    handle_store_faults(FaultAction::Restart);
     run_until_stopped(&options, None)
 }
 
@@ -100,7 +105,12 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     let serve = || serve(options, &directory, address, own_address, stop_request);
     match serve() {
         // Only once: a disk that damages fresh data too needs an operator.
-        Err(NodeError::Corrupt(cause)) => directory.quarantine(&cause).map_err(NodeError::Io).and_then(|()| serve()),
+        Err(NodeError::Corrupt(cause)) => {
+            if stop_request.is_none() {
+                handle_store_faults(FaultAction::Exit);
+            }
+            directory.quarantine(&cause).map_err(NodeError::Io).and_then(|()| serve())
+        }
         result => result,
     }
 }

@@ -7,9 +7,8 @@ mod data_directory;
 mod files;
 mod log;
 mod store;
-mod store_verification;
 
 pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, is_locked, read_metadata};
 pub use files::is_corruption;
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
-pub use store::{Store, StoreSnapshot, StoreTransaction};
+pub use store::{FaultAction, Store, StoreSnapshot, StoreTransaction, handle_store_faults};

@@ -1,9 +1,8 @@
-//! The store against a model, and with damaged files.
+//! The store against a model.
 
 use std::collections::BTreeMap;
-use std::fs;
 
-use meshvm_storage::{Store, StoreSnapshot, is_corruption};
+use meshvm_storage::{Store, StoreSnapshot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -63,30 +62,23 @@ fn snapshots_match_a_model_and_ignore_later_or_dropped_transactions() {
 }
 
 #[test]
-fn damaged_files_are_reported_as_corrupt() {
-    let damages: [fn(&mut Vec<u8>); 4] = [
-        |content| {
-            let offset = content.windows(9).position(|window| window == b"value 500").unwrap();
-            content[offset] ^= 1;
-        },
-        |content| content.truncate(content.len() / 2),
-        |content| content[..8192].fill(0x55),
-        |content| content[40_000..60_000].fill(0x55),
-    ];
-    for damage in damages {
-        let directory = TempDir::new().unwrap();
-        let store = Store::open(directory.path()).unwrap();
-        let mut transaction = store.begin_transaction().unwrap();
-        for index in 0..5000u32 {
-            transaction.put(&index.to_be_bytes(), format!("value {index}").as_bytes()).unwrap();
-        }
-        transaction.commit().unwrap();
-        drop(store);
-        let path = directory.path().join("data.mdb");
-        let mut content = fs::read(&path).unwrap();
-        damage(&mut content);
-        fs::write(&path, content).unwrap();
-        let error = Store::open(directory.path()).err().unwrap();
-        assert!(is_corruption(&error), "{error}");
+fn keys_outside_the_permitted_range_are_absent_and_cannot_be_put() {
+    let directory = TempDir::new().unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    let invalid_keys = [vec![], vec![1; 1901], vec![0xff; 16], vec![0xff; 5000]];
+    let model = Model::from([(vec![0], vec![1]), (vec![1; 1900], vec![]), (vec![0xff; 15], vec![2])]);
+    assert_matches(&store.take_snapshot().unwrap(), &Model::new());
+    let mut transaction = store.begin_transaction().unwrap();
+    model.iter().for_each(|(key, value)| transaction.put(key, value).unwrap());
+    for key in &invalid_keys {
+        assert_eq!(transaction.put(key, b"value").unwrap_err().kind(), std::io::ErrorKind::InvalidInput);
+        transaction.delete(key).unwrap();
+    }
+    transaction.commit().unwrap();
+    let snapshot = store.take_snapshot().unwrap();
+    assert_matches(&snapshot, &model);
+    for key in &invalid_keys {
+        assert_eq!(snapshot.get(key).unwrap(), None);
+        assert_eq!(snapshot.scan(key).unwrap().count(), model.range(key.clone()..).count());
     }
 }

@@ -1,0 +1,171 @@
+//! Writes that keep the chain of keys intact.
+//!
+//! Each write first verifies its position, so that it cannot turn damage into a valid chain. Writes in ascending key
+//! order are the cheapest: all that fall between two stored keys share one lookup and one update of the later key.
+
+use std::io::{self, Write};
+
+use heed::RwTxn;
+
+use super::Store;
+use super::entry::{
+    Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, compute_checksum, hash_key, report_damage,
+};
+use super::snapshot::LEAST_KEY;
+
+const KEY_BYTES_MAX: usize = 1900;
+/// The bytes that a transaction may put before its dirty pages are moved from the heap to the file.
+const DIRTY_BYTES_MAX: usize = 16 << 20;
+/// LMDB reserves two dirty-list entries per page of a new value, so a value of this many needs all 2,048 of them.
+const SPILL_PAGE_COUNT: usize = 1024;
+const SPILL_KEY: &[u8] = &[0xff; SUMMARY_KEY.len() + 1];
+
+/// A range of keys that has no entry, and the entry that ends it.
+struct Gap {
+    /// Exclusive.
+    start: Vec<u8>,
+    /// Of the last entry before the gap.
+    previous_key_hash: u32,
+    next_key: Vec<u8>,
+    /// As it is stored. Its hash of the previous key is updated when the gap is closed.
+    next_trailer: Trailer,
+}
+
+impl Gap {
+    fn new(start: Vec<u8>, previous_key_hash: u32, next: &Entry<'_>) -> Self {
+        Self { start, previous_key_hash, next_key: next.key.to_vec(), next_trailer: next.trailer }
+    }
+}
+
+/// Changes that become visible and durable together. Dropping the transaction discards them, which is all that may
+/// follow an error.
+pub struct StoreTransaction<'a> {
+    store: &'a Store,
+    transaction: RwTxn<'a>,
+    summary: Summary,
+    /// Behind the last write.
+    gap: Option<Gap>,
+    dirty_bytes: usize,
+    written_bytes: u64,
+}
+
+impl<'a> StoreTransaction<'a> {
+    pub(super) fn new(store: &'a Store) -> heed::Result<Self> {
+        let transaction = store.environment.write_txn()?;
+        let transaction_id = transaction.id() as u64;
+        let mut this =
+            Self { store, transaction, summary: Summary::default(), gap: None, dirty_bytes: 0, written_bytes: 0 };
+        if transaction_id > 1 {
+            this.summary = Summary::read(transaction_id - 1, store.database, &this.transaction)?;
+        } else {
+            this.write_entry(SUMMARY_KEY, &[], NO_KEY_HASH)?;
+        }
+        this.summary.transaction_id = transaction_id;
+        Ok(this)
+    }
+
+    /// `key` has 1 to 1,900 bytes, and does not start with 16 bytes of 0xff.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        if !(1..=KEY_BYTES_MAX).contains(&key.len()) || key >= SUMMARY_KEY {
+            let message = format!("a store key of {} bytes is reserved, or not 1 to {KEY_BYTES_MAX} long", key.len());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        self.written_bytes += (key.len() + value.len() + TRAILER_BYTES) as u64;
+        self.store.paths.call_lmdb(|| {
+            let mut gap = self.open_gap(key)?;
+            let (key_hash, checksum) = self.write_entry(key, value, gap.previous_key_hash)?;
+            self.summary.add_entry(checksum);
+            if gap.next_key == key {
+                self.summary.remove_entry(gap.next_trailer.checksum);
+            } else {
+                key.clone_into(&mut gap.start);
+                self.gap = Some(Gap { previous_key_hash: key_hash, ..gap });
+            }
+            Ok(())
+        })
+    }
+
+    pub fn delete(&mut self, key: &[u8]) -> io::Result<()> {
+        self.delete_while(key, |stored_key| stored_key == key)
+    }
+
+    pub fn delete_prefix(&mut self, prefix: &[u8]) -> io::Result<()> {
+        self.delete_while(prefix, |stored_key| stored_key.starts_with(prefix))
+    }
+
+    /// Returns, once the changes are durable, the total length of the entries that were put.
+    pub fn commit(mut self) -> io::Result<u64> {
+        self.store.paths.call_lmdb(|| {
+            let gap = self.open_gap(SUMMARY_KEY)?;
+            self.write_entry(SUMMARY_KEY, &self.summary.encode(), gap.previous_key_hash)?;
+            // A damaged branch page can send a write to another leaf than the lookup, and so duplicate a key.
+            if self.store.database.len(&self.transaction)?.checked_sub(1) != Some(self.summary.entry_count) {
+                return Err(report_damage("the entry count is wrong", SUMMARY_KEY));
+            }
+            self.transaction.commit().map(|()| self.written_bytes)
+        })
+    }
+
+    /// Deletes the entries from `first_key` on, up to the first that fails `is_deleted`.
+    fn delete_while(&mut self, first_key: &[u8], is_deleted: impl Fn(&[u8]) -> bool) -> io::Result<()> {
+        let Store { database, paths, .. } = self.store;
+        paths.call_lmdb(|| {
+            let mut gap = self.open_gap(first_key.clamp(LEAST_KEY, SUMMARY_KEY))?;
+            while gap.next_key != SUMMARY_KEY && is_deleted(&gap.next_key) {
+                if !database.delete(&mut self.transaction, &gap.next_key)? {
+                    return Err(report_damage("an entry cannot be deleted", &gap.next_key));
+                }
+                self.summary.remove_entry(gap.next_trailer.checksum);
+                let next = Entry::parse(database.get_greater_than(&self.transaction, &gap.next_key)?)?;
+                next.check_previous_key(hash_key(&gap.next_key))?;
+                gap = Gap::new(gap.next_key, gap.previous_key_hash, &next);
+            }
+            self.gap = Some(gap);
+            Ok(())
+        })
+    }
+
+    /// Returns the gap that contains `key` or ends with it. The caller puts it back or overwrites its `next_key`.
+    fn open_gap(&mut self, key: &[u8]) -> heed::Result<Gap> {
+        match self.gap.take() {
+            Some(gap) if *gap.start < *key && *key <= *gap.next_key => return Ok(gap),
+            Some(gap) => self.close_gap(gap)?,
+            None => {}
+        }
+        let next = Entry::find_lower_bound(key, self.store.database, &self.transaction)?;
+        Ok(Gap::new(key.to_vec(), next.trailer.previous_key_hash, &next))
+    }
+
+    fn close_gap(&mut self, gap: Gap) -> heed::Result<()> {
+        if gap.previous_key_hash != gap.next_trailer.previous_key_hash {
+            let stored = self.store.database.get(&self.transaction, &gap.next_key)?;
+            let value = Entry::parse(stored.map(|stored| (&gap.next_key[..], stored)))?.value.to_vec();
+            self.write_entry(&gap.next_key, &value, gap.previous_key_hash)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the hash of `key`, and the checksum.
+    fn write_entry(&mut self, key: &[u8], value: &[u8], previous_key_hash: u32) -> heed::Result<(u32, u32)> {
+        if self.dirty_bytes > DIRTY_BYTES_MAX {
+            self.spill_dirty_pages()?;
+        }
+        let (key_hash, length) = (hash_key(key), value.len() + TRAILER_BYTES);
+        let checksum = compute_checksum(key_hash, value);
+        self.dirty_bytes += key.len() + length;
+        self.store.database.put_reserved(&mut self.transaction, key, length, |space| {
+            space.write_all(value)?;
+            space.write_all(&Trailer { previous_key_hash, checksum }.encode())
+        })?;
+        Ok((key_hash, checksum))
+    }
+
+    /// LMDB limits dirty pages by count, and a value of any length counts as one. It has no call that spills them,
+    /// but does so before it stores a value that might not fit in the list. That value never reaches the file.
+    fn spill_dirty_pages(&mut self) -> heed::Result<()> {
+        self.dirty_bytes = 0;
+        let page_bytes = self.store.database.stat(&self.transaction)?.page_size as usize;
+        self.store.database.put(&mut self.transaction, SPILL_KEY, &vec![0; SPILL_PAGE_COUNT * page_bytes])?;
+        self.store.database.delete(&mut self.transaction, SPILL_KEY).map(drop)
+    }
+}

@@ -1,0 +1,156 @@
+//! A damaged store gives correct answers or an error. LMDB may crash, so each case runs in a child process.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs, io};
+
+use meshvm_storage::{FaultAction, Store, StoreSnapshot, handle_store_faults, is_corruption};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+const DIRECTORY_VARIABLE: &str = "MESHVM_DAMAGED_STORE";
+/// Overrides the number of cases, for a longer search.
+const CASE_COUNT_VARIABLE: &str = "MESHVM_DAMAGE_CASE_COUNT";
+const KEY_COUNT: u32 = 2000;
+const PAGE_BYTES: usize = 4096;
+const PAGE_HEADER_BYTES: usize = 16;
+
+/// Long keys give the tree three levels.
+fn build_key(index: u32) -> Vec<u8> {
+    format!("{index:0100}").into_bytes()
+}
+
+/// Applies the writes of `round` to `model` and, in one transaction, to `store`.
+fn write_round(round: u64, model: &mut Model, store: Option<&Store>) -> io::Result<()> {
+    let mut random = StdRng::seed_from_u64(round);
+    let mut transaction = store.map(Store::begin_transaction).transpose()?;
+    for _ in 0..KEY_COUNT / 2 {
+        let key = build_key(random.random_range(0..KEY_COUNT));
+        if random.random_ratio(1, 4) {
+            transaction.iter_mut().try_for_each(|transaction| transaction.delete(&key))?;
+            model.remove(&key);
+        } else {
+            let value = vec![random.random(); if random.random_ratio(1, 100) { 5000 } else { 30 }];
+            transaction.iter_mut().try_for_each(|transaction| transaction.put(&key, &value))?;
+            model.insert(key, value);
+        }
+    }
+    transaction.map_or(Ok(0), |transaction| transaction.commit()).map(drop)
+}
+
+/// Looks up every key, and panics on a wrong answer. It goes on after an error, and returns the last one.
+fn compare_with_model(snapshot: &StoreSnapshot, model: &Model) -> io::Result<()> {
+    let compare_key = |key: Vec<u8>| {
+        assert_eq!(snapshot.get(&key)?, model.get(&key).map(Vec::as_slice));
+        let actual: Vec<_> = snapshot.scan(&key)?.take(3).collect::<io::Result<_>>()?;
+        assert!(actual.into_iter().eq(model.range(key..).take(3).map(|(key, value)| (&key[..], &value[..]))));
+        Ok(())
+    };
+    (0..KEY_COUNT).map(build_key).map(compare_key).filter(Result::is_err).last().unwrap_or(Ok(()))
+}
+
+/// Reads and writes the store from `create_store`, without the verification at the start.
+fn use_store(directory: &Path) -> io::Result<()> {
+    let (store, mut model) = (Store::open_unverified(directory)?, Model::new());
+    write_round(0, &mut model, None)?;
+    let mut result = compare_with_model(&store.take_snapshot()?, &model);
+    for round in 1..3 {
+        write_round(round, &mut model, Some(&store))?;
+        result = result.and(compare_with_model(&store.take_snapshot()?, &model));
+    }
+    result
+}
+
+fn damage_file(content: &mut Vec<u8>, random: &mut StdRng) {
+    // The first two pages name the commits. Damage there can make the store an older, valid one.
+    let page_count = content.len() / PAGE_BYTES;
+    let choose_page = |random: &mut StdRng| -> Range<usize> {
+        let start = random.random_range(2..page_count) * PAGE_BYTES;
+        start..start + PAGE_BYTES
+    };
+    let page = choose_page(random);
+    match random.random_range(0..8) {
+        0 => content.truncate(page.start),
+        1 => content[page].fill([0, 0x55, 0xff][random.random_range(0..3)]),
+        2 => random.fill(&mut content[page]),
+        3 => content.copy_within(choose_page(random), page.start),
+        4 => content[page.start + random.random_range(0..PAGE_BYTES)] ^= 1 << random.random_range(0..8),
+        // The flags, the number of entries, or the offset of one of the first entries.
+        _ => content[page.start + random.random_range(10..2 * PAGE_HEADER_BYTES)] ^= 1 << random.random_range(0..8),
+    }
+}
+
+/// The store has free pages, but no earlier version of a live entry: only the verification at the start detects those.
+fn create_store(directory: &Path) -> Vec<u8> {
+    let store = Store::open(directory).unwrap();
+    let mut transaction = store.begin_transaction().unwrap();
+    (KEY_COUNT..KEY_COUNT + 200).for_each(|index| transaction.put(&build_key(index), b"deleted").unwrap());
+    transaction.commit().unwrap();
+    let mut transaction = store.begin_transaction().unwrap();
+    transaction.delete_prefix(&[]).unwrap();
+    transaction.commit().unwrap();
+    write_round(0, &mut Model::new(), Some(&store)).unwrap();
+    fs::read(directory.join("data.mdb")).unwrap()
+}
+
+#[test]
+fn random_damage_never_changes_an_answer() {
+    if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
+        handle_store_faults(FaultAction::Restart);
+        return match use_store(Path::new(&directory)) {
+            Err(error) if is_corruption(&error) => println!("detected: {error}"),
+            // A write that follows a damaged length can also fail with EIO, EFAULT or ENOMEM.
+            result => println!("{result:?}"),
+        };
+    }
+    let content = create_store(TempDir::new().unwrap().path());
+    let (mut error_count, mut crash_count) = (0, 0);
+    for seed in 0..env::var(CASE_COUNT_VARIABLE).map_or(150, |count| count.parse().unwrap()) {
+        let (directory, mut content) = (TempDir::new().unwrap(), content.clone());
+        damage_file(&mut content, &mut StdRng::seed_from_u64(seed));
+        fs::write(directory.path().join("data.mdb"), content).unwrap();
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["--exact", "random_damage_never_changes_an_answer", "--nocapture"]);
+        let output = command.env(DIRECTORY_VARIABLE, directory.path()).output().unwrap();
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert!(output.status.success(), "seed {seed}: {}\n{text}", output.status);
+        crash_count += u32::from(text.contains("detected: a damaged page"));
+        error_count += u32::from(text.contains("detected: cannot use the store"));
+    }
+    println!("{error_count} cases ended in an error, and {crash_count} in a crash and a restart");
+    assert!(error_count > 0 && crash_count > 0);
+}
+
+#[test]
+fn an_outdated_entry_with_a_valid_checksum_is_found_at_the_start() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("data.mdb");
+    let mut entries = Vec::new();
+    for value in [b"old value", b"new value"] {
+        let store = Store::open(directory.path()).unwrap();
+        let mut transaction = store.begin_transaction().unwrap();
+        transaction.put(b"key", value).unwrap();
+        transaction.commit().unwrap();
+        let offset = fs::read(&path).unwrap().windows(value.len()).position(|window| window == value).unwrap();
+        entries.push(offset..offset + value.len() + size_of::<u64>());
+    }
+    let mut content = fs::read(&path).unwrap();
+    content.copy_within(entries[0].clone(), entries[1].start);
+    fs::write(&path, content).unwrap();
+    let error = Store::open(directory.path()).err().unwrap();
+    assert!(is_corruption(&error) && error.to_string().contains("add up to"), "{error}");
+}
+
+#[test]
+fn a_damaged_header_is_found_at_the_start() {
+    let directory = TempDir::new().unwrap();
+    let mut content = create_store(directory.path());
+    content[..2 * PAGE_BYTES].fill(0x55);
+    fs::write(directory.path().join("data.mdb"), content).unwrap();
+    assert!(is_corruption(&Store::open(directory.path()).err().unwrap()));
+}

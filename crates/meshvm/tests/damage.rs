@@ -1,0 +1,38 @@
+//! A store that is damaged while its node runs.
+
+mod support;
+
+use std::fs::File;
+
+use meshvm_harness::{ClusterOptions, NodeHealth};
+use serde_json::json;
+
+use self::support::TestCluster;
+
+#[test]
+fn node_whose_store_is_truncated_restarts_itself_and_rebuilds() {
+    let node_arguments = vec!["--checkpoint-log-size=64KiB".to_owned()];
+    let test = TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(1), ..ClusterOptions::new(3) });
+    let records: Vec<_> =
+        (0..2000).map(|index| json!({"partition": "p", "key": format!("{index:04}"), "value": index})).collect();
+    test.sandbox.write_file("records.jsonl", records.iter().map(|record| format!("{record}\n")).collect::<String>());
+    let import_records = || drop(test.run_client(&["import", "records.jsonl"]).assert_success());
+    // In the end, no original copy of the records is left.
+    for (index, node) in test.cluster.nodes().iter().enumerate() {
+        let has_store = |node: &NodeHealth| node.counters.get("checkpoints_written") > Some(&0);
+        test.wait_for_health("the node has written a checkpoint", |health| {
+            import_records();
+            has_store(&health.nodes[index])
+        });
+        let pid = node.get_pid().unwrap();
+        let file = File::options().write(true).open(node.data_directory.join("store/data.mdb")).unwrap();
+        file.set_len(0).unwrap();
+        test.wait_for_health("the node has moved its data aside", |_| {
+            import_records();
+            node.data_directory.join("damaged-1").exists()
+        });
+        test.wait_for_health("the node has rebuilt its replicas", |health| health.is_healthy);
+        assert_eq!(node.get_pid().unwrap(), pid);
+        assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines(), records);
+    }
+}
