@@ -12,8 +12,7 @@ pub(super) struct StopHost<'a, 'r> {
     /// The table key of the partition's empty record key.
     pub partition_prefix: &'a [u8],
     pub writes: &'a mut Memtable,
-    /// Describes `writes` over `reader`. A host lasts for one slice, during which `reader` cannot change.
-    pub gaps: GapCache,
+    pub gaps: &'a mut GapCache,
     pub scanned_bytes: usize,
     /// A failed read, after which the stop is void.
     pub failure: Option<FatalError>,
@@ -53,7 +52,7 @@ impl Host for StopHost<'_, '_> {
     }
 
     fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
-        let reader = self.reader.overlay([&*self.writes]).with_gap_cache(&self.gaps);
+        let reader = self.reader.overlay([&*self.writes]).with_gap_cache(self.gaps);
         let visit = |key: &[u8], value: &[u8]| {
             self.scanned_bytes += key.len() + value.len();
             visit(key, value)

@@ -30,6 +30,8 @@ pub(crate) struct RunningStop {
     machine: Box<Machine>,
     pub partition_prefix: Key,
     writes: Memtable,
+    /// Describes `writes` over the partition. Any other write to a range that the stop has scanned discards the stop.
+    gaps: GapCache,
     /// The gas that the program had used before the next slice.
     pub gas_used: u64,
     /// The gas of the last slice.
@@ -63,6 +65,7 @@ impl RunningStop {
             machine,
             partition_prefix: keys::record(partition, ""),
             writes: Memtable::default(),
+            gaps: GapCache::default(),
             gas_used,
             slice_gas_used: 0,
             has_overrun: false,
@@ -84,7 +87,7 @@ impl RunningStop {
             reader,
             partition_prefix: &self.partition_prefix,
             writes: &mut self.writes,
-            gaps: GapCache::default(),
+            gaps: &mut self.gaps,
             scanned_bytes: 0,
             failure: None,
         };
