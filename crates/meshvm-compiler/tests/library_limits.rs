@@ -72,6 +72,7 @@ fn gas_grows_linearly_with_size() {
         "repr([1.5] * N)",
         "json.loads(json.dumps([{'a': 1}] * N))",
         "hashlib.sha1(b'a' * N).digest()",
+        "[([h.update(b'a' * 100) for _ in range(N)], h.digest()) for h in [hashlib.md5()]]",
         "re.findall(r'\\w+', 'ab ' * N)",
         // Exponential or quadratic in CPython.
         "re.match('(a+)+b', 'a' * N)",

@@ -1,5 +1,6 @@
-//! The `hashlib` module. A hash object is `[type, algorithm index, message]`: it keeps the bytes it was given, so that
-//! the state format does not depend on the internal state of a hasher.
+//! The `hashlib` module. A hash object is `[type, algorithm index, parts]`: it keeps the bytes it was given, so that
+//! the state format does not depend on the internal state of a hasher. `parts` is a linked list of
+//! `(bytes, earlier parts)` that ends with `None`, so `update` and `copy` take constant time.
 
 use sha2::Digest;
 
@@ -10,19 +11,24 @@ use crate::native::{Arguments, Native, get_builtin_value};
 use crate::value::{Kind, Value};
 
 pub(super) const HASH_TYPE: Value = get_builtin_value("_hashlib.HASH");
-const MESSAGE_FIELD: usize = 2;
+const PARTS_FIELD: usize = 2;
+const PART_GAS: usize = 10;
 
 struct Algorithm {
     name: &'static str,
-    compute_digest: fn(&[u8]) -> Vec<u8>,
+    compute_digest: fn(&[&[u8]]) -> Vec<u8>,
+}
+
+fn hash_parts<Hasher: Digest>(parts: &[&[u8]]) -> Vec<u8> {
+    parts.iter().fold(Hasher::new(), Hasher::chain_update).finalize().to_vec()
 }
 
 /// The indexes are part of the state format.
 const ALGORITHMS: [Algorithm; 4] = [
-    Algorithm { name: "md5", compute_digest: |message| md5::Md5::digest(message).to_vec() },
-    Algorithm { name: "sha1", compute_digest: |message| sha1::Sha1::digest(message).to_vec() },
-    Algorithm { name: "sha256", compute_digest: |message| sha2::Sha256::digest(message).to_vec() },
-    Algorithm { name: "sha512", compute_digest: |message| sha2::Sha512::digest(message).to_vec() },
+    Algorithm { name: "md5", compute_digest: hash_parts::<md5::Md5> },
+    Algorithm { name: "sha1", compute_digest: hash_parts::<sha1::Sha1> },
+    Algorithm { name: "sha256", compute_digest: hash_parts::<sha2::Sha256> },
+    Algorithm { name: "sha512", compute_digest: hash_parts::<sha2::Sha512> },
 ];
 
 const PARAMETERS: &str = "string=, *, usedforsecurity=";
@@ -58,20 +64,30 @@ fn new_hash(heap: &mut Heap, name: &str, message: Value) -> Result<Value> {
     let index = ALGORITHMS.iter().position(|algorithm| algorithm.name == name);
     let index =
         index.ok_or_else(|| unsupported!("the hash '{name:.40}' is not supported: use md5, sha1, sha256 or sha512"))?;
-    heap.new_object(Kind::Extension, &[HASH_TYPE, Value::from_usize(index), check_message(message)?])
+    let parts = heap.new_tuple(&[check_message(message)?, Value::NONE])?;
+    heap.new_object(Kind::Extension, &[HASH_TYPE, Value::from_usize(index), parts])
 }
 
 fn update(heap: &mut Heap, &[hash, addition, ..]: &Arguments) -> Result<Value> {
-    let [_, _, message] = heap.read_fields(hash)?;
-    let message = heap.concatenate_text(Kind::Bytes, &[message, check_message(addition)?])?;
-    heap.store_field(hash, MESSAGE_FIELD, message)?;
+    let [_, _, earlier_parts] = heap.read_fields(hash)?;
+    let parts = heap.new_tuple(&[check_message(addition)?, earlier_parts])?;
+    heap.store_field(hash, PARTS_FIELD, parts)?;
     Ok(Value::NONE)
 }
 
 fn compute_digest(heap: &Heap, hash: Value) -> Result<Vec<u8>> {
-    let [_, index, message] = heap.read_fields(hash)?;
-    let (algorithm, message) =
-        (ALGORITHMS.get(index.to_usize()).ok_or_else(new_corruption_error)?, heap.get_bytes(message)?);
-    heap.charge(150 + message.len())?;
-    Ok((algorithm.compute_digest)(message))
+    let [_, index, mut link] = heap.read_fields(hash)?;
+    let algorithm = ALGORITHMS.get(index.to_usize()).ok_or_else(new_corruption_error)?;
+    heap.charge(150)?;
+    let mut parts = Vec::new();
+    while link.has_tag(Kind::Tuple) {
+        let [part, earlier_parts] = heap.read_fields(link)?;
+        heap.charge(PART_GAS + part.to_span().length)?;
+        // A corrupt list may not end.
+        heap.check_size(size_of_val(&parts[..]))?;
+        parts.push(heap.get_bytes(part)?);
+        link = earlier_parts;
+    }
+    parts.reverse();
+    Ok((algorithm.compute_digest)(&parts))
 }
