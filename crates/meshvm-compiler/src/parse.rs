@@ -15,6 +15,8 @@ pub const NESTING_DEPTH_MAX: usize = 400;
 /// Bounds the recursion of the parser, which needs several KiB of stack per level.
 const OPEN_TOKEN_COUNT_MAX: usize = 10 * NESTING_DEPTH_MAX;
 
+const NESTING_HINT: &str = "assign parts of the expression to variables, or move inner blocks into functions";
+
 /// Returns a stack size that suffices to compile `source_bytes` of source.
 ///
 /// The constant term covers the passes, which recurse to `NESTING_DEPTH_MAX`. The linear term covers dropping a tree
@@ -39,7 +41,8 @@ pub(crate) fn parse_program(text: &str) -> Result<Suite> {
             .with_help("save the file as UTF-8"));
     }
     if has_too_many_open_tokens(text) {
-        return Err(refuse_nesting(find_excess_token(text)));
+        let message = format!("the expression has more than {OPEN_TOKEN_COUNT_MAX} chained or nested operators");
+        return Err(Refusal::at_offset(find_excess_token(text), message).with_help(NESTING_HINT));
     }
     let options = ParseOptions::from(Mode::Module).with_target_version(PythonVersion::PY311);
     let parsed = ruff_python_parser::parse(text, options)
@@ -55,7 +58,7 @@ pub(crate) fn parse_program(text: &str) -> Result<Suite> {
 
 fn refuse_nesting(offset: TextSize) -> Refusal {
     Refusal::at_offset(offset, format!("the code is nested more than {NESTING_DEPTH_MAX} levels deep"))
-        .with_help("assign parts of the expression to variables, or move inner blocks into functions")
+        .with_help(NESTING_HINT)
 }
 
 /// Estimates the parser's recursion depth as the number of operators and brackets in unfinished list items.

@@ -42,6 +42,7 @@ fn unsupported_python_is_refused_with_an_alternative() {
         ("§try:\n    pass\nexcept* ValueError:\n    pass", "`except*`", "`except`"),
         ("import §os.path", "`os.path`", "no I/O"),
         ("import math, §random", "`random`", "no randomness"),
+        ("from §collections import Counter, defaultdict", "`collections`", "counts.get(key, 0) + 1"),
         ("from §time import time", "`time`", "no clock"),
         ("def f():\n    import §numpy", "`numpy`", "`meshvm`"),
         ("from .§sibling import f", "`.sibling`", "one file"),

@@ -11,6 +11,10 @@ use crate::source::Refusal;
 const RECORD_HINT: &str = "use a dict or a tuple for a record, and functions for its behavior";
 const INPUT_HINT: &str = "programs have no I/O: pass data in the request, or read records with `get` and `scan`";
 
+const COLLECTIONS_HINT: &str = "use a dict: `counts[key] = counts.get(key, 0) + 1` for `Counter` and `defaultdict(int)`, \
+    `groups.setdefault(key, []).append(item)` for `defaultdict(list)`, \
+    `sorted(counts.items(), key=lambda item: -item[1])[:n]` for `most_common(n)`; \
+    a list with `pop(0)`, which takes constant time, for `deque`";
 /// The minimum Jaro-Winkler similarity of a suggested name.
 const SIMILARITY_MIN: f64 = 0.85;
 
@@ -83,7 +87,7 @@ pub(super) fn refuse_module(module: &str, range: TextRange) -> Refusal {
             INPUT_HINT
         }
 
-        "collections" => "use a dict with `get` or `setdefault` for Counter and defaultdict, and a list for deque",
+        "collections" => COLLECTIONS_HINT,
         "itertools" | "functools" | "operator" => "use a loop, a comprehension or a lambda",
         "fractions" => "use `decimal.Decimal`, or ints of the smallest unit, such as cents",
         "dataclasses" | "enum" => RECORD_HINT,
