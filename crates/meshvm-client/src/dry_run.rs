@@ -10,6 +10,7 @@ use meshvm_protocol::{
 };
 use meshvm_vm::{Host, Machine, Module, RecordVisitor, Step, read_summary};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use crate::results::{write_document, write_member};
 use crate::task_stream::run_blocking;
@@ -17,6 +18,9 @@ use crate::{Client, ClientError, Inputs, Result, ResultBatch, TaskStream};
 
 /// Each program has a thread, which mostly waits for a read.
 const CONCURRENT_PROGRAM_COUNT: usize = 64;
+/// Only this many programs at a time continue with more memory than `SMALL_PROGRAM_BYTES_MAX`.
+const LARGE_PROGRAM_COUNT: usize = 4;
+const SMALL_PROGRAM_BYTES_MAX: usize = 8 << 20;
 /// A scan may end after a few records, so its pages begin with this many and then double.
 const FIRST_PAGE_RECORD_COUNT: u64 = 128;
 /// The gas after which a program checks whether a read has failed.
@@ -31,13 +35,14 @@ impl Client {
     pub fn start_dry_run(&self, definition: &JobDefinition, inputs: Inputs) -> Result<TaskStream<ResultBatch>> {
         let module = Arc::new(Module::load(&definition.module).map_err(create_argument_error)?);
         let (client, budget) = (self.clone(), definition.budget);
+        let large_programs = Arc::new(Semaphore::new(LARGE_PROGRAM_COUNT));
         let (sender, mut batches) = TaskStream::new();
         batches.spawn(async move {
             let mut chunks = inputs.into_launches();
             while let Some(launches) = chunks.next().await? {
                 let runs = stream::iter(launches).map(|launch| {
-                    let (client, module) = (client.clone(), module.clone());
-                    run_blocking(move || run_program(&client, &module, budget, launch))
+                    let (client, module, large_programs) = (client.clone(), module.clone(), large_programs.clone());
+                    run_blocking(move || run_program(&client, &module, budget, launch, &large_programs))
                 });
                 let mut runs = runs.buffered(CONCURRENT_PROGRAM_COUNT);
                 while let Some(batch) = runs.next().await {
@@ -56,12 +61,22 @@ fn create_argument_error(error: impl ToString) -> ClientError {
     ClientError::InvalidArgument(error.to_string())
 }
 
-fn run_program(client: &Client, module: &Arc<Module>, budget: Budget, launch: Launch) -> Result<ResultBatch> {
+fn run_program(
+    client: &Client,
+    module: &Arc<Module>,
+    budget: Budget,
+    launch: Launch,
+    large_programs: &Semaphore,
+) -> Result<ResultBatch> {
     let input = unpack(&launch.packed_input, INPUT_BYTES_MAX).map_err(create_argument_error)?;
     let (mut machine, mut partition) = (Machine::new(), String::new());
     let mut writes = BTreeMap::<String, Writes>::new();
     machine.start(module, budget, input).map_err(create_argument_error)?;
+    let mut permit = None;
     let outcome = loop {
+        if permit.is_none() && machine.memory_bytes() > SMALL_PROGRAM_BYTES_MAX {
+            permit = Handle::current().block_on(large_programs.acquire()).ok();
+        }
         let own_writes = writes.entry(partition.clone()).or_default();
         let mut host = OverlayHost { client, partition: &partition, writes: own_writes, failure: None };
         let step = machine.run(&mut host, SLICE_GAS);

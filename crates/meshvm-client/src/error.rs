@@ -34,7 +34,7 @@ pub enum ClientError {
     RuntimeShutdown,
     /// The import stopped at an invalid row. Exactly the `record_count` rows before it were stored.
     #[error(
-        "{cause}\nImported: the {record_count} records before this error, and none after it. \
+        "{cause}\nThe rows before this error ({record_count}) were imported, and none after it. \
          Correct the file and import it again."
     )]
     PartialImport { record_count: u64, cause: Box<ClientError> },

@@ -53,6 +53,7 @@ impl Client {
         let client = self.clone();
         let mut chunks = lines.parse_rows(
             RECORD_SHAPE,
+            self.options().import_thread_count_max,
             move |[partition, key], value| {
                 let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();
                 let shard = client.map().locate_partition(&partition);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX};
 use twox_hash::XxHash3_128;
 
-use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, check_length};
+use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
 use crate::{ClientError, Result, TaskStream};
 
 const INPUT_SHAPE: RowShape<1> =
@@ -37,7 +37,7 @@ impl Inputs {
     /// other encodings than UTF-8 are first converted into a temporary file.
     pub async fn read(source: Source, options: &FileOptions) -> Result<Self> {
         let file = source.into_json_lines(options, INPUT_SHAPE, [&options.csv.id_column]).await?.into_file().await?;
-        let mut chunks = file.to_lines().parse_rows(INPUT_SHAPE, |[id], _| id, |rows| rows);
+        let mut chunks = file.to_lines().parse_rows(INPUT_SHAPE, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
         let mut line_numbers = HashMap::new();
         let mut chunk_hashes = Vec::new();
         let mut hasher = XxHash3_128::new();
@@ -128,6 +128,7 @@ impl Inputs {
             Storage::File { file, chunk_hashes } => stream.spawn(async move {
                 let mut chunks = file.to_lines().parse_rows(
                     INPUT_SHAPE,
+                    THREAD_COUNT_MAX,
                     move |[id], input| self.ids.contains(&id).then(|| Launch::new(id, input)),
                     |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
                 );

@@ -1,5 +1,6 @@
 //! The results of a job that any client launched.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -43,14 +44,14 @@ impl Client {
                 let mut next_index = 0;
                 while next_index < progress.launched_count {
                     let results = client.read_results_paced(shard, job, next_index, unread_count.load(Relaxed)).await?;
-                    let mut batch = ResultBatch::default();
-                    for result in results.into_iter().take((progress.launched_count - next_index) as usize) {
-                        batch.push_result(result, None)?;
-                    }
-                    next_index += batch.programs.len() as u64;
-                    unread_count.fetch_sub(batch.programs.len() as u64, Relaxed);
-                    if !batch.programs.is_empty() && sender.send(batch).await.is_err() {
-                        break;
+                    let results = results.into_iter().take((progress.launched_count - next_index) as usize);
+                    let mut results: VecDeque<_> = results.map(|result| (result, None)).collect();
+                    next_index += results.len() as u64;
+                    unread_count.fetch_sub(results.len() as u64, Relaxed);
+                    while !results.is_empty() {
+                        if sender.send(ResultBatch::unpack_from(&mut results)?).await.is_err() {
+                            return Ok(());
+                        }
                     }
                 }
                 Ok(())

@@ -1,9 +1,9 @@
 //! The work of a run on one home shard: sending its launches and collecting their results.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -59,9 +59,10 @@ pub(crate) async fn run_shard(
         if let Some(output) = &output
             && deliveries.is_empty()
         {
-            if !matcher.ready.programs.is_empty() {
-                run.received_count.fetch_add(matcher.ready.programs.len() as u64, Relaxed);
-                deliveries.push(output.send(std::mem::take(&mut matcher.ready)));
+            if !matcher.ready.is_empty() {
+                let batch = ResultBatch::unpack_from(&mut matcher.ready)?;
+                run.received_count.fetch_add(batch.programs.len() as u64, Relaxed);
+                deliveries.push(output.send(batch));
             } else if reads.is_empty() && matcher.needs_results() {
                 let unfinished_count = run.acknowledged_count.borrow().saturating_sub(run.received_count.load(Relaxed));
                 reads.push(run.client.read_results_paced(shard, run.job, matcher.next_index, unfinished_count));
@@ -78,10 +79,10 @@ pub(crate) async fn run_shard(
             Some(acknowledgement) = launches.next() => {
                 let (program_ids, sent_at) = acknowledgement?;
                 if output.is_some() {
-                    matcher.add_launches(program_ids, sent_at)?;
+                    matcher.add_launches(program_ids, sent_at);
                 }
             }
-            Some(results) = reads.next() => matcher.add_results(results?)?,
+            Some(results) = reads.next() => matcher.add_results(results?),
             // A closed channel means that the run was dropped, which aborts this task.
             Some(_) = deliveries.next() => {}
         }
@@ -107,7 +108,7 @@ struct ResultMatcher {
     unmatched: HashMap<String, ProgramResult>,
     unmatched_bytes: usize,
     next_index: u64,
-    ready: ResultBatch,
+    ready: VecDeque<(ProgramResult, Option<Duration>)>,
 }
 
 impl ResultMatcher {
@@ -115,29 +116,27 @@ impl ResultMatcher {
         !self.awaited.is_empty() && self.unmatched_bytes < BATCH_BYTES
     }
 
-    fn add_launches(&mut self, program_ids: Vec<String>, sent_at: Instant) -> Result<()> {
+    fn add_launches(&mut self, program_ids: Vec<String>, sent_at: Instant) {
         for program_id in program_ids {
             if let Some(result) = self.unmatched.remove(&program_id) {
                 self.unmatched_bytes -= result.packed_outcome.len();
-                self.ready.push_result(result, Some(sent_at.elapsed()))?;
+                self.ready.push_back((result, Some(sent_at.elapsed())));
             } else {
                 self.awaited.insert(program_id, sent_at);
             }
         }
-        Ok(())
     }
 
-    fn add_results(&mut self, results: Vec<ProgramResult>) -> Result<()> {
+    fn add_results(&mut self, results: Vec<ProgramResult>) {
         self.next_index += results.len() as u64;
         for result in results {
             if let Some(sent_at) = self.awaited.remove(&result.program_id) {
-                self.ready.push_result(result, Some(sent_at.elapsed()))?;
+                self.ready.push_back((result, Some(sent_at.elapsed())));
             } else {
                 self.unmatched_bytes += result.packed_outcome.len();
                 self.unmatched.insert(result.program_id.clone(), result);
             }
         }
-        Ok(())
     }
 
     fn discard_unmatched(&mut self) {

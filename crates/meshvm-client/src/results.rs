@@ -1,9 +1,11 @@
 //! Reading results from their home shards, and their JSON form.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meshvm_protocol::{JobNumber, Outcome, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status};
+use meshvm_protocol::{
+    BATCH_BYTES, JobNumber, Outcome, ProgramError, ProgramResult, Response, ShardId, ShardRequest, Status,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -84,9 +86,17 @@ impl ResultBatch {
         selected.flat_map(|(_, line)| line).copied().collect()
     }
 
-    pub(crate) fn push_result(&mut self, result: ProgramResult, latency: Option<Duration>) -> Result<()> {
-        let outcome = result.unpack_outcome().map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
-        self.push_outcome(result.program_id, outcome, latency, &[])
+    /// Takes results, each with its latency, until the batch is full. They are compressed, so the results of one
+    /// response can take thousands of times its size.
+    pub(crate) fn unpack_from(results: &mut VecDeque<(ProgramResult, Option<Duration>)>) -> Result<Self> {
+        let mut batch = Self::default();
+        while batch.json_lines.len() < BATCH_BYTES
+            && let Some((result, latency)) = results.pop_front()
+        {
+            let outcome = result.unpack_outcome().map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
+            batch.push_outcome(result.program_id, outcome, latency, &[])?;
+        }
+        Ok(batch)
     }
 
     /// `extra_members` is JSON text in which each member follows a comma.

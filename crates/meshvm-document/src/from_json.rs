@@ -15,12 +15,29 @@ use crate::{
 /// Follows Python's `json.loads`: a duplicate key keeps its first position and last value, `1.0` stays a float, and
 /// `NaN` and `Infinity` are accepted. An integer outside `i64` and a lone surrogate are errors.
 pub fn encode_json(json: &[u8], output: &mut Vec<u8>) -> Result<(), DocumentError> {
+    encode_with(json, output, |encoder, peek| encoder.encode_value(peek, 0))
+}
+
+/// Like [`encode_json`], for an object whose fields are used as separate documents. The object itself does not count
+/// toward their nesting, so it may be one level too deep for a document.
+pub fn encode_json_fields(json: &[u8], output: &mut Vec<u8>) -> Result<(), DocumentError> {
+    encode_with(json, output, |encoder, peek| match peek {
+        Peek::Object => encoder.encode_object(0),
+        _ => encoder.encode_value(peek, 0),
+    })
+}
+
+fn encode_with(
+    json: &[u8],
+    output: &mut Vec<u8>,
+    encode_root: impl FnOnce(&mut Encoder<'_>, Peek) -> Result<(), DocumentError>,
+) -> Result<(), DocumentError> {
     if u32::try_from(json.len()).is_err() {
         return Err(DocumentError::TooLarge { byte_count: json.len() });
     }
     let start = output.len();
     let mut encoder = Encoder { parser: Jiter::new(json).with_allow_inf_nan(), output };
-    encoder.encode_document().inspect_err(|_| output.truncate(start))
+    encoder.encode_document(encode_root).inspect_err(|_| output.truncate(start))
 }
 
 impl From<JiterError> for DocumentError {
@@ -43,9 +60,12 @@ struct Encoder<'a> {
 }
 
 impl Encoder<'_> {
-    fn encode_document(&mut self) -> Result<(), DocumentError> {
+    fn encode_document(
+        &mut self,
+        encode_root: impl FnOnce(&mut Self, Peek) -> Result<(), DocumentError>,
+    ) -> Result<(), DocumentError> {
         let peek = self.parser.peek()?;
-        self.encode_value(peek, 0)?;
+        encode_root(self, peek)?;
         Ok(self.parser.finish()?)
     }
 

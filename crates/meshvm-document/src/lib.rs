@@ -23,7 +23,7 @@ mod validate;
 mod writer;
 
 pub use error::DocumentError;
-pub use from_json::encode_json;
+pub use from_json::{encode_json, encode_json_fields};
 pub use reader::{Item, MapEntries, Reader, find_field, read_int, read_item, read_map, read_str};
 pub use to_json::write_json;
 pub use validate::validate;

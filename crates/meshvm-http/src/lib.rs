@@ -33,9 +33,10 @@ use crate::error::ApiError;
 const OPENAPI_DESCRIPTION: &str = include_str!("openapi.json");
 /// The limit of a JSON request body. Imports are streamed and have none.
 const JSON_BODY_BYTES_MAX: usize = 32 << 20;
-/// Together with the next two limits, this bounds the memory that uploads take from the node.
+/// Together with the next three limits, this bounds the memory that uploads take from the node.
 const CONCURRENT_UPLOAD_COUNT_MAX: usize = 4;
 const UNACKNOWLEDGED_BYTES_MAX: u32 = 16 << 20;
+const IMPORT_THREAD_COUNT_MAX: usize = 1;
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -71,8 +72,12 @@ impl Api {
 /// Creates the API of the node at `node_address`. With `credentials`, requests need their bearer token; without, they
 /// must be addressed to a loopback host. No thread or connection exists before the first request.
 pub fn create_router(node_address: String, credentials: Option<Credentials>) -> Router {
-    let options =
-        ClientOptions { credentials, unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX, ..Default::default() };
+    let options = ClientOptions {
+        credentials,
+        unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX,
+        import_thread_count_max: IMPORT_THREAD_COUNT_MAX,
+        ..Default::default()
+    };
     let uploads = Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX);
     let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads });
     let router = Router::new()

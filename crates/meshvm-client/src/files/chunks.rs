@@ -18,7 +18,8 @@ use crate::{ClientError, Result};
 const CHUNK_BYTES: usize = 512 << 10;
 /// The step by which a chunk is extended to the end of its last line.
 const EXTENSION_BYTES: usize = 32 << 10;
-const THREAD_COUNT_MAX: usize = 16;
+/// Each thread holds a chunk and its document, so long lines take twice their length per thread.
+pub(crate) const THREAD_COUNT_MAX: usize = 16;
 /// The chunks per thread that may be parsed ahead of the consumer.
 const READ_AHEAD_PER_THREAD: usize = 2;
 
@@ -135,13 +136,14 @@ impl JsonLines {
     pub(crate) fn parse_rows<const N: usize, Row, Output: Send + 'static>(
         self,
         shape: RowShape<N>,
+        thread_count_max: usize,
         convert_row: impl Fn([String; N], &[u8]) -> Row + Clone + Send + 'static,
         convert_chunk: fn(Vec<(u64, Row)>) -> Output,
     ) -> ChunkStream<Output>
     where
         Row: 'static,
     {
-        let mut thread_count = thread::available_parallelism().map_or(1, usize::from).min(THREAD_COUNT_MAX);
+        let mut thread_count = thread::available_parallelism().map_or(1, usize::from).min(thread_count_max.max(1));
         if let Cursor::File { file, .. } = &self.cursor {
             thread_count = file.length.div_ceil(CHUNK_BYTES as u64).clamp(1, thread_count as u64) as usize;
         }

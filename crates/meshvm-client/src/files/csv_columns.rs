@@ -167,6 +167,13 @@ pub(super) fn find_non_numeric_outlier(cells: &[&str]) -> Option<usize> {
     cells.iter().position(is_outlier).filter(|_| 2 * number_count >= cells.len())
 }
 
+/// Whether `cell` has the form `9.40011E+21`, in which spreadsheets save a long number without its last digits.
+pub(super) fn is_rounded_number(cell: &str) -> bool {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    cell.split_once("E+")
+        .is_some_and(|(mantissa, exponent)| is_digits(exponent) && mantissa.splitn(2, ['.', ',']).all(is_digits))
+}
+
 fn parse_bool(cell: &str) -> Option<bool> {
     [true, false].into_iter().find(|&value| cell.eq_ignore_ascii_case(if value { "true" } else { "false" }))
 }
@@ -189,8 +196,10 @@ fn normalize_number(cell: &str, separator: DecimalSeparator, is_declared: bool) 
         Some(unsigned) => ("-", unsigned),
         None => ("", cell.strip_prefix('+').filter(|_| is_declared).unwrap_or(cell)),
     };
-    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).map_or((unsigned, None), |(m, e)| (m, Some(e)));
-    let (integer, fraction) = mantissa.split_once(decimal_mark).map_or((mantissa, None), |(i, f)| (i, Some(f)));
+    let (mantissa, exponent) =
+        unsigned.split_once(['e', 'E']).map_or((unsigned, None), |(left, right)| (left, Some(right)));
+    let (integer, fraction) =
+        mantissa.split_once(decimal_mark).map_or((mantissa, None), |(left, right)| (left, Some(right)));
 
     let mut groups = integer.split([group_mark, '\'', '\u{2019}', '\u{a0}', '\u{202f}']);
     let first_group = groups.next()?;

@@ -3,7 +3,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::io::{self, BufReader, Chain, Cursor, Read};
 
-use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier};
+use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier, is_rounded_number};
 use super::csv_rows::{CsvError, Row, RowReader};
 use super::{CsvOptions, RowShape, convert_read_error};
 use crate::results::write_member;
@@ -32,6 +32,8 @@ pub(super) struct CsvConverter<R, const N: usize> {
     shape: RowShape<N>,
     name_indexes: [usize; N],
     payload_columns: Vec<Column>,
+    /// The columns that `--column-type` names.
+    declared_indexes: Vec<usize>,
     /// The converted row that is being read, and the number of its line.
     line: Cursor<Vec<u8>>,
     line_number: u64,
@@ -49,15 +51,28 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
         let mut prefix = Vec::new();
         let outcome = input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix);
         outcome.map_err(|error| convert_read_error(&file_name, error))?;
-        let Some((delimiter, header, name_indexes)) = find_header(&prefix, &name_columns) else {
+        // A row that the prefix cuts short must not pass for the header.
+        let is_cut = prefix.len() as u64 == HEADER_SEARCH_BYTES;
+        let search_length = if is_cut { memchr::memrchr2(b'\r', b'\n', &prefix).unwrap_or(0) } else { prefix.len() };
+        let Some((delimiter, header, name_indexes)) = find_header(&prefix[..search_length], &name_columns) else {
             return Err(describe_missing_header(file_name, &prefix, &shape, &name_columns));
         };
         let mut rows = RowReader::new(BufReader::with_capacity(64 << 10, Cursor::new(prefix).chain(input)), delimiter);
         while !matches!(rows.read_row(), Ok(Some(row)) if row.line_number == header.line_number) {}
 
-        let (sample, payload_columns, line) = Default::default();
-        let mut converter =
-            Self { file_name, rows, sample, header, shape, name_indexes, payload_columns, line, line_number: 1 };
+        let (sample, payload_columns, declared_indexes, line) = Default::default();
+        let mut converter = Self {
+            file_name,
+            rows,
+            sample,
+            header,
+            shape,
+            name_indexes,
+            payload_columns,
+            declared_indexes,
+            line,
+            line_number: 1,
+        };
         converter.read_sample();
         converter.infer_columns(options, delimiter).map_err(|error| converter.convert_error(error))?;
         Ok(converter)
@@ -95,6 +110,7 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
             let message = format!("--column-type names the column {name:?}, which the header does not have");
             declared_types[find_column(&self.header, name).ok_or_else(|| refuse_header(message))?] = Some(*column_type);
         }
+        self.declared_indexes = (0..declared_types.len()).filter(|&index| declared_types[index].is_some()).collect();
         let mut names = HashSet::new();
         for (index, title) in self.header.cells().enumerate() {
             let is_unnamed = title.is_empty();
@@ -113,7 +129,8 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
             self.payload_columns.push(Column { index, name, is_unnamed, format });
         }
         let named_columns = self.payload_columns.iter().filter(|column| !column.is_unnamed);
-        let types: Vec<_> = named_columns.map(|c| format!("{}={}", c.name, c.format.column_type)).collect();
+        let types: Vec<_> =
+            named_columns.map(|column| format!("{}={}", column.name, column.format.column_type)).collect();
         tracing::info!("column types of {}: {}", self.file_name, types.join(", "));
         Ok(())
     }
@@ -165,6 +182,13 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
         for (&(field, _), &index) in self.shape.names.iter().zip(&self.name_indexes) {
             if row.get_cell(index).is_empty() {
                 return Err(refuse(format!("the {field} column {:?} is empty", self.header.get_cell(index))));
+            }
+            if is_rounded_number(row.get_cell(index)) && !self.declared_indexes.contains(&index) {
+                let (cell, name) = (row.get_cell(index), self.header.get_cell(index));
+                return Err(refuse(format!(
+                    "the {field} {cell:?} looks like a number that a spreadsheet has rounded, so different rows may \
+                     share it; save the column {name:?} as text, or pass --column-type '{name}=str' to accept it"
+                )));
             }
             write_member(b"", field, &mut line);
             write_member(b":", row.get_cell(index), &mut line);
@@ -246,7 +270,8 @@ fn describe_missing_header<const N: usize>(
     let text = String::from_utf8_lossy(prefix);
     let first_line = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
     let message = format!(
-        "no header row has the columns {name_columns:?} (the first line is {:?}); name the columns with {}",
+        "no header row in the first {} KiB has the columns {name_columns:?} (the first line is {:?}); name the columns with {}",
+        HEADER_SEARCH_BYTES >> 10,
         truncate_text(first_line),
         shape.names.map(|(field, _)| format!("--{field}-column")).join(" and ")
     );

@@ -16,7 +16,7 @@ use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use self::chunks::JsonLines;
-pub(crate) use self::chunks::JsonLinesFile;
+pub(crate) use self::chunks::{JsonLinesFile, THREAD_COUNT_MAX};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::CsvConverter;
 pub(crate) use self::rows::{RowShape, check_length};

@@ -1,6 +1,6 @@
 //! One line of JSON Lines: a record or a program's input.
 
-use meshvm_document::{DocumentError, Item, encode_json, read_item, read_map};
+use meshvm_document::{DocumentError, Item, encode_json_fields, read_item, read_map};
 
 pub(super) const ENCODING_HINT: &str =
     "the text is not valid UTF-8; save the file as UTF-8 or pass its encoding, such as --encoding windows-1252";
@@ -28,7 +28,7 @@ impl<const N: usize> RowShape<N> {
             return Err(format!("expected {}; for CSV, pass --format csv", self.describe()));
         }
         document.clear();
-        encode_json(line, document).map_err(|error| match error {
+        encode_json_fields(line, document).map_err(|error| match error {
             _ if str::from_utf8(line).is_err() => ENCODING_HINT.to_owned(),
             DocumentError::InvalidJson { .. } => format!("{error}; expected {}", self.describe()),
             _ => error.to_string(),

@@ -48,6 +48,8 @@ pub struct ClientOptions {
     pub request_timeout: Duration,
     /// The launches or records that one run or import holds in memory until they are acknowledged.
     pub unacknowledged_bytes_max: u32,
+    /// The threads that parse the rows of one import.
+    pub import_thread_count_max: usize,
     /// How long the cluster keeps the cut of an export whose client is silent.
     pub cut_timeout: Duration,
 }
@@ -60,6 +62,7 @@ impl Default for ClientOptions {
             request_timeout: Duration::from_secs(120),
             // Covers 1 GB/s at a commit latency of 200 ms.
             unacknowledged_bytes_max: 192 << 20,
+            import_thread_count_max: crate::files::THREAD_COUNT_MAX,
             cut_timeout: Duration::from_secs(30),
         }
     }

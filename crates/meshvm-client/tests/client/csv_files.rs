@@ -106,6 +106,7 @@ async fn invalid_row_is_reported_on_its_line_after_the_rows_before_it_are_stored
         ("p,k", "the row has 2 cells, but the header has 3"),
         ("p,k,1,2", "the row has 4 cells"),
         ("p,,1", "the key column \"key\" is empty"),
+        ("p,9.40011E+21,1", "a spreadsheet has rounded"),
         ("p,k,\"open", "a quote is never closed"),
         (&long_key, "the limit is 1024"),
     ];
@@ -119,8 +120,20 @@ async fn invalid_row_is_reported_on_its_line_after_the_rows_before_it_are_stored
 }
 
 #[tokio::test]
+async fn key_in_scientific_notation_is_accepted_as_declared_text() {
+    let options = CsvOptions { column_types: vec![("key".into(), ColumnType::Str)], ..Default::default() };
+    let (records, error) = import_csv("partition,key\np,1E+5\n", &options).await;
+    assert!(records.contains(r#""key":"1E+5""#), "{error:?}");
+}
+
+#[tokio::test]
 async fn invalid_header_names_its_cause() {
-    for (text, expected) in [("a,b\n1,2\n", "--partition-column"), ("partition,key,x,x\n", "\"x\" more than once")] {
+    let long_header = format!("partition,key,{}\np,k,1\n", "x".repeat(256 << 10));
+    for (text, expected) in [
+        ("a,b\n1,2\n", "--partition-column"),
+        (&long_header, "the first 256 KiB"),
+        ("partition,key,x,x\n", "\"x\" more than once"),
+    ] {
         let error = import_csv(text, &CsvOptions::default()).await.1.unwrap();
         assert!(error.contains(expected), "{error}");
     }

@@ -31,7 +31,7 @@ async fn exactly_the_rows_before_an_invalid_line_are_stored() {
     let (records, error) = import_bytes(text.as_bytes(), &FileOptions::default()).await;
     assert!(records == format_lines(0..5000));
     let error = error.unwrap();
-    assert!(error.contains("line 5002: invalid JSON") && error.contains("the 5000 records before"), "{error}");
+    assert!(error.contains("line 5002: invalid JSON") && error.contains("before this error (5000)"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -56,6 +56,15 @@ async fn encodings_and_line_endings_give_the_same_records() {
         let options = FileOptions { encoding, ..Default::default() };
         assert_eq!(import_bytes(&content, &options).await, (expected.to_owned(), None));
     }
+}
+
+#[tokio::test]
+async fn the_deepest_record_that_a_program_can_write_is_imported() {
+    let format_row =
+        |depth| format!("{{\"partition\":\"p\",\"key\":\"k\",\"value\":{}{}}}\n", "[".repeat(depth), "]".repeat(depth));
+    let [deepest, too_deep] = [0, 1].map(|excess| format_row(meshvm_document::NESTING_DEPTH_MAX + excess));
+    assert_eq!(import_bytes(deepest.as_bytes(), &FileOptions::default()).await, (deepest.clone(), None));
+    assert!(import_bytes(too_deep.as_bytes(), &FileOptions::default()).await.1.unwrap().contains("128 levels"));
 }
 
 #[tokio::test]

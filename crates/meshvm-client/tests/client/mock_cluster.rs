@@ -164,6 +164,9 @@ impl State {
                 }
                 Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
             }
+            ShardRequest::GetJob { name } => {
+                Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
+            }
             ShardRequest::UpdateJob { name, event } => {
                 let job = self.jobs.iter_mut().find(|job| job.name == name).unwrap();
                 match event {

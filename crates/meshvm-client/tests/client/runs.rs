@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use meshvm_client::{Client, ClientError, FileOptions, Inputs, JobRun, RunOptions, Source};
-use meshvm_protocol::{Budget, JobDefinition, JobEvent, JobPhase, RequestError};
+use meshvm_protocol::{BATCH_BYTES, Budget, JobDefinition, JobEvent, JobPhase, RequestError};
 
 use crate::mock_cluster::MockCluster;
 
@@ -54,6 +54,22 @@ async fn result_line_has_the_documented_fields() {
     let expected = r#"{"id":"007","status":"completed","aborted":false,"value":{"ID":"007","grams":12},"error":null,"#;
     let expected = format!("{expected}\"gas_used\":0,\"hop_count\":0,\"write_count\":0}}\n");
     assert_eq!(String::from_utf8(batch.json_lines).unwrap(), expected);
+}
+
+#[tokio::test]
+async fn compressible_results_arrive_in_batches_of_bounded_size() {
+    let client = MockCluster::start().await.connect().await;
+    let input = format!("{:?}", "x".repeat(BATCH_BYTES / 2));
+    let inputs = Inputs::from_json((0..60).map(|id| (id.to_string(), &input))).unwrap();
+    let (mut run, mut batch_lengths) = (start_run(&client, Some("large"), inputs).await, Vec::new());
+    while let Some(batch) = run.next_batch().await.unwrap() {
+        batch_lengths.push(batch.programs.len());
+    }
+    let mut results = client.open_results("large").await.unwrap();
+    while let Some(batch) = results.next_batch().await.unwrap() {
+        batch_lengths.push(batch.programs.len());
+    }
+    assert_eq!((batch_lengths.iter().sum(), batch_lengths.iter().max()), (120, Some(&2)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
