@@ -206,8 +206,6 @@ impl Clients<'_> {
             .current_dir(self.scope.directory())
             .env("MESHVM_ADDRESS", self.addresses.join(","))
             .envs(self.credentials.iter().map(|directory| ("MESHVM_CREDENTIALS", directory)))
-            // Hundreds of clients can run at once.
-            .env("TOKIO_WORKER_THREADS", "2")
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
             .stderr(File::options().create(true).append(true).open(self.get_log_path())?);

@@ -1,9 +1,14 @@
 //! Diagnostics on stderr.
 
+use std::fmt;
 use std::io::IsTerminal;
 
 use clap::{Args, ValueEnum};
+use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
+use tracing_subscriber::registry::LookupSpan;
 
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
@@ -23,11 +28,33 @@ enum LogFormat {
 }
 
 impl LoggingOptions {
-    pub(crate) fn install_subscriber(&self) {
+    /// The text log of a node has times and module names. That of any other command reads like its other messages.
+    pub(crate) fn install_subscriber(&self, is_node: bool) {
         let builder = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&self.log)).with_writer(std::io::stderr);
         match self.log_format {
-            LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Text if is_node => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Text => builder.with_ansi(false).event_format(MessageFormat).init(),
             LogFormat::Json => builder.json().init(),
         }
+    }
+}
+
+/// `warning: MESSAGE`. The Python client recognizes this prefix.
+struct MessageFormat;
+
+impl<S, N> FormatEvent<S, N> for MessageFormat
+where
+    S: Subscriber + for<'a> LookupSpan<'a>,
+    N: for<'a> FormatFields<'a> + 'static,
+{
+    fn format_event(&self, context: &FmtContext<'_, S, N>, mut writer: Writer<'_>, event: &Event<'_>) -> fmt::Result {
+        writer.write_str(match *event.metadata().level() {
+            Level::ERROR => "error: ",
+            Level::WARN => "warning: ",
+            Level::INFO => "",
+            _ => "debug: ",
+        })?;
+        context.format_fields(writer.by_ref(), event)?;
+        writeln!(writer)
     }
 }

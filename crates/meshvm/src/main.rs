@@ -8,6 +8,7 @@ mod exit_code;
 mod file_arguments;
 mod logging;
 mod options;
+mod plural;
 
 use std::process::ExitCode;
 
@@ -38,7 +39,7 @@ struct CommandLine {
 
 fn main() -> ExitCode {
     let CommandLine { command, options, logging } = CommandLine::parse();
-    logging.install_subscriber();
+    logging.install_subscriber(matches!(command, commands::Command::Node(_)));
     // A command may connect to every node, and the usual soft limit is 1,024 descriptors.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

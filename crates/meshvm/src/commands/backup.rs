@@ -17,6 +17,7 @@ use twox_hash::XxHash3_64;
 use super::block_on;
 use crate::data_output::create_progress_bar;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const FORMAT_VERSION: u32 = 1;
 const MANIFEST_FILE: &str = "backup.json";
@@ -76,7 +77,7 @@ struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} {} records", self.action, self.record_count)
+        write!(formatter, "{} {}", self.action, format_count(self.record_count, "record"))
     }
 }
 

@@ -14,7 +14,7 @@ use crate::options::GlobalOptions;
 
 const DEFAULT_NODE_COUNT: usize = 5;
 
-/// Run programs while nodes fail, and check each promise from outside
+/// Runs programs while nodes fail, and checks each promise from outside
 ///
 /// Starts a temporary local cluster and injects one fault per round, while programs are in flight. With --address it
 /// injects no node faults: cause them yourself while it runs. Its jobs and records, named chaos-*, then stay in that

@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use crate::exit_code;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const EXAMPLES: &str = "\
@@ -264,6 +265,6 @@ struct DownReport {
 
 impl fmt::Display for DownReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "stopped {} nodes; their data is kept", self.stopped_node_count)
+        write!(formatter, "stopped {}; the data is kept", format_count(self.stopped_node_count, "node"))
     }
 }

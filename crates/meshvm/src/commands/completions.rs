@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, CommandFactory};
 use clap_complete::Shell;
 
-/// Print a shell completion script
+/// Prints a shell completion script
 #[derive(Args)]
 #[command(after_help = "Examples:\n  source <(meshvm completions bash)\n  meshvm completions zsh > ~/.zfunc/_meshvm")]
 pub(crate) struct Arguments {

@@ -14,6 +14,7 @@ use super::block_on;
 use crate::data_output::{PROGRESS_INTERVAL, create_progress_bar};
 use crate::file_arguments::FileArguments;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const EXAMPLES: &str = r#"Examples:
   meshvm import records.jsonl    # lines of {"partition": "...", "key": "...", "value": ...}
@@ -41,7 +42,7 @@ struct Report(ImportSummary);
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "imported {} records in {:.2} s", self.0.record_count, self.0.elapsed_seconds)
+        write!(formatter, "imported {} in {:.2} s", format_count(self.0.record_count, "record"), self.0.elapsed_seconds)
     }
 }
 
@@ -56,8 +57,8 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         loop {
             match tokio::time::timeout(PROGRESS_INTERVAL, &mut import).await {
                 Ok(Err(error @ (ClientError::ShardUnavailable { .. } | ClientError::Refused(_)))) => {
-                    let record_count = progress.record_count();
-                    anyhow::bail!("{error}\nAt least {record_count} records were imported. Import the file again.");
+                    let records = format_count(progress.record_count(), "record");
+                    anyhow::bail!("{error}\nImported at least {records}. Import the file again.");
                 }
                 Ok(outcome) => return Ok(outcome?),
                 Err(_) => progress_bar.set_position(progress.record_count()),

@@ -16,6 +16,7 @@ use super::block_on;
 use crate::data_output::{DataOutput, create_progress_bar};
 use crate::exit_code;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -112,7 +113,7 @@ pub(super) fn describe_results(counts: &ResultCounts) -> String {
         text += &format!("; {} ended early after writing", counts.partial_write_count);
     }
     if counts.retry_count > 0 {
-        text += &format!("; {} attempts were repeated after a conflict", counts.retry_count);
+        text += &format!("; {} repeated after a conflict", format_count(counts.retry_count, "attempt"));
     }
     text
 }

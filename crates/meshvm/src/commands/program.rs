@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::block_on;
 use super::job::format_variant;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -66,7 +67,7 @@ impl fmt::Display for TraceReport {
         for stop in &trace.stops {
             let TracedStop { index, shard, epoch, node, gas_used, write_count, .. } = *stop;
             if index > next_index {
-                writeln!(formatter, "      ({} stops are not recorded)", index - next_index)?;
+                writeln!(formatter, "      ({} not recorded)", format_count(index - next_index, "stop"))?;
             }
             next_index = index + 1;
             let partition = stop.partition.as_ref().map_or("(launch)".to_owned(), |name| name.escape_debug().collect());

@@ -19,6 +19,7 @@ use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
 use crate::file_arguments::FileArguments;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const EXAMPLES: &str = r#"Examples:
   meshvm run reconcile.py --inputs inputs.jsonl --output results.jsonl    # lines of {"id": "...", "input": ...}
@@ -166,8 +167,8 @@ async fn find_failed_programs(client: &Client, job_id: &str) -> Result<BTreeSet<
         let failed_programs = batch.programs.into_iter().filter(|program| program.outcome.status != Status::Completed);
         ids.extend(failed_programs.map(|program| program.program_id));
     }
-    let (failed_count, partial_write_count) = (ids.len(), results.counts.partial_write_count);
-    eprintln!("retrying {failed_count} programs of job {job_id}, of which {partial_write_count} had already written");
+    let (programs, partial_write_count) = (format_count(ids.len(), "program"), results.counts.partial_write_count);
+    eprintln!("retrying {programs} of job {job_id}, of which {partial_write_count} had already written");
     Ok(ids)
 }
 
@@ -209,7 +210,7 @@ fn print_summary(summary: &RunSummary, is_detached: bool, options: &GlobalOption
     if is_detached {
         let line = format!("{}\n", if options.json { &json } else { job_id });
         std::io::Write::write_all(&mut std::io::stdout(), line.as_bytes())?;
-        eprintln!("job {job_id}: {program_count} programs launched in {elapsed_seconds:.2} s");
+        eprintln!("job {job_id}: {} launched in {elapsed_seconds:.2} s", format_count(program_count, "program"));
     } else if options.json {
         eprintln!("{json}");
     } else {

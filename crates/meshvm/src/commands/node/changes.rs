@@ -16,6 +16,7 @@ use super::membership::parse_entry;
 use super::settings::Settings;
 use crate::commands::block_on;
 use crate::options::GlobalOptions;
+use crate::plural::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -92,7 +93,7 @@ impl fmt::Display for Report {
             Some(NodeState::Active) => write!(formatter, "node {node} is active"),
             Some(_) if self.is_final() => write!(formatter, "node {node} is drained"),
             Some(_) if *replica_count == 0 => write!(formatter, "node {node} waits for the moves of other nodes"),
-            Some(_) => write!(formatter, "node {node} has {replica_count} replicas left to move"),
+            Some(_) => write!(formatter, "node {node} has {} left to move", format_count(replica_count, "replica")),
         }
     }
 }
