@@ -40,7 +40,8 @@ from meshvm import add, delete, get, get_many, hop, put, put_many, scan
 
 def main(request):
     hop("comparison")
-    put_many({"b": (1, 2.5), "a": {"z": None, "y": "é"}, "c": 3, "d": 4})
+    put_many({"b": (1, 2.5), "a": {"z": None, "y": "é"}, "c": 3, "d": 4, "empty": [], "flag": {"on": True}})
+    put("limit", float("inf"))
     delete("d")
     delete("missing")
     add("totals", "cents", 7)
@@ -52,6 +53,11 @@ def main(request):
         lambda: add("c", "cents", 1),
         lambda: add("totals", "cents", 0.5),
         lambda: add("totals", "cents", 2**62 - 1 + 2**62),
+        lambda: add("totals", "cents", True),
+        lambda: add("totals", 1, 1),
+        lambda: add("empty", "cents", 1),
+        lambda: add("flag", "on", 1),
+        lambda: get_many("ab"),
         lambda: scan(limit=-1),
         lambda: hop(None),
     ):
@@ -90,6 +96,17 @@ def test_imported_records_can_be_read(client: Client, tmp_path: Path) -> None:
     (tmp_path / "parcels.csv").write_text("depot,tracking,status\nnorth,007,delivered\n")
     client.import_records(tmp_path / "parcels.csv", partition_column="depot", key_column="tracking")
     assert client.get("north", "007")["status"] == "delivered"
+
+
+def test_infinity_can_be_imported(client: Client) -> None:
+    client.import_records([{"partition": "limits", "key": "grams", "value": float("inf")}])
+    assert client.get("limits", "grams") == float("inf")
+
+
+def test_warning_of_an_import_is_logged(client: Client, tmp_path: Path, caplog: pytest.LogCaptureFixture) -> None:
+    (tmp_path / "weights.csv").write_text("partition,key,grams\nweights,a,1\nweights,b,n/a\n")
+    client.import_records(tmp_path / "weights.csv")
+    assert any('line 3: "n/a" is not a number' in message for message in caplog.messages)
 
 
 def test_run_reports_each_status(client: Client, tmp_path: Path) -> None:

@@ -3,7 +3,6 @@
 import json
 import os
 import tempfile
-import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -42,7 +41,7 @@ def _open_as_file(rows: Rows) -> Iterator[str]:
         yield os.path.abspath(rows)
         return
     with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
-        file.writelines(json.dumps(dict(row), allow_nan=False) + "\n" for row in rows)
+        file.writelines(json.dumps(dict(row)) + "\n" for row in rows)
         file.flush()
         yield file.name
 
@@ -166,19 +165,15 @@ class Client:
     ) -> "Job":
         """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
 
-        A call with the same `job_id` launches only what is missing. Without `job_id` each call starts a new job,
-        except that a retry is named as by `meshvm run`, so that repeating it launches nothing twice.
+        A call with the same `job_id` launches only what is missing. Without `job_id`, the job is chosen as by `run`.
         """
-        if job_id is None:
-            job_id = f"job-{uuid.uuid4().hex}" if retry_failed is None else f"{retry_failed}-retry"
-        job = Job(self, job_id)
         options = format_options(
-            job_id=job.id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
+            job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
         )
         with _open_inputs(inputs) as source:
             options += format_options(retry_failed=retry_failed, id_column=id_column) + _format_types(column_types)
-            self._execute("run", os.path.abspath(program), source, "--detach", *options)
-        return job
+            summary = self._execute("run", os.path.abspath(program), source, "--detach", "--json", *options)
+        return Job(self, json.loads(summary)["job_id"])
 
     def get_job(self, job_id: str) -> "Job":
         """Return a handle for the job `job_id`, without checking that it exists."""

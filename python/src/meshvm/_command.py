@@ -1,11 +1,14 @@
 """Runs the `meshvm` executable, which implements routing, retries and credentials."""
 
+import logging
 import os
 import shutil
 import subprocess
 import sysconfig
 import tempfile
 from collections.abc import Container, Generator, Mapping, Sequence
+
+WARNING_PREFIX = "warning: "
 
 
 class MeshvmError(Exception):
@@ -36,7 +39,10 @@ def format_options(**options: object) -> list[str]:
 def stream_lines(
     arguments: Sequence[str], environment: Mapping[str, str], success_codes: Container[int] = (0,)
 ) -> Generator[bytes, None, None]:
-    """Yield the lines of the standard output of `meshvm ARGUMENTS`. Closing the generator kills the process."""
+    """Yield the lines of the standard output of `meshvm ARGUMENTS`. Closing the generator kills the process.
+
+    The warnings of a command that succeeds go to the logger `meshvm`.
+    """
     with (
         tempfile.TemporaryFile() as diagnostics,
         subprocess.Popen(
@@ -54,7 +60,10 @@ def stream_lines(
             exit_code = process.wait()
         finally:
             process.kill()
+        diagnostics.seek(0)
+        message = diagnostics.read().decode(errors="replace").strip()
         if exit_code not in success_codes:
-            diagnostics.seek(0)
-            message = diagnostics.read().decode(errors="replace").strip()
             raise MeshvmError(message or f"meshvm {arguments[0]} exited with code {exit_code}", exit_code)
+        for line in message.splitlines():
+            if line.startswith(WARNING_PREFIX):
+                logging.getLogger("meshvm").warning(line.removeprefix(WARNING_PREFIX))

@@ -60,6 +60,12 @@ def _check_name(parameter: str, name: object, bytes_max: int) -> str:
     return name
 
 
+def _check_type(subject: str, value: object, expected: type) -> None:
+    """Unlike `isinstance`, this refuses a bool as an int, as the VM does."""
+    if type(value) is not expected:
+        raise TypeError(f"{subject} must be {expected.__name__}, not {type(value).__name__}")
+
+
 def _parse_int(text: str) -> int:
     if int(text) not in INT_RANGE:
         raise OverflowError(f"{text} does not fit in 64 bits")
@@ -68,7 +74,7 @@ def _parse_int(text: str) -> int:
 
 def encode_value(value: Any) -> str:
     """Return `value` as JSON text, or raise if a cluster cannot store it."""
-    return json.dumps(json.loads(json.dumps(value, allow_nan=False), parse_int=_parse_int))
+    return json.dumps(json.loads(json.dumps(value), parse_int=_parse_int))
 
 
 def atomic(main: Main) -> Main:
@@ -98,6 +104,8 @@ def get(key: str) -> Any:
 
 def get_many(keys: Iterable[str]) -> list[Any]:
     """Return `get(key)` for each of `keys`, in the same order."""
+    if isinstance(keys, str):
+        raise TypeError("keys must be an iterable of str, not a str")
     return [get(key) for key in keys]
 
 
@@ -143,10 +151,10 @@ def delete(key: str) -> None:
 
 def add(key: str, field: str, amount: int) -> None:
     """Add `amount` to the int `field` of the dict record `key`, creating the record and the field as needed."""
-    record = get(key) or {}
-    if not isinstance(record, dict):
-        raise TypeError(f"record {key!r} must be a dict, not {type(record).__name__}")
-    total = record.get(field, 0) + amount
-    if not isinstance(total, int):
-        raise TypeError(f"amount and field {field!r} of record {key!r} must be int, but their sum is {total!r}")
-    put(key, {**record, field: total})
+    record = get(key)
+    record = {} if record is None else record
+    _check_type("field", field, str)
+    _check_type("amount", amount, int)
+    _check_type("the record", record, dict)
+    _check_type("the value of the field", record.get(field, 0), int)
+    put(key, {**record, field: record.get(field, 0) + amount})
