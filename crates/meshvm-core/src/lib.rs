@@ -20,6 +20,7 @@ mod checkpoint;
 mod config;
 mod context;
 mod delegate;
+mod elected_leader;
 mod error;
 mod finished_programs;
 mod io;

@@ -167,6 +167,18 @@ impl GroupMessage {
     }
 }
 
+impl CustodyMessage {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::Offer(_, state) => measure_state(state),
+            Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
+            Self::PayloadResponse { data, .. } => data.len(),
+            Self::FetchedStop(fetched) => fetched.stop.link.len() + fetched.writes.len(),
+            _ => 0,
+        }
+    }
+}
+
 impl PeerMessage {
     pub fn lane(&self) -> Lane {
         let is_urgent = matches!(self.0, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
@@ -178,13 +190,8 @@ impl PeerMessage {
         ITEM_BYTES
             + match &self.0 {
                 Body::Consensus { messages, .. } => messages.iter().map(|(_, message)| message.estimate_bytes()).sum(),
-                Body::Custody(_, CustodyMessage::Offer(_, state)) => measure_state(state),
-                Body::Custody(_, CustodyMessage::Probe(tokens)) => tokens.len() * ITEM_BYTES,
-                Body::Custody(_, CustodyMessage::PayloadResponse { data, .. }) => data.len(),
+                Body::Custody(_, message) => message.estimate_bytes(),
                 Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
-                Body::Custody(_, CustodyMessage::FetchedStop(fetched)) => {
-                    fetched.stop.link.len() + fetched.writes.len()
-                }
                 Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
                 Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),

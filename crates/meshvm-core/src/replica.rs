@@ -3,6 +3,7 @@
 use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
 use crate::context::Context;
+use crate::elected_leader::ElectedLeader;
 use crate::error::Result;
 use crate::io::RequestId;
 use crate::leader::{Leader, create_busy_error};
@@ -23,14 +24,22 @@ pub(crate) struct Replica {
     pub group: Group,
     pub shard: Shard,
     pub leader: Option<Leader>,
+    /// Present from a won election until `leader` is.
+    elected_leader: Option<ElectedLeader>,
     pub snapshots: Snapshots,
     pub durability: Durability,
 }
 
 impl Replica {
     pub(crate) fn new(group: Group, shard: Shard) -> Self {
-        let mut replica =
-            Self { group, shard, leader: None, snapshots: Snapshots::default(), durability: Durability::Durable };
+        let mut replica = Self {
+            group,
+            shard,
+            leader: None,
+            elected_leader: None,
+            snapshots: Snapshots::default(),
+            durability: Durability::Durable,
+        };
         replica.learn_applied_configuration();
         replica
     }
@@ -47,6 +56,13 @@ impl Replica {
         {
             self.shard.table.defer_records();
             leader.resign(self.group.get_leader(context), context);
+        }
+        let (is_elected, epoch) = (self.group.is_leader(), self.group.epoch());
+        if let Some(elected_leader) = self.elected_leader.take_if(|elected| !is_elected || elected.epoch != epoch) {
+            elected_leader.resign(&mut self.shard, context);
+        }
+        if is_elected && self.leader.is_none() && self.elected_leader.is_none() {
+            self.elected_leader = Some(ElectedLeader::announce(&self.shard, epoch, context));
         }
     }
 
@@ -88,8 +104,7 @@ impl Replica {
 
     /// Says who serves the shard, as far as this replica knows.
     pub(crate) fn create_redirect(&self, context: &Context) -> Body {
-        let leader = self.group.get_leader(context).filter(|&leader| leader != context.node || self.leader.is_some());
-        Body::Redirect { shard: self.shard.id, epoch: self.group.epoch(), leader }
+        Body::Redirect { shard: self.shard.id, epoch: self.group.epoch(), leader: self.group.get_leader(context) }
     }
 
     pub(crate) fn handle_custody_message(
@@ -98,9 +113,10 @@ impl Replica {
         message: CustodyMessage,
         context: &mut Context,
     ) -> Result<()> {
-        match &mut self.leader {
-            Some(leader) => leader.handle_message(sender, message, &self.shard, context)?,
-            None => context.send(sender, self.create_redirect(context)),
+        match (&mut self.leader, &mut self.elected_leader) {
+            (Some(leader), _) => leader.handle_message(sender, message, &self.shard, context)?,
+            (None, Some(elected_leader)) => elected_leader.defer_message(sender, message, context),
+            (None, None) => context.send(sender, self.create_redirect(context)),
         }
         Ok(())
     }
@@ -148,6 +164,9 @@ impl Replica {
             self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), context);
             self.check_leadership(context);
         }
+        if let Some(elected_leader) = &self.elected_leader {
+            elected_leader.prepare_table(&mut self.shard, context)?;
+        }
         if self.leader.is_some() {
             self.group.advance_move(context);
         }
@@ -175,9 +194,11 @@ impl Replica {
                 Some(_) if outcomes.is_empty() => {}
                 Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
                 None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
-                    tracing::debug!(shard = %self.shard.id, "indexing the deferred writes");
                     self.shard.table.index_records()?;
-                    self.leader = Some(Leader::new(&self.shard, self.group.epoch(), context)?);
+                    let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
+                    if let Some(elected_leader) = self.elected_leader.take() {
+                        elected_leader.deliver_messages(leader, &self.shard, context)?;
+                    }
                 }
                 None => {}
             }

@@ -101,6 +101,13 @@ impl Group {
             && !(request.kind == RaftKind::PreVote && has_live_leader)
     }
 
+    /// Skips the rest of the timeout if the sender of a pre-vote has lost the leader too, but lacks entries.
+    pub(super) fn replace_stale_candidate(&mut self, request: &RaftMessage) {
+        if request.position < self.get_last_entry() {
+            self.election.last_leader_contact = None;
+        }
+    }
+
     /// Gives a candidate that this replica has supported the time to win.
     pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
         // Only once, because a pre-candidate that cannot receive asks for ever.
@@ -163,7 +170,6 @@ impl Group {
                 self.election.failed_campaign_count += 1;
             }
             StateRole::Leader => {
-                tracing::debug!(shard = %self.shard, epoch = %role.0, "elected");
                 self.election.failed_campaign_count = 0;
                 self.election.next_handover = context.now + LEADER_DWELL_TIME;
             }

@@ -184,6 +184,7 @@ impl Group {
                 }
             }
             RaftKind::PreVote | RaftKind::Vote if !self.may_vote_for(&message, context) => return,
+            RaftKind::PreVote => self.replace_stale_candidate(&message),
             RaftKind::TimeoutNow if !self.may_campaign(context) => return,
             RaftKind::AppendResponse | RaftKind::PreVoteResponse | RaftKind::VoteResponse if !self.has_peer(sender) => {
                 return;
