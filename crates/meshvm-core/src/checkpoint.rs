@@ -16,7 +16,7 @@ use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timest
 use crate::replica::{Durability, Replica};
 use crate::replication::{EntryId, Vote};
 use crate::state::Ledger;
-use crate::store::{FrozenTable, Key, LoggedValue, TableId, UnpackedCommands, ValueRef, keys};
+use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
 
 pub(crate) const MANIFEST_KEY: &[u8] = b"manifest";
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
@@ -226,11 +226,11 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
     let mut keep_count = context.memory.memtable_limit / MEMTABLE_BYTES_PER_KEPT_VALUE;
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
-        let logged_values = shard.table.active.take_logged(keys::short_lived(), keep_position, keep_count);
+        let (kept, logged_values) = shard.table.active.split_logged(keys::short_lived(), keep_position, keep_count);
         keep_count -= logged_values.len();
-        tables.push(shard.table.begin_checkpoint(&logged_values));
+        tables.push(shard.table.begin_checkpoint(kept));
         if let Some(table) = replica.snapshots.get_download_table() {
-            tables.push(table.begin_checkpoint(&[]));
+            tables.push(table.begin_checkpoint(Memtable::default()));
             manifest.orphan_tables.push(table.id);
         }
         if replica.durability == Durability::NeedsCheckpoint {

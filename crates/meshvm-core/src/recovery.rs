@@ -16,7 +16,7 @@ use crate::membership::reconcile_replicas;
 use crate::replica::Replica;
 use crate::replication::{Group, LogRecord, RaftLog, Vote};
 use crate::state::Shard;
-use crate::store::Table;
+use crate::store::{Memtable, Table};
 use crate::{DISK_FORMAT_VERSION, Node};
 
 struct RecoveringReplica {
@@ -50,7 +50,7 @@ impl Recovery {
         }
         for (id, SavedReplica { table, applied, vote, ledger, logged_values }) in manifest.replicas {
             let mut table = Table::new(table, tables.store.clone());
-            table.restore_logged(&logged_values);
+            table.active = Memtable::from_logged(&logged_values);
             replicas
                 .insert(id, RecoveringReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote));
         }

@@ -95,8 +95,9 @@ impl Group {
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
-        let has_live_leader =
-            self.is_leader() || self.get_leader_silence(context.now) < context.liveness.get_timeout() * 2 / 3;
+        // A node that has just been cut off or paused has a long timeout, which must not delay the other follower.
+        let silence_min = (context.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout);
+        let has_live_leader = self.is_leader() || self.get_leader_silence(context.now) < silence_min;
         self.floor.is_none_or(|floor| request.position >= floor)
             && !(request.kind == RaftKind::PreVote && has_live_leader)
     }

@@ -79,25 +79,39 @@ impl Memtable {
         newer.slots.into_iter().for_each(|(key, slot)| self.set_slot(key, slot));
     }
 
-    /// Removes and returns at most `count_max` values in `range` that are in no older layer and are in the log at or
-    /// after `first_position`.
-    pub(crate) fn take_logged(
+    /// Moves to a new memtable at most `count_max` values in `range` that are in no older layer and are in the log at
+    /// or after `first_position`, and also lists them. Those are most of the range, so their tree is reused.
+    pub(crate) fn split_logged(
         &mut self,
         range: Range<Key>,
         first_position: LogPosition,
         count_max: usize,
-    ) -> Vec<(Key, LoggedValue)> {
-        let get_logged = |slot: &Slot| match slot.value {
-            Some(Value::Logged(value)) if slot.is_new && value.slice.position >= first_position => Some(value),
-            _ => None,
-        };
-        let slots = self.slots.extract_if(range, |_, slot| get_logged(slot).is_some()).take(count_max);
-        slots
-            .filter_map(|(key, slot)| {
-                self.bytes -= slot.measure(key.len());
-                Some((key, get_logged(&slot)?))
-            })
-            .collect()
+    ) -> (Self, Vec<(Key, LoggedValue)>) {
+        let mut slots = self.slots.split_off(&range.start);
+        let mut later_slots = slots.split_off(&range.end);
+        let (mut values, mut bytes) = (Vec::with_capacity(slots.len().min(count_max)), 0);
+        let other_slots = slots.extract_if(.., |key, slot| match slot.value {
+            Some(Value::Logged(value))
+                if slot.is_new && value.slice.position >= first_position && values.len() < count_max =>
+            {
+                bytes += slot.measure(key.len());
+                values.push((Key::from_slice(key), value));
+                false
+            }
+            _ => true,
+        });
+        self.slots.extend(other_slots);
+        self.slots.append(&mut later_slots);
+        self.bytes -= bytes;
+        let first_log_position = values.iter().map(|(_, value)| value.slice.position).min();
+        (Self { slots, bytes, first_log_position }, values)
+    }
+
+    /// Restores the memtable whose values `split_logged` has listed.
+    pub(crate) fn from_logged(values: &[(Key, LoggedValue)]) -> Self {
+        let mut memtable = Self::default();
+        values.iter().for_each(|(key, value)| memtable.insert_new(key.clone(), Value::Logged(*value)));
+        memtable
     }
 
     fn set_slot(&mut self, key: Key, slot: Slot) {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::writes::{encode_write, sort_writes, visit_writes};
-use super::{GapCache, Key, LoggedValue, Memtable, Slice, TableReader, Value, ValueRef, keys};
+use super::{GapCache, Key, Memtable, Slice, TableReader, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreView};
 
@@ -104,18 +104,13 @@ impl Table {
         self.active.memory_bytes() + self.deferred_writes.as_ref().map_or(0, Vec::len)
     }
 
-    /// Freezes the writes so far, except for `logged_values`, which were taken from `active` and stay in the log.
-    pub(crate) fn begin_checkpoint(&mut self, logged_values: &[(Key, LoggedValue)]) -> Arc<FrozenTable> {
+    /// Freezes the writes so far, except for `kept`, which was split from `active` and stays in the log.
+    pub(crate) fn begin_checkpoint(&mut self, kept: Memtable) -> Arc<FrozenTable> {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);
         let deferred_writes = self.deferred_writes.as_mut().map(mem::take).unwrap_or_default();
-        let frozen = FrozenTable { id: self.id, memtable: mem::take(&mut self.active), deferred_writes };
+        let frozen = FrozenTable { id: self.id, memtable: mem::replace(&mut self.active, kept), deferred_writes };
         self.is_frozen_indexed = false;
-        self.restore_logged(logged_values);
         self.frozen.insert(Arc::new(frozen)).clone()
-    }
-
-    pub(crate) fn restore_logged(&mut self, logged_values: &[(Key, LoggedValue)]) {
-        logged_values.iter().for_each(|(key, value)| self.active.insert_new(key.clone(), Value::Logged(*value)));
     }
 
     pub(crate) fn finish_checkpoint(&mut self, store: Rc<dyn StoreView>) {
