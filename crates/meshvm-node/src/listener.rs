@@ -1,9 +1,12 @@
 //! Accepts connections on the node's one port and its Unix socket, and receives the messages of peers.
 
+use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use meshvm_transport::{Accepted, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept, accept_local};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
 use crate::NodeOptions;
@@ -18,10 +21,27 @@ use crate::quota::InboundQuota;
 /// The decoded messages of one lane that may wait for the core's thread.
 const LANE_BYTES_MAX: usize = 8 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One in this many of the permitted file descriptors is kept for files and outgoing connections.
+const RESERVED_DESCRIPTOR_DIVISOR: u64 = 4;
 
 enum Socket {
     Tcp(TcpStream),
     Local(UnixStream),
+}
+
+impl Socket {
+    /// Fails if the socket has taken a reserved descriptor, because a node that cannot open its next log segment stops.
+    /// The system assigns the lowest free descriptor, so all lower ones are in use.
+    fn check_descriptor(&self, descriptor_limit: u64) -> io::Result<()> {
+        let descriptor = match self {
+            Self::Tcp(socket) => socket.as_raw_fd(),
+            Self::Local(socket) => socket.as_raw_fd(),
+        };
+        if descriptor as u64 >= descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR {
+            return Err(io::Error::other(format!("{descriptor} files are open, and the limit is {descriptor_limit}")));
+        }
+        Ok(())
+    }
 }
 
 struct Server {
@@ -51,6 +71,7 @@ pub(crate) async fn accept_connections(
         inbox,
         lane_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(LANE_BYTES_MAX)),
     });
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     loop {
         let accepted = tokio::select! {
             result = listener.accept() => result.map(|(socket, address)| (Socket::Tcp(socket), address.to_string())),
@@ -58,7 +79,7 @@ pub(crate) async fn accept_connections(
                 result.map(|(socket, _)| (Socket::Local(socket), "a local process".to_owned()))
             }
         };
-        match accepted {
+        match accepted.and_then(|accepted| accepted.0.check_descriptor(descriptor_limit).map(|()| accepted)) {
             Ok((socket, address)) => {
                 let server = server.clone();
                 spawner.spawn(async move {
