@@ -9,8 +9,8 @@ use axum::routing::any;
 use meshvm_harness::find_private_addresses;
 use meshvm_node::{NodeError, NodeHandle, NodeOptions};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, Member, NodeId, NodeStatus, Record, RecordQuery, ReplicaRole, Request, Response, ShardId,
-    ShardRequest,
+    ClusterId, ClusterMap, JobDefinition, JobNumber, Launch, Member, NodeId, NodeStatus, Record, RecordQuery,
+    ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest,
 };
 use meshvm_transport::{CallId, Connection, Credentials, PeerHello, Role, connect, create_credentials};
 use rand::distr::{Alphanumeric, SampleString};
@@ -244,6 +244,27 @@ async fn a_client_that_does_not_read_gets_busy_and_delays_no_other() {
         page_count += u64::from(matches!(response, Response::Records { .. }));
     }
     assert!(page_count < CALL_COUNT, "the node queued {page_count} pages of 300 KB");
+}
+
+#[tokio::test]
+async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
+    let cluster = Cluster::start(false).await;
+    let definition = JobDefinition {
+        module: Default::default(),
+        budget: Default::default(),
+        placement: Default::default(),
+        max_attempts: None,
+    };
+    let launches = vec![Launch::new("a".into(), &[]); 600_000];
+    let request = Request::Shard(SHARD, ShardRequest::Launch { job: JobNumber(1), definition, launches });
+    let message = retry(async || {
+        let (leader, _) = cluster.call_leader(ShardRequest::GetJobProgress { job: JobNumber(1) }).await;
+        match cluster.call_node(leader, request.clone()).await? {
+            Response::Error(RequestError::Invalid(message)) => Ok(message),
+            response => Err(format!("{response:?}")),
+        }
+    });
+    assert!(message.await.starts_with("the launch batch has"));
 }
 
 async fn assert_http_is_served(mut stream: impl AsyncRead + AsyncWrite + Unpin) {

@@ -25,6 +25,8 @@ use crate::store::{Memtable, encode_writes, keys};
 
 /// Keeps every log entry well below the size limit of a message.
 const REQUEST_BYTES_MAX: usize = 24 << 20;
+/// What a launch adds to its log entry besides its id and its input.
+const LAUNCH_OVERHEAD_BYTES: usize = 48;
 /// The memory that a pending request takes beyond its data.
 const REQUEST_OVERHEAD_BYTES: usize = 256;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -166,7 +168,8 @@ impl Leader {
     ) -> Result<(), Failure> {
         let input_bytes: usize =
             launches.iter().map(|launch| launch.program_id.len() + launch.packed_input.len()).sum();
-        check_length("the launch batch", input_bytes + definition.module.len(), REQUEST_BYTES_MAX)?;
+        let entry_bytes = input_bytes + launches.len() * LAUNCH_OVERHEAD_BYTES + definition.module.len();
+        check_length("the launch batch", entry_bytes, REQUEST_BYTES_MAX)?;
         if self.job_flags.is_closed(job) {
             return Err(Failure::Confirmed(RequestError::JobDeleted));
         }
