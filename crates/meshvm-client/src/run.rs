@@ -139,12 +139,14 @@ impl JobRun {
 }
 
 fn compute_fingerprint(definition: &JobDefinition, inputs: &Inputs) -> u128 {
+    let JobDefinition { module, budget, placement, max_attempts } = definition;
     let mut hasher = XxHash3_128::new();
     hasher.write(&inputs.hash().to_le_bytes());
-    hasher.write(&definition.budget.gas.to_le_bytes());
-    hasher.write(&definition.budget.hops.to_le_bytes());
-    hasher.write(&[definition.placement as u8]);
-    hasher.write(&definition.module);
+    hasher.write(&budget.gas.to_le_bytes());
+    hasher.write(&budget.hops.to_le_bytes());
+    hasher.write(&[*placement as u8]);
+    hasher.write(&max_attempts.map_or(0, NonZeroU32::get).to_le_bytes());
+    hasher.write(module);
     hasher.finish_128()
 }
 

@@ -110,6 +110,8 @@ async fn only_an_identical_interrupted_job_is_resumed() {
     let client = MockCluster::start().await.connect().await;
     let interrupted_job = start_run(&client, None, create_inputs(0..20)).await.job;
     assert!(!start_run(&client, None, create_inputs(0..21)).await.is_resumed);
+    let limited = JobDefinition { max_attempts: NonZeroU32::new(3), ..create_definition() };
+    assert!(!client.start_run(limited, create_inputs(0..20), RunOptions::default()).await.unwrap().is_resumed);
 
     let mut resumed = start_run(&client, None, create_inputs(0..20)).await;
     assert_eq!((resumed.is_resumed, resumed.job.number), (true, interrupted_job.number));
