@@ -43,7 +43,7 @@ fn write_round(round: u64, model: &mut Model, store: Option<&Store>) -> io::Resu
     transaction.map_or(Ok(0), |transaction| transaction.commit()).map(drop)
 }
 
-/// Looks up every key, and panics on a wrong answer. It goes on after an error, and returns the last one.
+/// Looks up every key, and panics on a wrong answer. It goes on after an error, and returns the first one.
 fn compare_with_model(snapshot: &StoreSnapshot, model: &Model) -> io::Result<()> {
     let compare_key = |key: Vec<u8>| {
         assert_eq!(snapshot.get(&key)?, model.get(&key).map(Vec::as_slice));
@@ -51,7 +51,7 @@ fn compare_with_model(snapshot: &StoreSnapshot, model: &Model) -> io::Result<()>
         assert!(actual.into_iter().eq(model.range(key..).take(3).map(|(key, value)| (&key[..], &value[..]))));
         Ok(())
     };
-    (0..KEY_COUNT).map(build_key).map(compare_key).filter(Result::is_err).last().unwrap_or(Ok(()))
+    (0..KEY_COUNT).map(build_key).map(compare_key).collect::<Vec<_>>().into_iter().collect()
 }
 
 /// Reads and writes the store from `create_store`, without the verification at the start.

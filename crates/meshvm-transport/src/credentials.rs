@@ -155,7 +155,7 @@ pub fn create_credentials(directory: &Path, host_names: &[String]) -> Result<(),
             file.write_all(content.as_bytes())?;
             file.sync_all()?;
         }
-        Ok(())
+        Ok(fs::File::open(directory)?.sync_all()?)
     })
 }
 

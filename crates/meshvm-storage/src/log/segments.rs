@@ -27,7 +27,14 @@ impl Segment {
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().add_context("sync", &self.path)
+        let result = self.file.sync_data().add_context("sync", &self.path);
+        // Linux marks the unwritten pages clean and reports the error once, so the next start would replay them from
+        // the page cache and take them for durable.
+        #[cfg(target_os = "linux")]
+        if result.is_err() {
+            let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        result
     }
 
     pub(super) fn remove(&self) -> io::Result<()> {
