@@ -33,6 +33,8 @@ pub struct Config {
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
     pub rebuild_timeout: Duration,
+    /// The stops per second from which a shard may make its leader shed its other shards.
+    pub hot_stop_rate: u32,
 }
 
 impl Default for Config {
@@ -48,6 +50,7 @@ impl Default for Config {
             snapshot_chunk_bytes: 1 << 20,
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(600),
+            hot_stop_rate: 5000,
         }
     }
 }

@@ -12,6 +12,7 @@ use meshvm_vm::{Machine, State};
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
+use crate::balancer::Balancer;
 use crate::config::{Config, Identity};
 use crate::delegate::FetchPlan;
 use crate::finished_programs::FinishedPrograms;
@@ -80,6 +81,7 @@ pub(crate) struct Context {
     pub memory: Memory,
     pub counters: Counters,
     pub liveness: Liveness,
+    pub balancer: Balancer,
     pub pacer: Pacer,
     pub routes: Routes,
     pub modules: ModuleCache,
@@ -117,6 +119,7 @@ impl Context {
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
             liveness: Liveness::new(identity.node, &config, now),
+            balancer: Balancer::default(),
             pacer: Pacer::default(),
             modules: ModuleCache::default(),
             finished_programs: FinishedPrograms::default(),
@@ -231,8 +234,13 @@ impl Context {
         if *bytes >= CONSENSUS_BATCH_BYTES {
             *bytes = 0;
             let messages = mem::take(messages);
-            self.send(node, Body::Consensus { boot_id: self.boot_id, map_version: self.map.version, messages });
+            self.send(node, self.build_consensus_batch(messages));
         }
+    }
+
+    fn build_consensus_batch(&self, messages: Vec<(ShardId, GroupMessage)>) -> Body {
+        let is_shedding = self.balancer.is_shedding();
+        Body::Consensus { boot_id: self.boot_id, map_version: self.map.version, is_shedding, messages }
     }
 
     pub(crate) fn send_receipts(&mut self) {
@@ -258,10 +266,7 @@ impl Context {
         effects.messages.extend(full_batches);
         for (node, (messages, _)) in mem::take(&mut self.consensus_batches) {
             if !messages.is_empty() {
-                effects.messages.push((
-                    node,
-                    PeerMessage(Body::Consensus { boot_id: self.boot_id, map_version: self.map.version, messages }),
-                ));
+                effects.messages.push((node, PeerMessage(self.build_consensus_batch(messages))));
             }
         }
         effects.messages.extend(transfers);

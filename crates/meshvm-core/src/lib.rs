@@ -16,6 +16,7 @@
 //! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves. |
 //! | `node` | Dispatches inputs to replicas and schedules their work. |
 
+mod balancer;
 mod checkpoint;
 mod config;
 mod context;

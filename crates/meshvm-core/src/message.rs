@@ -32,6 +32,8 @@ pub(crate) enum Body {
     Consensus {
         boot_id: u64,
         map_version: u64,
+        /// The sender leads a very hot shard, and takes no other leadership back.
+        is_shedding: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
     /// For the leader of a shard.

@@ -7,6 +7,7 @@ use meshvm_protocol::{
     ClusterMap, Initialization, NodeId, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest,
 };
 
+use crate::balancer::ShardLoad;
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::delegate::Delegate;
@@ -231,7 +232,8 @@ impl Node {
                 self.membership.redirect_sender(sender, shard, context)
             }
             Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,
-            Body::Consensus { boot_id, map_version, messages } => {
+            Body::Consensus { boot_id, map_version, is_shedding, messages } => {
+                context.balancer.record_peer(sender, is_shedding);
                 self.membership.compare_versions(sender, map_version, context);
                 if context.liveness.record_message(sender, boot_id, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
@@ -347,6 +349,12 @@ impl Node {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
+            let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
+                shard: shard.id,
+                stop_count: shard.stop_count,
+                is_led: leader.is_some(),
+            });
+            context.balancer.update(loads, context.config.hot_stop_rate, now);
             self.delegate.expire(context);
             self.membership.tick(&mut self.replicas, context)?;
             context.routes.age_hop_latency();

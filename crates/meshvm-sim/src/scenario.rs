@@ -123,6 +123,7 @@ impl Generator {
             snapshot_chunk_bytes: draw_limit(500..=50_000, default.snapshot_chunk_bytes as u64) as usize,
             slice_gas: draw_limit(100..=20_000, default.slice_gas),
             backlog_max: draw_limit(1..=100, default.backlog_max),
+            hot_stop_rate: draw_limit(1..=200, default.hot_stop_rate.into()) as u32,
             ..default
         }
     }

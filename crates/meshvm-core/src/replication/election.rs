@@ -210,7 +210,17 @@ impl Group {
                 .into_iter()
                 .find(|&node| self.is_voter(node) && context.liveness.is_alive(node, context.now));
         }
-        Some(target[0]).filter(|&node| node != context.node && self.is_voter(node))
+        let is_eligible =
+            |&node: &NodeId| node != context.node && self.is_voter(node) && !context.balancer.is_peer_shedding(node);
+        if target[0] == context.node && context.balancer.should_shed(self.shard) {
+            let followers = if self.shard.0.count_ones().is_multiple_of(2) {
+                [target[1], target[2]]
+            } else {
+                [target[2], target[1]]
+            };
+            return followers.into_iter().find(is_eligible);
+        }
+        Some(target[0]).filter(is_eligible)
     }
 
     fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {

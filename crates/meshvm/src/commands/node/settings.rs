@@ -33,6 +33,9 @@ pub(super) struct Settings {
     /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 600]
     #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) rebuild_timeout_seconds: Option<u32>,
+    /// The stops per second from which a shard's leader may hand its other shards to peers [default: 5000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) hot_stop_rate: Option<u32>,
     /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
     #[arg(long = "io-threads", value_name = "N")]
     pub(super) io_thread_count: Option<u8>,
@@ -86,6 +89,7 @@ impl Settings {
             ensure!(budget >= MEMORY_BUDGET_MIN, "--memory-budget is {budget}, but the minimum is {MEMORY_BUDGET_MIN}");
             config.memory_budget_bytes = budget.as_u64().try_into()?;
         }
+        config.hot_stop_rate = self.hot_stop_rate.unwrap_or(config.hot_stop_rate);
         if let Some(seconds) = self.rebuild_timeout_seconds {
             config.rebuild_timeout = Duration::from_secs(seconds.into());
         }
