@@ -74,6 +74,8 @@ fn gas_grows_linearly_with_size() {
         "hashlib.sha1(b'a' * N).digest()",
         "[([h.update(b'a' * 100) for _ in range(N)], h.digest()) for h in [hashlib.md5()]]",
         "re.findall(r'\\w+', 'ab ' * N)",
+        "[word.match(text, index) for word, text in [(re.compile('a'), 'a' * N)] for index in range(N)]",
+        "[({index} - known, {index}.isdisjoint(known)) for known in [set(range(N))] for index in range(N)]",
         // Exponential or quadratic in CPython.
         "re.match('(a+)+b', 'a' * N)",
         "re.search('a*a*b', 'a' * N)",

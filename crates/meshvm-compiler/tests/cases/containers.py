@@ -105,3 +105,13 @@ def test_sentinel():
     table = {missing: 1, object(): 2}
     hop("a")
     return table[missing], missing is missing, missing == object(), isinstance(1, object), bool(missing)
+
+
+def test_small_set_against_a_larger_table() -> list[object]:
+    table = {1.0: "a", 3: "b", 4: "c", 5: "d"}
+    results: list[object] = []
+    for larger in (set(table), frozenset(table), table.keys(), table):
+        remaining = {1, 2}
+        remaining.difference_update(larger)
+        results.append([remaining, {1, 2}.difference(larger), {2}.isdisjoint(larger), {True}.isdisjoint(larger)])
+    return [results, {2: 0, 3: 0}.keys() - table.keys(), {1: 2}.items().isdisjoint(table.keys())]

@@ -74,6 +74,13 @@ fn is_set(value: Value) -> bool {
     matches!(value.kind(), Kind::Set | Kind::FrozenSet)
 }
 
+/// Whether `other` is a hash table with more keys than `set`, so that iterating over `set` is the faster way to find
+/// their common items.
+fn is_larger_table(heap: &Heap, other: Value, set: Value) -> Result<bool> {
+    let is_table = is_set(other) || matches!(other.kind(), Kind::Dict | Kind::DictKeys);
+    Ok(is_table && heap.get_dict_length(other)? > heap.get_dict_length(set)?)
+}
+
 fn new_set(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
     if is_set(iterable) {
         return heap.copy_table(kind, iterable);
@@ -95,6 +102,7 @@ fn remove_item(heap: &mut Heap, set: Value, item: Value) -> Result<bool> {
 }
 
 fn is_disjoint(heap: &mut Heap, &[set, other, ..]: &Arguments) -> Result<Value> {
+    let (set, other) = if is_larger_table(heap, other, set)? { (other, set) } else { (set, other) };
     let iterator = heap.get_iterator(other)?;
     while let Some(item) = heap.advance_iterator(iterator)? {
         if heap.contains(set, item)? {
@@ -133,7 +141,11 @@ pub(crate) fn combine_sets(
             result = intersect(heap, kind, result, other)?;
             continue;
         }
-        let other = if operator == Xor { convert_to_set(heap, other)? } else { other };
+        let other = match operator {
+            Xor => convert_to_set(heap, other)?,
+            Subtract if is_larger_table(heap, other, result)? => select_members(heap, Kind::Set, result, other)?,
+            _ => other,
+        };
         for item in heap.collect_items(other)? {
             let was_removed = operator != Or && heap.remove_dict_item(result, item)?.is_some();
             if operator != Subtract && !was_removed {
@@ -153,11 +165,16 @@ fn intersect(heap: &mut Heap, kind: Kind, left: Value, right: Value) -> Result<V
     let is_left_smaller = is_set(right) && heap.get_dict_length(left)? < heap.get_dict_length(right)?;
     let right = convert_to_set(heap, right)?;
     let (smaller, larger) = if is_left_smaller { (left, right) } else { (right, left) };
-    let intersection = heap.new_table(kind, 0)?;
-    for (item, _) in heap.collect_entries(smaller)? {
-        if heap.get_dict_item(larger, item)?.is_some() {
-            heap.add_set_item(intersection, item)?;
+    select_members(heap, kind, smaller, larger)
+}
+
+/// A new set with the keys of `candidates` that `table` has too.
+fn select_members(heap: &mut Heap, kind: Kind, candidates: Value, table: Value) -> Result<Value> {
+    let members = heap.new_table(kind, 0)?;
+    for (item, _) in heap.collect_entries(candidates)? {
+        if heap.get_dict_item(table, item)?.is_some() {
+            heap.add_set_item(members, item)?;
         }
     }
-    Ok(intersection)
+    Ok(members)
 }

@@ -9,7 +9,7 @@ use regex_automata::nfa::thompson::{NFA, State};
 use regex_automata::util::look::Look;
 use regex_automata::util::primitives::StateID;
 
-use crate::library::text::unicode;
+use crate::library::text::{is_character_start, unicode};
 
 /// The slot value of a group that did not participate.
 pub(super) const UNSET: u32 = u32::MAX;
@@ -83,15 +83,26 @@ impl<'a> Captures<'a> {
     }
 }
 
+fn is_character_boundary(utf8: &[u8], offset: usize) -> bool {
+    utf8.get(offset).is_none_or(|byte| is_character_start(*byte))
+}
+
+/// The first character of `utf8`.
+fn decode_character(utf8: &[u8]) -> Option<char> {
+    let length = utf8.first()?.leading_ones().max(1) as usize;
+    str::from_utf8(utf8.get(..length)?).ok()?.chars().next()
+}
+
 enum Frame {
     Explore { state: StateID, offset: u32 },
     RestoreSlot { slot: u32, value: u32 },
 }
 
-/// Searches one subject, which is shorter than 4 GiB.
+/// Searches one subject, which is shorter than 4 GiB. It is UTF-8, but validating it would make each search of a
+/// tokenizer take time in proportion to the whole subject.
 pub(super) struct Matcher<'a> {
     automaton: &'a Automaton,
-    subject: &'a str,
+    subject: &'a [u8],
     stack: Vec<Frame>,
     /// One bit per branch and offset from the start of the search. It grows with the offsets reached.
     visited: Vec<u64>,
@@ -101,7 +112,7 @@ pub(super) struct Matcher<'a> {
 }
 
 impl<'a> Matcher<'a> {
-    pub(super) fn new(automaton: &'a Automaton, group_count: usize, subject: &'a str) -> Self {
+    pub(super) fn new(automaton: &'a Automaton, group_count: usize, subject: &'a [u8]) -> Self {
         let slots = vec![UNSET; Captures::count_slots(group_count)];
         Matcher { automaton, subject, stack: Vec::new(), visited: Vec::new(), slots, remaining_steps: 0 }
     }
@@ -114,7 +125,7 @@ impl<'a> Matcher<'a> {
         self.consume_steps(self.slots.len())?;
         let end_min = if anchor == Anchor::Both { self.subject.len() } else { start + usize::from(must_advance) };
         let last_start = if anchor == Anchor::None { self.subject.len() } else { start };
-        for offset in (start..=last_start).filter(|offset| self.subject.is_char_boundary(*offset)) {
+        for offset in (start..=last_start).filter(|offset| is_character_boundary(self.subject, *offset)) {
             self.stack.push(Frame::Explore { state: self.automaton.nfa.start_anchored(), offset: offset as u32 });
             while let Some(frame) = self.stack.pop() {
                 match frame {
@@ -134,7 +145,7 @@ impl<'a> Matcher<'a> {
     fn explore(&mut self, mut state: StateID, mut offset: usize, start: usize) -> Result<Option<usize>, MatchError> {
         loop {
             self.consume_steps(1)?;
-            let mut take_byte = || self.subject.as_bytes().get(offset).copied().inspect(|_| offset += 1);
+            let mut take_byte = || self.subject.get(offset).copied().inspect(|_| offset += 1);
             let next = match self.automaton.nfa.state(state) {
                 State::ByteRange { trans } => take_byte().filter(|byte| trans.matches_byte(*byte)).map(|_| trans.next),
                 State::Sparse(transitions) => take_byte().and_then(|byte| transitions.matches_byte(byte)),
@@ -192,19 +203,23 @@ impl<'a> Matcher<'a> {
     }
 
     fn check_assertion(&self, look: Look, offset: usize) -> bool {
-        let Some((before, after)) = self.subject.split_at_checked(offset) else { return false };
+        let split = self.subject.split_at_checked(offset).filter(|_| is_character_boundary(self.subject, offset));
+        let Some((before, after)) = split else { return false };
         match look {
             Look::Start => before.is_empty(),
             Look::End => after.is_empty(),
-            Look::StartLF => before.is_empty() || before.ends_with('\n'),
-            Look::EndLF => after.is_empty() || after.starts_with('\n'),
+            Look::StartLF => before.is_empty() || before.ends_with(b"\n"),
+            Look::EndLF => after.is_empty() || after.starts_with(b"\n"),
             // See `END_OR_FINAL_NEWLINE`.
-            Look::EndCRLF => after.is_empty() || after == "\n",
+            Look::EndCRLF => after.is_empty() || after == b"\n",
             _ => {
                 let is_ascii = matches!(look, Look::WordAscii | Look::WordAsciiNegate);
                 let is_word =
                     |character: char| (character.is_ascii() || !is_ascii) && unicode::WORD.contains(character);
-                let is_boundary = before.ends_with(is_word) != after.starts_with(is_word);
+                let previous_offset = before.iter().rposition(|byte| is_character_start(*byte)).unwrap_or_default();
+                let [follows_word, precedes_word] =
+                    [&before[previous_offset..], after].map(|text| decode_character(text).is_some_and(is_word));
+                let is_boundary = follows_word != precedes_word;
                 // In CPython 3.11, `\B` does not match the empty string.
                 !self.subject.is_empty() && is_boundary == matches!(look, Look::WordAscii | Look::WordUnicode)
             }

@@ -70,7 +70,7 @@ impl Matches {
     fn find(
         heap: &Heap,
         pattern: Arc<CompiledPattern>,
-        text: &str,
+        text: &[u8],
         mut start: usize,
         anchor: Anchor,
         limit: usize,
@@ -109,7 +109,7 @@ impl Matches {
             if is_ascii || bound == Value::UNBOUND {
                 return Ok(index);
             }
-            heap.charge(index).map(|()| find_character_offset(text.as_bytes(), index))
+            heap.charge(index).map(|()| find_character_offset(text, index))
         };
         let (start, end) = (resolve(start, 0)?, resolve(end, i64::MAX)?);
         if start > end {
@@ -150,11 +150,11 @@ impl Matches {
 }
 
 /// The automaton, the text of `subject`, and whether that is ASCII.
-fn load_operands(heap: &Heap, pattern: Value, subject: Value) -> Result<(Arc<CompiledPattern>, &str, bool)> {
+fn load_operands(heap: &Heap, pattern: Value, subject: Value) -> Result<(Arc<CompiledPattern>, &[u8], bool)> {
     match subject.kind() {
         Kind::Str => {
             let is_ascii = heap.has_single_byte_items(subject)?;
-            Ok((load_pattern(heap, pattern, is_ascii)?, heap.get_str(subject)?, is_ascii))
+            Ok((load_pattern(heap, pattern, is_ascii)?, heap.get_bytes(subject)?, is_ascii))
         }
         Kind::Bytes => Err(exception!(TypeError, "cannot use a string pattern on a bytes-like object")),
         _ => Err(exception!(TypeError, "expected string or bytes-like object, got '{}'", heap.get_type_name(subject))),
@@ -166,7 +166,7 @@ pub(crate) fn match_groups(heap: &Heap, source: &str, flags: u32, text: &str) ->
     let matches = Matches::find(
         heap,
         compile_cached(heap, source.as_bytes(), flags, text.is_ascii())?,
-        text,
+        text.as_bytes(),
         0,
         Anchor::Start,
         1,

@@ -50,7 +50,7 @@ pub(super) fn find_character_offset(utf8: &[u8], index: usize) -> usize {
     (0..utf8.len()).filter(|offset| is_character_start(utf8[*offset])).nth(index).unwrap_or(utf8.len())
 }
 
-fn is_character_start(byte: u8) -> bool {
+pub(super) fn is_character_start(byte: u8) -> bool {
     byte & 0xc0 != 0x80
 }
 
