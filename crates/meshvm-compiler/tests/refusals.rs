@@ -215,6 +215,8 @@ fn size_limits_are_named() {
     let numbers: String = (0..40_000).map(|index| format!("{index},")).collect();
     check_refusal(&format!("§x = [{numbers}]"), "distinct constants");
     check_refusal(&format!("def §f():\n    print({})", "1,".repeat(70_000)), "temporaries");
+    let variables: String = (0..4_000).map(|index| format!(" v{index}=x\n")).collect();
+    check_refusal(&format!("§def f(x):\n{variables}{}", " if x:x=v1\n".repeat(40_000)), "too large to analyze");
 }
 
 #[test]

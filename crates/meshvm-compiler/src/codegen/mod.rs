@@ -8,6 +8,7 @@ mod pool;
 mod statement;
 mod variable;
 
+use meshvm_vm::LoadError;
 use meshvm_vm::bytecode::{
     self, Instruction, Operand, PROGRAM_BYTES_MAX, Program, REGISTER_COUNT_MAX, Register, Window,
 };
@@ -37,6 +38,10 @@ pub(crate) fn generate_program(module: &Module) -> Result<Vec<u8>> {
     };
     let bytes = program.encode();
     check_limit("bytes of bytecode", bytes.len(), PROGRAM_BYTES_MAX)?;
+    // Otherwise only a cluster would refuse this program.
+    if let Err(error @ LoadError::TooComplex { .. }) = meshvm_vm::Module::load(&bytes) {
+        return Err(Refusal::at_offset(TextSize::default(), error.to_string()));
+    }
     Ok(bytes)
 }
 
