@@ -5,24 +5,12 @@ use std::io::{self, BufRead};
 
 use csv_core::{ReadRecordResult, ReaderBuilder};
 
+use super::LINE_BYTES_MAX;
 use super::rows::ENCODING_HINT;
-use super::{LINE_BYTES_MAX, convert_read_error};
-use crate::ClientError;
 
 pub(super) enum CsvError {
     Read(io::Error),
     Row { line_number: u64, message: String },
-}
-
-impl CsvError {
-    pub(super) fn into_client_error(self, file_name: &str) -> ClientError {
-        match self {
-            Self::Read(error) => convert_read_error(file_name, error),
-            Self::Row { line_number, message } => {
-                ClientError::InvalidLine { file_name: file_name.to_owned(), line_number, message }
-            }
-        }
-    }
 }
 
 pub(super) struct Row {

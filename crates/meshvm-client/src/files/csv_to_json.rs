@@ -58,14 +58,7 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
             return Err(describe_missing_header(file_name, &prefix, &shape, &name_columns));
         };
         let mut rows = RowReader::new(BufReader::with_capacity(64 << 10, Cursor::new(prefix).chain(input)), delimiter);
-        // The prefix may end within the header, so it is read again.
-        let header = loop {
-            match rows.read_row() {
-                Ok(Some(Row { line_number, .. })) | Err(CsvError::Row { line_number, .. })
-                    if line_number < header.line_number => {}
-                row => break row.map_err(|error| error.into_client_error(&file_name))?.unwrap_or(header),
-            }
-        };
+        while !matches!(rows.read_row(), Ok(Some(row)) if row.line_number == header.line_number) {}
 
         let (sample, payload_columns, declared_indexes, line) = Default::default();
         let mut converter = Self {
@@ -81,7 +74,7 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
             line_number: 1,
         };
         converter.read_sample();
-        converter.infer_columns(options, delimiter).map_err(|error| error.into_client_error(&converter.file_name))?;
+        converter.infer_columns(options, delimiter).map_err(|error| converter.convert_error(error))?;
         Ok(converter)
     }
 
@@ -225,14 +218,21 @@ impl<R: Read, const N: usize> CsvConverter<R, N> {
         self.line_number = row.line_number + 1;
         Ok(true)
     }
+
+    fn convert_error(&self, error: CsvError) -> ClientError {
+        match error {
+            CsvError::Read(error) => convert_read_error(&self.file_name, error),
+            CsvError::Row { line_number, message } => {
+                ClientError::InvalidLine { file_name: self.file_name.clone(), line_number, message }
+            }
+        }
+    }
 }
 
 impl<R: Read, const N: usize> Read for CsvConverter<R, N> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let is_line_consumed = self.line.position() == self.line.get_ref().len() as u64;
-        if is_line_consumed
-            && !self.convert_next_row().map_err(|error| io::Error::other(error.into_client_error(&self.file_name)))?
-        {
+        if is_line_consumed && !self.convert_next_row().map_err(|error| io::Error::other(self.convert_error(error)))? {
             return Ok(0);
         }
         self.line.read(buffer)
@@ -264,8 +264,8 @@ fn describe_missing_header<const N: usize>(
     shape: &RowShape<N>,
     name_columns: &[String; N],
 ) -> ClientError {
-    if let Err(error) = RowReader::new(prefix, b',').read_row() {
-        return error.into_client_error(&file_name);
+    if let Err(CsvError::Row { line_number, message }) = RowReader::new(prefix, b',').read_row() {
+        return ClientError::InvalidLine { file_name, line_number, message };
     }
     let text = String::from_utf8_lossy(prefix);
     let first_line = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();

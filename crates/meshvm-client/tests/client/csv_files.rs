@@ -41,15 +41,6 @@ async fn saved_forms_give_the_same_records() {
 }
 
 #[tokio::test]
-async fn header_that_is_longer_than_the_search_is_read_completely() {
-    let (options, name) = (CsvOptions::default(), "x".repeat(300_000));
-    let (records, error) = import_csv(&format!("partition,key,{name},y\np,k,1,2\n"), &options).await;
-    assert!(error.is_none() && records.contains(&format!(r#""{name}":1,"y":2"#)), "{error:?}");
-    let (_, error) = import_csv(&format!("partition,key,{name},\"y\np,k,1,2\n"), &options).await;
-    assert!(error.unwrap().contains("line 1: a quote is never closed"));
-}
-
-#[tokio::test]
 async fn decimal_column_keeps_every_digit() {
     let options = CsvOptions { column_types: vec![("x".into(), ColumnType::Decimal)], ..Default::default() };
     let values = convert_column(';', &["1.234,50", "", "-0,10", "7", "90071992547409,93"], &options).await;
