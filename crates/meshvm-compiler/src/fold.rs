@@ -2,7 +2,7 @@
 
 use meshvm_vm::bytecode::{BinaryOperator, UnaryOperator};
 
-use crate::ir::{Constant, Item};
+use crate::ir::{Constant, Expression, ExpressionKind, Item};
 
 /// Bounds a folded tuple or string, because `b = (a, a)` and `b = a + a` double the size with each line.
 const FOLDED_SIZE_MAX: usize = 4096;
@@ -25,29 +25,46 @@ pub(crate) fn fold_truth(constant: &Constant) -> Option<bool> {
     }
 }
 
-pub(crate) fn fold_unary(operator: UnaryOperator, operand: &Constant) -> Option<Constant> {
+/// Replaces a unary or binary operation with its value, if that is known.
+pub(crate) fn fold_operation(operation: ExpressionKind) -> ExpressionKind {
+    let int = evaluate_int(&operation).and_then(|value| i64::try_from(value).ok()).map(Constant::Int);
+    let constant = int.or_else(|| match &operation {
+        ExpressionKind::Unary(operator, operand) => fold_unary(*operator, operand.as_constant()?),
+        ExpressionKind::Binary(BinaryOperator::Add, left, right) => fold_concatenation(left, right),
+        _ => None,
+    });
+    constant.map_or(operation, ExpressionKind::Constant)
+}
+
+fn fold_unary(operator: UnaryOperator, operand: &Constant) -> Option<Constant> {
     match (operator, operand) {
         (UnaryOperator::Not, _) => fold_truth(operand).map(|truth| Constant::Bool(!truth)),
-        (UnaryOperator::Negate, Constant::Int(value)) => value.checked_neg().map(Constant::Int),
         (UnaryOperator::Negate, Constant::Float(bits)) => Some(Constant::Float((-f64::from_bits(*bits)).to_bits())),
-        (UnaryOperator::Invert, Constant::Int(value)) => Some(Constant::Int(!value)),
         _ => None,
     }
 }
 
-pub(crate) fn fold_binary(operator: BinaryOperator, left: &Constant, right: &Constant) -> Option<Constant> {
-    match (left, right) {
-        (Constant::Int(left), Constant::Int(right)) => fold_ints(operator, *left, *right).map(Constant::Int),
-        (Constant::Str(left), Constant::Str(right))
-            if operator == BinaryOperator::Add && left.len() + right.len() <= FOLDED_SIZE_MAX =>
-        {
-            Some(Constant::Str(format!("{left}{right}").into()))
+fn fold_concatenation(left: &Expression, right: &Expression) -> Option<Constant> {
+    let (Constant::Str(left), Constant::Str(right)) = (left.as_constant()?, right.as_constant()?) else { return None };
+    (left.len() + right.len() <= FOLDED_SIZE_MAX).then(|| Constant::Str(format!("{left}{right}").into()))
+}
+
+/// Computes with 128 bits, because the usual spellings of the extreme ints, `2**63 - 1` and `-2**63`, exceed 64 bits
+/// on the way.
+fn evaluate_int(expression: &ExpressionKind) -> Option<i128> {
+    match expression {
+        ExpressionKind::Constant(Constant::Int(value)) => Some((*value).into()),
+        ExpressionKind::Unary(UnaryOperator::Negate, operand) => evaluate_int(&operand.kind)?.checked_neg(),
+        ExpressionKind::Unary(UnaryOperator::Invert, operand) => Some(!evaluate_int(&operand.kind)?),
+        ExpressionKind::Binary(operator, left, right) => {
+            let right = evaluate_int(&right.kind)?;
+            fold_ints(*operator, evaluate_int(&left.kind)?, right)
         }
         _ => None,
     }
 }
 
-fn fold_ints(operator: BinaryOperator, left: i64, right: i64) -> Option<i64> {
+fn fold_ints(operator: BinaryOperator, left: i128, right: i128) -> Option<i128> {
     match operator {
         BinaryOperator::Add => left.checked_add(right),
         BinaryOperator::Subtract => left.checked_sub(right),
@@ -56,7 +73,7 @@ fn fold_ints(operator: BinaryOperator, left: i64, right: i64) -> Option<i64> {
         BinaryOperator::FloorDivide => (right > 0).then(|| left.div_euclid(right)),
         BinaryOperator::Modulo => (right > 0).then(|| left.rem_euclid(right)),
         BinaryOperator::Power => left.checked_pow(u32::try_from(right).ok()?),
-        BinaryOperator::ShiftLeft => left.checked_mul(2_i64.checked_pow(u32::try_from(right).ok()?)?),
+        BinaryOperator::ShiftLeft => left.checked_mul(2_i128.checked_pow(u32::try_from(right).ok()?)?),
         BinaryOperator::ShiftRight => left.checked_shr(u32::try_from(right).ok()?),
         BinaryOperator::And => Some(left & right),
         BinaryOperator::Or => Some(left | right),

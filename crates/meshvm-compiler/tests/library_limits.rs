@@ -87,6 +87,14 @@ fn gas_grows_linearly_with_size() {
 }
 
 #[test]
+fn the_extreme_ints_can_be_written_with_powers_of_two() {
+    for expression in ["2**63 - 1 == 9223372036854775807", "-2**63 == -9223372036854775808", "(1 << 63) - 1 > 0"] {
+        measure_gas(&format!("[][0] if not {expression} else None"));
+    }
+    assert_ne!(evaluate("2**63").value.as_deref(), Some(meshvm_document::NIL));
+}
+
+#[test]
 fn search_stops_when_gas_runs_out() {
     let outcome = evaluate_on(&mut Machine::new(), "re.findall('.*[^A]|A', 'A' * 10**6)", 20_000_000);
     assert_eq!(outcome.status, Status::GasExhausted);

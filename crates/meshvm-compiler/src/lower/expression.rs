@@ -12,7 +12,7 @@ use ruff_text_size::{Ranged, TextRange};
 use super::literal::convert_number;
 use super::scope::{ScopeKind, Symbol};
 use super::{Lowerer, hints};
-use crate::fold::{fold_binary, fold_tuple, fold_unary};
+use crate::fold::{fold_operation, fold_tuple};
 use crate::ir::{Constant, Expression, ExpressionKind, Index, Item, Subscript};
 use crate::source::{Refusal, Result};
 
@@ -177,16 +177,13 @@ impl<'a> Lowerer<'a> {
             (UnaryOp::Invert, _) => UnaryOperator::Invert,
             (UnaryOp::Not, _) => UnaryOperator::Not,
         };
-        let operand = self.lower_boxed(&operation.operand)?;
-        let folded = operand.as_constant().and_then(|constant| fold_unary(operator, constant));
-        Ok(folded.map_or(ExpressionKind::Unary(operator, operand), ExpressionKind::Constant))
+        Ok(fold_operation(ExpressionKind::Unary(operator, self.lower_boxed(&operation.operand)?)))
     }
 
     fn lower_binary(&mut self, operation: &'a ExprBinOp) -> Result<ExpressionKind> {
         let operator = convert_operator(operation.op, operation)?;
         let (left, right) = (self.lower_boxed(&operation.left)?, self.lower_boxed(&operation.right)?);
-        let folded = left.as_constant().zip(right.as_constant()).and_then(|(l, r)| fold_binary(operator, l, r));
-        Ok(folded.map_or(ExpressionKind::Binary(operator, left, right), ExpressionKind::Constant))
+        Ok(fold_operation(ExpressionKind::Binary(operator, left, right)))
     }
 
     fn lower_comparison(&mut self, comparison: &'a ExprCompare) -> Result<ExpressionKind> {
