@@ -2,14 +2,14 @@
 //! for the cluster to recover, so the other faults also hit elections and recoveries.
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use meshvm_harness::{LocalCluster, LocalNode};
+use meshvm_harness::{LinkBlocker, LocalCluster, LocalNode};
 use meshvm_protocol::{NodeId, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -61,20 +61,12 @@ impl fmt::Display for Fault {
 
 pub(crate) struct Injector<'a> {
     pub cluster: &'a LocalCluster,
-    /// Holds the lists of blocked peers and the old copy of a data directory.
+    pub link_blocker: LinkBlocker,
+    /// Holds the old copy of a data directory.
     pub directory: &'a Path,
     pub hot_shard: ShardId,
     pub recovery_timeout: Duration,
     pub rng: SmallRng,
-}
-
-/// Returns the argument of `node start` that makes partitions possible.
-pub(crate) fn format_node_argument(directory: &Path) -> String {
-    format!("--blocked-peers-file={}", get_blocked_peers_path(directory, "{id}").display())
-}
-
-fn get_blocked_peers_path(directory: &Path, node: impl fmt::Display) -> PathBuf {
-    directory.join(format!("blocked-peers-{node}"))
 }
 
 impl Injector<'_> {
@@ -118,9 +110,9 @@ impl Injector<'_> {
                     _ if self.rng.random() => outbound.collect(),
                     _ => inbound.collect(),
                 };
-                self.block_links(&links)?;
+                self.link_blocker.block_links(cluster, &links)?;
                 thread::sleep(duration);
-                self.block_links(&[])
+                self.link_blocker.block_links(cluster, &[])
             }
             FaultKind::Wipe | FaultKind::Rollback => {
                 victim.wipe()?;
@@ -141,16 +133,6 @@ impl Injector<'_> {
         nodes.into_iter().try_for_each(LocalNode::kill)?;
         thread::sleep(delay);
         nodes.into_iter().try_for_each(|node| self.cluster.start_node(node.id).map(drop))
-    }
-
-    /// Makes the nodes drop the messages of exactly these (sender, receiver) pairs.
-    fn block_links(&self, links: &[(NodeId, NodeId)]) -> Result<()> {
-        for node in self.cluster.nodes() {
-            let receivers = links.iter().filter(|(sender, _)| *sender == node.id);
-            let content: String = receivers.map(|(_, receiver)| format!("{receiver}\n")).collect();
-            fs_err::write(get_blocked_peers_path(self.directory, node.id), content)?;
-        }
-        Ok(())
     }
 }
 

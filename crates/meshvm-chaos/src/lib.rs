@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshvm_harness::{ClusterOptions, LocalCluster, Monitor, TemporaryScope};
+use meshvm_harness::{ClusterOptions, LinkBlocker, LocalCluster, Monitor, TemporaryScope};
 use meshvm_transport::Credentials;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -65,7 +65,8 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     let scope = TemporaryScope::new()?;
     let (cluster, addresses, credentials) = match &options.target {
         Target::Local { node_count, node_arguments } => {
-            let node_arguments = [&node_arguments[..], &[faults::format_node_argument(scope.directory())]].concat();
+            let node_arguments =
+                [&node_arguments[..], &[LinkBlocker::new(scope.directory()).format_node_argument()]].concat();
             let cluster_options = ClusterOptions { node_arguments, ..ClusterOptions::new(*node_count) };
             let cluster = LocalCluster::start_temporary(&options.executable, &scope, cluster_options)?;
             let addresses = cluster.nodes().iter().map(|node| node.address.clone()).collect();
@@ -126,6 +127,7 @@ fn record_history(
     clients.prepare(options.timeout)?;
     let injector = cluster.map(|cluster| Injector {
         cluster,
+        link_blocker: LinkBlocker::new(clients.scope.directory()),
         directory: clients.scope.directory(),
         hot_shard: map.locate_partition(&clients.workload.format_partition(0)),
         recovery_timeout: options.timeout,

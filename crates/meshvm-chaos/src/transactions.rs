@@ -49,6 +49,8 @@ pub(crate) struct TransactionJob {
     sent_time: Mutex<Option<Duration>>,
     /// By program id: the first result, and when it arrived.
     results: Mutex<BTreeMap<String, (Duration, ResultLine)>>,
+    /// The results that differ from the first of their program.
+    conflicting_results: Mutex<Vec<ResultLine>>,
 }
 
 #[derive(Serialize)]
@@ -113,7 +115,9 @@ impl TransactionJob {
         }
         let store_results = |lines: Vec<(Duration, ResultLine)>| {
             for (time, line) in lines {
-                lock(&self.results).entry(line.id.clone()).or_insert((time, line));
+                if lock(&self.results).entry(line.id.clone()).or_insert((time, line.clone())).1 != line {
+                    lock(&self.conflicting_results).push(line);
+                }
             }
         };
         retry_command(clients, &command_line, 1, store_results).map(drop)
@@ -141,8 +145,17 @@ impl Transactions {
         for round_index in 0..round_count {
             for (program_file, options, share) in ROUND_JOBS {
                 let (id, indexes) = (format!("{run_id}-atomic-{}", jobs.len()), workload.program_count..);
-                let (sent_time, results, inputs) = Default::default();
-                let mut job = TransactionJob { id, round_index, program_file, options, inputs, sent_time, results };
+                let (sent_time, results, conflicting_results, inputs) = Default::default();
+                let mut job = TransactionJob {
+                    id,
+                    round_index,
+                    program_file,
+                    options,
+                    inputs,
+                    sent_time,
+                    results,
+                    conflicting_results,
+                };
                 job.inputs = indexes
                     .take(share * eighth)
                     .map(|index| workload.draw_input(index, job.is_atomic(), &mut rng))
@@ -201,6 +214,9 @@ impl Transactions {
 
     /// Reads the final records, and returns what was examined or the first violation.
     fn check_history(&self, clients: &Clients<'_>) -> Result<String> {
+        if let Some(line) = self.jobs.iter().find_map(|job| lock(&job.conflicting_results).first().cloned()) {
+            anyhow::bail!("program {} has a second, different result: {line:?}", line.id);
+        }
         let mut programs = Vec::new();
         for (job, input) in self.jobs.iter().flat_map(|job| job.inputs.iter().map(move |input| (job, input))) {
             let program = job.describe_program(input);

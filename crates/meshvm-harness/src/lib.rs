@@ -5,6 +5,7 @@ mod cluster;
 mod files;
 mod health;
 mod initializer;
+mod links;
 mod machine;
 mod monitor;
 mod polling;
@@ -17,6 +18,7 @@ pub use cluster::{
 pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
 pub use initializer::{Initializer, InitializerProgress};
+pub use links::LinkBlocker;
 pub use machine::Machine;
 pub use monitor::{Monitor, QUERY_TIMEOUT};
 pub use polling::wait_until;

@@ -1,12 +1,11 @@
 //! The time from a fault of the busiest leader until all its shards commit stops again, under full load.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use meshvm_harness::workload::DatasetOptions;
-use meshvm_harness::{LocalCluster, STARTUP_TIMEOUT, TemporaryScope};
+use meshvm_harness::{LinkBlocker, LocalCluster, STARTUP_TIMEOUT, TemporaryScope};
 use meshvm_protocol::{Epoch, NodeId, ReplicaRole, ShardId};
 use serde::Serialize;
 use serde_json::json;
@@ -32,9 +31,9 @@ enum Fault {
 
 pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Report> {
     let link_scope = TemporaryScope::new()?;
-    let link_directory = link_scope.directory();
+    let link_blocker = &LinkBlocker::new(link_scope.directory());
     let mut settings = settings.clone();
-    settings.node_arguments.push(format!("--blocked-peers-file={}/{{id}}", link_directory.display()));
+    settings.node_arguments.push(link_blocker.format_node_argument());
     let duration = settings.get_duration(60);
     let (report, rounds) = run_closed_loop(&settings, options, |session, _, has_ended| {
         let (cluster, start, mut rounds) = (&session.cluster, Instant::now(), Vec::new());
@@ -62,9 +61,9 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
             let (node, (_, epochs)) = busiest.context("no data shard has a leader")?;
             tracing::debug!(?fault, %node, "injecting a fault");
             let fault_time = Instant::now();
-            fault.inject(cluster, node, link_directory)?;
+            fault.inject(cluster, node, link_blocker)?;
             let failover_time = wait_for_failover(cluster, node, epochs).map(|()| fault_time.elapsed());
-            fault.repair(cluster, node, link_directory)?;
+            fault.repair(cluster, node, link_blocker)?;
             let failover_time = failover_time.with_context(|| format!("{fault:?} of node {node}"))?;
             eprintln!("{fault:?} of node {node}: its shards committed stops again after {failover_time:.0?}");
             rounds.push((fault, node, failover_time));
@@ -83,33 +82,25 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
 }
 
 impl Fault {
-    fn inject(self, cluster: &LocalCluster, node: NodeId, link_directory: &Path) -> Result<()> {
+    fn inject(self, cluster: &LocalCluster, node: NodeId, link_blocker: &LinkBlocker) -> Result<()> {
         match self {
             Self::Kill => cluster.get_node(node).send_kill(),
             Self::Pause => cluster.get_node(node).pause(),
-            Self::CutOff => write_blocked_peers(cluster, Some(node), link_directory),
+            Self::CutOff => {
+                let peers = cluster.nodes().iter().filter(|peer| peer.id != node);
+                link_blocker
+                    .block_links(cluster, &Vec::from_iter(peers.flat_map(|peer| [(node, peer.id), (peer.id, node)])))
+            }
         }
     }
 
-    fn repair(self, cluster: &LocalCluster, node: NodeId, link_directory: &Path) -> Result<()> {
+    fn repair(self, cluster: &LocalCluster, node: NodeId, link_blocker: &LinkBlocker) -> Result<()> {
         match self {
             Self::Kill => cluster.get_node(node).kill().and_then(|()| cluster.start_node(node).map(drop)),
             Self::Pause => cluster.get_node(node).resume(),
-            Self::CutOff => write_blocked_peers(cluster, None, link_directory),
+            Self::CutOff => link_blocker.block_links(cluster, &[]),
         }
     }
-}
-
-/// Cuts every link of `isolated_node` in both directions. Nodes notice the change within 50 ms.
-fn write_blocked_peers(cluster: &LocalCluster, isolated_node: Option<NodeId>, link_directory: &Path) -> Result<()> {
-    let nodes = || cluster.map().members.keys().copied();
-    nodes().try_for_each(|node| {
-        let peers = nodes().filter(|&peer| peer != node && [Some(node), Some(peer)].contains(&isolated_node));
-        let content: Vec<_> = peers.map(|peer| peer.to_string()).collect();
-        let path = link_directory.join(node.to_string());
-        fs_err::write(path.with_extension("new"), content.join(" "))?;
-        Ok(fs_err::rename(path.with_extension("new"), path)?)
-    })
 }
 
 /// Waits until each shard in `epochs` has a leader of a later epoch that has applied a stop since it was first seen.

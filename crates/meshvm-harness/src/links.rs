@@ -1,0 +1,42 @@
+//! Network partitions between the nodes of a local cluster.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use meshvm_protocol::NodeId;
+
+use crate::LocalCluster;
+
+/// For each node, a file with the peers to which it drops its messages. A node notices a change within 50 ms.
+pub struct LinkBlocker {
+    directory: PathBuf,
+}
+
+impl LinkBlocker {
+    pub fn new(directory: &Path) -> Self {
+        Self { directory: directory.to_owned() }
+    }
+
+    /// Returns the entry of `ClusterOptions::node_arguments` that makes the nodes read these files.
+    pub fn format_node_argument(&self) -> String {
+        format!("--blocked-peers-file={}", self.get_path("{id}").display())
+    }
+
+    /// Makes the nodes drop the messages of exactly these (sender, receiver) pairs.
+    pub fn block_links(&self, cluster: &LocalCluster, links: &[(NodeId, NodeId)]) -> Result<()> {
+        for node in cluster.nodes() {
+            let receivers = links.iter().filter(|(sender, _)| *sender == node.id);
+            let content: String = receivers.map(|(_, receiver)| format!("{receiver}\n")).collect();
+            // A node must not read a file that is half written.
+            let path = self.get_path(node.id);
+            fs_err::write(path.with_extension("new"), content)?;
+            fs_err::rename(path.with_extension("new"), path)?;
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, node: impl Display) -> PathBuf {
+        self.directory.join(format!("blocked-peers-{node}"))
+    }
+}
