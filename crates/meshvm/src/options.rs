@@ -29,7 +29,7 @@ pub(crate) struct GlobalOptions {
 impl GlobalOptions {
     pub(crate) fn require_addresses(&self) -> Result<&[String]> {
         ensure!(
-            !self.address.is_empty(),
+            self.address.iter().any(|address| !address.is_empty()),
             "no cluster is named: pass --address HOST:PORT or set MESHVM_ADDRESS (`meshvm cluster up` prints it)"
         );
         Ok(&self.address)

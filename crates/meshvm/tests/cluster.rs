@@ -65,6 +65,7 @@ fn data_survives_down_and_up() {
     wait_until("the leaders are final", TIMEOUT, || Ok(cluster.get_health().has_preferred_leaders())).unwrap();
     assert_eq!(run_json(&format!("cluster status {address}"))["is_available"], true);
     sandbox.run_meshvm("cluster up --data-dir cluster --nodes 4").assert_error("has 3 nodes");
+    sandbox.run_meshvm("cluster up --data-dir cluster --credentials unused").assert_error("without credentials");
 
     assert_eq!(run_json("cluster down --data-dir cluster")["stopped_node_count"], 3);
     assert_eq!(list_pids(&run_json("cluster status --data-dir cluster")), [None; 3]);

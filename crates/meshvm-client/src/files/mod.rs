@@ -25,6 +25,7 @@ use crate::{ClientError, Result};
 
 /// The maximum length of a line of JSON or a row of CSV.
 const LINE_BYTES_MAX: usize = 64 << 20;
+const BINARY_EXTENSIONS: [&str; 7] = [".xlsx", ".xls", ".ods", ".parquet", ".gz", ".zst", ".zip"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileFormat {
@@ -95,8 +96,12 @@ impl Source {
         name_columns: [&Option<String>; N],
     ) -> Result<JsonLines> {
         let Self { name, content } = self;
-        let has_csv_extension = [".csv", ".tsv"].iter().any(|extension| name.to_lowercase().ends_with(extension));
-        let looks_like_csv = has_csv_extension || options.csv != CsvOptions::default();
+        let has_extension = |extensions: &[&str]| extensions.iter().any(|end| name.to_lowercase().ends_with(end));
+        if options.format.is_none() && has_extension(&BINARY_EXTENSIONS) {
+            let message = "only JSON Lines and CSV can be read; save the file as CSV, or decompress it".to_owned();
+            return Err(ClientError::InvalidFile { file_name: name, message });
+        }
+        let looks_like_csv = has_extension(&[".csv", ".tsv"]) || options.csv != CsvOptions::default();
         let is_csv = options.format.map_or(looks_like_csv, |format| format == FileFormat::Csv);
         let encoding = options.encoding.as_deref().map(find_encoding).transpose()?.filter(|&found| found != UTF_8);
         let reader = match content {

@@ -24,8 +24,10 @@ impl<const N: usize> RowShape<N> {
         line: &[u8],
         document: &'a mut Vec<u8>,
     ) -> Result<([String; N], &'a [u8]), String> {
-        if !line.trim_ascii_start().starts_with(b"{") {
-            return Err(format!("expected {}; for CSV, pass --format csv", self.describe()));
+        match line.trim_ascii_start() {
+            [b'{', ..] => {}
+            [b'[', ..] => return Err(format!("expected {}, not an array; `jq -c '.[]'` converts it", self.describe())),
+            _ => return Err(format!("expected {}; for CSV, pass --format csv", self.describe())),
         }
         document.clear();
         encode_json_fields(line, document).map_err(|error| match error {

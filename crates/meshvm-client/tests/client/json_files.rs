@@ -71,11 +71,12 @@ async fn the_deepest_record_that_a_program_can_write_is_imported() {
 async fn invalid_lines_name_their_cause() {
     let long_key = format!(r#"{{"partition":"p","key":"{}","value":1}}"#, "k".repeat(1025));
     let long_line = format!("{{{}}}", " ".repeat(64 << 20));
-    let cases: [(&[u8], &str); 8] = [
+    let cases: [(&[u8], &str); 9] = [
         (br#"{"partition":"p","key":"k"}"#, r#"the field "value" is missing"#),
         (br#"{"partition":"p","key":1.5,"value":1}"#, r#""key" must be a string or an integer"#),
         (br#"{"partition":"p","key":"k","value":9223372036854775808}"#, "outside the 64-bit range"),
         (b"{\"partition\":\"K\xf6ln\",\"key\":\"k\",\"value\":1}", "--encoding"),
+        (b"[{}]", "not an array"),
         (b"partition,key", "--format csv"),
         (b"{\n}", "on each line"),
         (long_key.as_bytes(), "1025 bytes, and the limit is 1024"),

@@ -57,6 +57,12 @@ async fn result_line_has_the_documented_fields() {
 }
 
 #[tokio::test]
+async fn spreadsheet_file_is_refused_by_its_name() {
+    let error = read_inputs("Invoices.XLSX", "PK".to_owned()).await.err().unwrap();
+    assert!(error.to_string().contains("save the file as CSV"), "{error}");
+}
+
+#[tokio::test]
 async fn compressible_results_arrive_in_batches_of_bounded_size() {
     let client = MockCluster::start().await.connect().await;
     let input = format!("{:?}", "x".repeat(BATCH_BYTES / 2));

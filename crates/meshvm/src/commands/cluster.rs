@@ -178,6 +178,11 @@ fn start_cluster(arguments: UpArguments, options: &GlobalOptions) -> Result<Loca
         "the cluster in {} has {node_count} nodes and {shard_count} shards, which --nodes and --shards cannot change",
         directory.display()
     );
+    ensure!(
+        options.credentials.is_none() || cluster.options().credentials.is_some(),
+        "the cluster in {} was created without credentials, which --credentials and MESHVM_CREDENTIALS cannot change",
+        directory.display()
+    );
     let previous_arguments = cluster.options().node_arguments.clone();
     if !node_arguments.is_empty() {
         cluster.set_node_arguments(node_arguments)?;

@@ -65,7 +65,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         match arguments.command {
             Command::List => options.print_report(&ListReport { jobs: client.list_jobs().await? })?,
             Command::Status { id } => options.print_report(&StatusReport(client.get_job_status(&id).await?))?,
-            Command::Results { id, output, status } => return write_results(&client, &id, output, &status).await,
+            Command::Results { id, output, status } => {
+                return write_results(&client, &id, output, &status, options).await;
+            }
             Command::Cancel { id } => options.print_report(&StatusReport(client.cancel_job(&id).await?))?,
             Command::Delete { id, yes } => {
                 if !yes && std::io::stdin().is_terminal() {
@@ -80,7 +82,13 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     })
 }
 
-async fn write_results(client: &Client, job_id: &str, path: Option<PathBuf>, statuses: &[Status]) -> Result<ExitCode> {
+async fn write_results(
+    client: &Client,
+    job_id: &str,
+    path: Option<PathBuf>,
+    statuses: &[Status],
+    options: &GlobalOptions,
+) -> Result<ExitCode> {
     let mut results = client.open_results(job_id).await?;
     let mut output = DataOutput::open(path.as_deref())?;
     let progress_bar = create_progress_bar(Some(results.program_count), "finished");
@@ -90,7 +98,11 @@ async fn write_results(client: &Client, job_id: &str, path: Option<PathBuf>, sta
     }
     output.finish()?;
     drop(progress_bar);
-    eprintln!("job {job_id}: {}", describe_results(&results.counts));
+    if options.json {
+        eprintln!("{}", serde_json::to_string(&results.counts)?);
+    } else {
+        eprintln!("job {job_id}: {}", describe_results(&results.counts));
+    }
     if !results.is_launch_complete {
         eprintln!("warning: launching was interrupted, so programs may be missing; repeat `meshvm run` to resume it");
     }
