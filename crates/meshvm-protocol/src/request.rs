@@ -83,7 +83,7 @@ pub enum ShardRequest {
         job: JobNumber,
     },
     /// Removes what the shard stores of a job that is closed and has no unfinished program on any shard.
-    /// Returns `Done`.
+    /// Returns `Busy` after each part of a large job, and then `Done`.
     PurgeJob {
         job: JobNumber,
     },

@@ -21,6 +21,7 @@ mod participant;
 mod partition_cache;
 mod partition_list;
 mod proposals;
+mod purge;
 mod rebuild;
 mod requests;
 mod results;
@@ -44,6 +45,7 @@ use self::launcher::Launcher;
 use self::outbox::Outbox;
 use self::participant::{Participant, Release, load_locks};
 use self::proposals::{Completion, Inbound, Proposals};
+use self::purge::Purges;
 use self::rebuild::Rebuilder;
 pub(crate) use self::requests::create_busy_error;
 use self::results::ResultReaders;
@@ -78,6 +80,7 @@ pub(crate) struct Leader {
     cuts: Cuts,
     /// Includes the uncommitted tail.
     job_flags: JobFlags,
+    purges: Purges,
     sweep: Sweep,
     next_disk_probe: Timestamp,
     /// Reused for encoding each command's writes.
@@ -106,6 +109,7 @@ impl Leader {
             coordinator: Coordinator::default(),
             cuts: Cuts::load(shard, context.now)?,
             job_flags: shard.ledger.job_flags.clone(),
+            purges: Purges::default(),
             sweep: Sweep::new(shard),
             next_disk_probe: context.now,
             write_buffer: Vec::new(),

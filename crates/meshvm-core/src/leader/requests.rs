@@ -112,7 +112,8 @@ impl Leader {
         if is_access && self.cuts.is_starting() {
             return Err(Failure::Immediate(create_busy_error("an export is starting")));
         }
-        let is_bulk = is_access || matches!(request, ShardRequest::Cut(_, CutRequest::Read { .. }));
+        let is_bulk = is_access
+            || matches!(request, ShardRequest::Cut(_, CutRequest::Read { .. }) | ShardRequest::PurgeJob { .. });
         if is_bulk && (!context.memory.uncommitted_requests.has_room() || context.memory.must_await_checkpoint()) {
             return Err(Failure::Immediate(create_busy_error(format!(
                 "node {} is waiting for its disk",
@@ -140,7 +141,7 @@ impl Leader {
             ShardRequest::Cut(cut, request) => self.handle_cut_request(id, cut, request, shard, context)?,
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
-            ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard)?,
+            ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard, context)?,
             ShardRequest::Import { import_id, batch_index, records } => {
                 let writes = self.decide_import(import_id, batch_index, records, shard, context)?;
                 self.preserve_records(&writes, shard, context)?;
@@ -238,16 +239,6 @@ impl Leader {
         }
         self.job_flags.cancel(job, closes);
         self.proposals.open_batch().add(&Command::CancelJob { job, closes }, Completion::RespondWithProgress(id, job));
-        Ok(())
-    }
-
-    fn purge_job(&mut self, id: RequestId, job: JobNumber, shard: &Shard) -> Result<(), Failure> {
-        let progress = shard.ledger.get_progress(job);
-        if !shard.ledger.job_flags.is_closed(job) || progress.finished_count() < progress.launched_count {
-            let message = format!("job number {job} is not closed, or has unfinished programs on shard {}", shard.id);
-            return Err(Failure::Confirmed(RequestError::Invalid(message)));
-        }
-        self.proposals.open_batch().add(&Command::PurgeJob(job), Completion::Respond(id, Response::Done));
         Ok(())
     }
 

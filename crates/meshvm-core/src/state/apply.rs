@@ -96,7 +96,7 @@ impl Shard {
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
-            Command::PurgeJob(job) => self.purge_job(job)?,
+            Command::PurgeJob(job) => drop(self.ledger.jobs.remove(&job)),
         }
         Ok(Applied::Other)
     }
@@ -212,12 +212,5 @@ impl Shard {
                 self.ledger.link_counts.remove(&link.home);
             }
         }
-    }
-
-    fn purge_job(&mut self, job: JobNumber) -> Result<()> {
-        self.ledger.jobs.remove(&job);
-        self.table.delete_prefix(&keys::input_hash(job, ""))?;
-        self.table.delete_prefix(&keys::results_of_job(job))?;
-        self.table.delete_prefix(&keys::job_definition(job))
     }
 }

@@ -52,6 +52,7 @@ pub(crate) enum Command<'a> {
         job: JobNumber,
         closes: bool,
     },
+    /// Removes the job from the ledger. `Write` commands delete its keys.
     PurgeJob(JobNumber),
     /// At the home shard: consumes the outcome of an attempt. Without `result`, the program is queued again.
     Decide {

@@ -1,7 +1,6 @@
 //! One shard's layers of memtables over the store.
 
 use std::mem;
-use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::writes::{encode_write, sort_writes, visit_writes};
-use super::{GapCache, Key, Memtable, Slice, TableReader, ValueRef, keys};
+use super::{GapCache, Memtable, Slice, TableReader, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreView};
 
@@ -132,15 +131,5 @@ impl Table {
     /// The oldest first.
     fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
         self.frozen.iter().map(|frozen| &frozen.memtable).chain([&self.active])
-    }
-
-    pub(crate) fn delete_prefix(&mut self, prefix: &[u8]) -> Result<()> {
-        let mut keys = Vec::new();
-        self.read().scan(prefix, prefix, |key, _| {
-            keys.push(Key::from_slice(key));
-            Ok(ControlFlow::Continue(()))
-        })?;
-        keys.into_iter().for_each(|key| self.active.delete(key));
-        Ok(())
     }
 }
