@@ -54,25 +54,6 @@ Single runs of `main` on a quiet machine.
 
 Fewer shards batch better, but leave no room to grow, so the default stays at four per node. Fetching instead of moving is in `placement.md`.
 
-## Built and removed: leaving the input at the home
+## Next steps
 
-The control experiment suggested up to a factor of two, so commit `575e81a` lets a program travel as its image alone. A stop that reads a
-missing range of the input is abandoned, the range is requested from the home, and the stop runs again. If that does not pay, the program
-requests its whole input once and carries it from then on. It passed 600 simulator seeds.
-
-| Case, same sandbox | Input at the home | Input carried |
-|---|---|---|
-| `main`: network bytes and messages per stop | 6.1 KB, 3.0 | 37.9 KB, 1.2 |
-| `main`, on a contended host | 8.18 and 7.61 s; 154 and 134 µs | 8.29 and 7.97 s; 149 and 141 µs |
-| `hot` | 10.55 s, 191 µs | 8.94 s, 156 µs |
-| `scan` (it soon carries its input) | 2.10 s | 2.14 s |
-| `ping-pong`, 20,000 programs | 1.99 s, 95 µs | 2.37 s, 115 µs |
-
-The prediction for `main` was 95 µs. The second run of the stop and two more messages, which were sent at once and so seldom shared a system
-call, cost as much as the copies that they saved. It should win where the network's bandwidth is the limit, which was not measured. Batching
-the requests, and suspending the stop instead of repeating it, are the next things to try.
-
-## Considered and not built
-
-- **Cache inputs at the nodes that a program has visited.** It saves 48% of the bytes on 16 nodes and almost nothing on 400.
-- **Share inputs between the nodes of one host through shared memory.** It would win this benchmark, and do nothing for a cluster of many hosts.
+[Leaving the input at the home](remote-input.md) removes the 40 GB, and [batching rounds](batching.md) most system calls.

@@ -282,6 +282,7 @@ impl Search<'_> {
             StopWait::Delivery => ("delivery", "it is on its way to the shard's leader".to_owned()),
             StopWait::State => ("memory", "the leader has its token and waits for room, or for its state".to_owned()),
             StopWait::Module => ("module", "the leader is fetching the job's code".to_owned()),
+            StopWait::Input => ("input", "the leader is reading the program's input from its home shard".to_owned()),
             StopWait::Partition(count) => ("partition", format!("it waits for its turn, behind {count} queued stops")),
             StopWait::Execution(gas) => ("execution", format!("the stop is executing, at {gas} gas in total")),
             StopWait::Memory => ("memory", "the stop is long and waits for other long stops to end".to_owned()),

@@ -29,6 +29,8 @@ pub struct Config {
     /// The number of queued launches per shard beyond which launches are refused.
     pub backlog_max: u64,
     pub snapshot_chunk_bytes: usize,
+    /// The CPU time of an unbatched request for a part of an input, in bytes that could be carried instead.
+    pub input_request_cost_bytes: usize,
     /// The Unix time of the zero `Timestamp`. It only dates the entries of traces.
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
@@ -48,6 +50,7 @@ impl Default for Config {
             slice_gas: 200_000,
             backlog_max: 1_000_000,
             snapshot_chunk_bytes: 1 << 20,
+            input_request_cost_bytes: 64 << 10,
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(600),
             hot_stop_rate: 5000,

@@ -201,7 +201,7 @@ impl Holding {
             return Ok(false);
         };
         let state = State { image: strip_trace(&self.state.image), input: self.state.input.clone() };
-        let Ok(mut running) = RunningStop::resume(&job, &state, context) else { return Ok(false) };
+        let Ok(mut running) = RunningStop::resume(&job, &state, &[], context) else { return Ok(false) };
         let Some(ending) = running.run_slice(TableReader::from_copy(records), None, context)? else {
             return Ok(false);
         };

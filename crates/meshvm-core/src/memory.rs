@@ -87,6 +87,8 @@ pub(crate) struct Memory {
     /// States that this node holds as a delegate.
     pub delegated_states: Pool,
     pub rebuilds: Pool,
+    /// The unpacked inputs that programs have left at their home.
+    pub resident_inputs: Pool,
     /// The leaders' copies of scanned partitions.
     pub partition_copies: Pool,
     /// Inputs of queued launches, which would otherwise be read back from the log.
@@ -127,6 +129,7 @@ impl Memory {
             delegated_states: Pool::new(share(12)),
             rebuilds: Pool::new(share(32)),
             partition_copies: Pool::new(share(16)),
+            resident_inputs: Pool::new(share(4)),
             launch_inputs: Pool::new(share(32)),
             locks: Pool::new(share(8)),
             blocked_states: Pool::new(share(32)),
@@ -163,6 +166,7 @@ impl Memory {
             &mut self.rebuilds,
             &mut self.partition_copies,
             &mut self.launch_inputs,
+            &mut self.resident_inputs,
         ];
         pools.into_iter().map(|pool| &mut pool.limit).chain([&mut self.partition_limit, &mut self.start_limit])
     }

@@ -144,6 +144,9 @@ pub(crate) enum FetchMessage {
     },
 }
 
+/// The start and end offsets of a part of an input; `None` is the whole input.
+pub(crate) type InputRange = Option<(u32, u32)>;
+
 /// Names committed data that another shard may read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum PayloadId {
@@ -152,6 +155,12 @@ pub(crate) enum PayloadId {
     LaunchInput {
         home: ShardId,
         serial: u64,
+    },
+    /// Unpacked.
+    InputPart {
+        home: ShardId,
+        serial: u64,
+        range: InputRange,
     },
     JobDefinition(JobNumber),
 }

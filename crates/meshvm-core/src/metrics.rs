@@ -32,6 +32,10 @@ define_counters! {
     states_requested,
     states_rebuilt,
     ghosts_evicted,
+    /// Parts of inputs that stops requested from the home shard.
+    input_parts_requested,
+    /// Inputs that were left at the home shard and then requested whole.
+    inputs_requested,
     fetches_started,
     /// Fetches that became moves.
     fetches_abandoned,

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use meshvm_protocol::{Budget, JobDefinition, JobNumber};
+use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +19,7 @@ const ENCODED_BYTES_MAX: usize = 4 << 20;
 pub(crate) struct LoadedJob {
     pub module: Arc<Module>,
     pub budget: Budget,
+    pub placement: Placement,
     /// What a recent stop of the job has scanned on this node.
     pub scanned_bytes: Rc<Cell<usize>>,
     pub max_attempts: Option<NonZeroU32>,
@@ -29,6 +30,8 @@ struct CachedJob {
     planner: Planner,
     /// The job's outbound states that wait for a congested or silent destination.
     delayed_states: Pool,
+    /// The inputs that the job's running programs have left on this node.
+    resident_inputs: Pool,
     encoded_bytes: usize,
     last_use: u64,
 }
@@ -52,6 +55,10 @@ impl ModuleCache {
         self.jobs.get(&number).map(|cached| &cached.delayed_states)
     }
 
+    pub(crate) fn get_resident_inputs(&self, number: JobNumber) -> Option<&Pool> {
+        self.jobs.get(&number).map(|cached| &cached.resident_inputs)
+    }
+
     pub(crate) fn get_planner(&mut self, number: JobNumber) -> Option<&mut Planner> {
         self.jobs.get_mut(&number).map(|cached| &mut cached.planner)
     }
@@ -60,6 +67,7 @@ impl ModuleCache {
         let job = LoadedJob {
             module: Arc::new(Module::load(&definition.module)?),
             budget: definition.budget,
+            placement: definition.placement,
             scanned_bytes: Rc::default(),
             max_attempts: definition.max_attempts,
         };
@@ -77,6 +85,7 @@ impl ModuleCache {
                 job: job.clone(),
                 planner: Planner::new(definition.placement),
                 delayed_states: Pool::new(0),
+                resident_inputs: Pool::new(0),
                 encoded_bytes,
                 last_use: self.use_count,
             },

@@ -25,6 +25,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 const CONGESTION_DURATION: Duration = Duration::from_millis(100);
 /// The work that one step spends on queued stops, in gas.
 const STEP_GAS: u64 = 400_000;
+const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
+const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
 
 pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
@@ -119,6 +121,14 @@ impl Node {
             self.next_heartbeat
         };
         Ok(self.deadline)
+    }
+
+    /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
+    /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
+    pub fn get_batching_delay(&self) -> Duration {
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        let transfer_count: usize = leaders.map(Leader::count_transfers).sum();
+        (BATCHING_DELAY_PER_TRANSFER * transfer_count as u32).min(BATCHING_DELAY_MAX)
     }
 
     /// The latest version that the node knows. The driver finds the addresses of peers in it.
@@ -256,7 +266,7 @@ impl Node {
                 }
             }
             Body::PayloadRequest { shard, reply_to, payload } => {
-                if let Some(replica) = replicas.get(&shard) {
+                if let Some(replica) = replicas.get_mut(&shard) {
                     replica.serve_payload(sender, reply_to, payload, context)?;
                 }
             }

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::elected_leader::ElectedLeader;
 use crate::error::Result;
 use crate::io::RequestId;
-use crate::leader::{Leader, create_busy_error};
+use crate::leader::{Leader, create_busy_error, read_input_part};
 use crate::message::{Body, CustodyMessage, GroupMessage, PayloadId};
 use crate::replication::{Group, SnapshotChunk, Snapshots};
 use crate::state::{Applied, Shard};
@@ -123,7 +123,7 @@ impl Replica {
 
     /// Any replica may answer, because what it has applied is committed. It stays silent if it lacks the payload.
     pub(crate) fn serve_payload(
-        &self,
+        &mut self,
         sender: NodeId,
         reply_to: ShardId,
         payload: PayloadId,
@@ -134,6 +134,10 @@ impl Replica {
             PayloadId::Link(_, link) => read(&keys::link(link))?,
             PayloadId::JobDefinition(job) => read(&keys::job_definition(job))?,
             PayloadId::LaunchInput { serial, .. } => read(&keys::launch_input(serial))?,
+            PayloadId::InputPart { serial, range, .. } => {
+                let inputs = self.leader.as_mut().map(Leader::get_remote_inputs);
+                read_input_part(inputs, serial, range, || read(&keys::launch_input(serial)), context)?
+            }
         };
         if let Some(data) = data {
             context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, Recovery, RequestId, Timestamp};
 use meshvm_protocol::Response;
@@ -21,6 +21,9 @@ use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
 use crate::{NodeError, NodeOptions};
+
+/// A shorter sleep would save less than it costs.
+const SLEEP_DURATION_MIN: Duration = Duration::from_micros(200);
 
 pub(crate) struct Driver {
     links: PeerLinks,
@@ -96,7 +99,8 @@ impl Driver {
         let mut load_meter = runtime.create_load_meter(mode);
         let mut timer = pin!(tokio::time::sleep_until(self.clock_origin.into()));
         while load_meter.choose_mode() == mode {
-            let deadline = self.node.step(self.read_clock(), &mut effects)?;
+            let round_end = self.read_clock() + self.node.get_batching_delay();
+            let deadline = self.step_until(round_end, &mut effects)?;
             let can_sync_inline = self.submit_unless_inline(mode);
             let has_output = !effects.messages.is_empty() || !effects.responses.is_empty();
             self.dispatch_effects(&mut effects)?;
@@ -109,6 +113,7 @@ impl Driver {
                 let mut log = self.log.0.borrow_mut();
                 if is_idle { log.submit_inline() } else { log.submit() }
             }
+            self.sleep_until(round_end, mode).await;
             if deadline > self.read_clock() && receiver.is_empty() {
                 let deadline = (self.clock_origin + deadline.0).into();
                 if timer.deadline() != deadline {
@@ -139,6 +144,29 @@ impl Driver {
             self.submit_unless_inline(mode);
         }
         Ok(Some(load_meter.choose_mode()))
+    }
+
+    /// Steps once, and again while there is work before `round_end`. Returns the deadline of the next step.
+    fn step_until(&mut self, round_end: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
+        loop {
+            let deadline = self.node.step(self.read_clock(), effects)?;
+            let now = self.read_clock();
+            if deadline > now || now >= round_end {
+                return Ok(deadline);
+            }
+        }
+    }
+
+    /// Blocks the thread, so that arriving messages accumulate instead of waking it one by one.
+    async fn sleep_until(&self, round_end: Timestamp, mode: IoMode) {
+        if round_end - self.read_clock() < SLEEP_DURATION_MIN {
+            return;
+        }
+        if mode == IoMode::Inline {
+            // The socket tasks write this round's messages.
+            tokio::task::yield_now().await;
+        }
+        std::thread::sleep(round_end - self.read_clock());
     }
 
     /// Hands the appended records to the log's thread, or keeps them and returns true if this thread may sync them.

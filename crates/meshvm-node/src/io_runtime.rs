@@ -18,7 +18,7 @@ use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 use tokio::sync::oneshot;
 
 /// I/O threads start when the core's thread has used more than this share of a core for this long.
-const OFFLOAD_THRESHOLD: (f64, Duration) = (0.7, Duration::from_millis(20));
+const OFFLOAD_THRESHOLD: (f64, Duration) = (0.9, Duration::from_millis(50));
 /// They stop when it has used less than this share for this long.
 const INLINE_THRESHOLD: (f64, Duration) = (0.25, Duration::from_millis(250));
 

@@ -142,6 +142,8 @@ pub enum StopWait {
     State,
     /// The job's module is being fetched.
     Module,
+    /// The stop has requested a part of the program's input from the home shard.
+    Input,
     /// The partition is running another stop, or is about to. This many more are ahead in its queue.
     Partition(u64),
     Lock(LockWait),

@@ -32,6 +32,7 @@ def main(request: dict[str, Any]) -> dict[str, Any]:
     tickets: list[int] = []
     notes: list[str] = []
     scratch = ""
+    padding_sum = 0
     for hop_index in range(1, request["stop_count"] + 1):
         hop("p" + str(request["first_partition"] + digest % request["partition_count"]))
         if hop_index in request["read_only_hops"]:
@@ -46,12 +47,15 @@ def main(request: dict[str, Any]) -> dict[str, Any]:
         digest = update_parcels(digest + tickets[-1])
         if hop_index == request["failing_hop"]:
             raise ValueError("digest " + str(digest))
+        offset = digest % (len(request["padding"]) + 1)
+        padding_sum += sum(request["padding"][offset : offset + 2].encode())
         notes.append(str(digest) * request["growth_count"])
         notes[digest % len(notes)] += "+"
         scratch = scratch[:8] + str(digest) * request["rewrite_count"]
     return {
         "digest": digest,
         "tickets": tickets,
+        "padding_sum": padding_sum,
         "notes": [note[-12:] for note in notes],
         "scratch": scratch[:16] + scratch[-16:],
         "padding": request["padding"][digest % 7 :: 97],

@@ -121,6 +121,7 @@ impl Generator {
             checkpoint_log_bytes: draw_limit(2_000..=500_000, default.checkpoint_log_bytes),
             retained_log_bytes: draw_limit(1..=200_000, default.retained_log_bytes),
             snapshot_chunk_bytes: draw_limit(500..=50_000, default.snapshot_chunk_bytes as u64) as usize,
+            input_request_cost_bytes: draw_limit(1..=4000, default.input_request_cost_bytes as u64) as usize,
             slice_gas: draw_limit(100..=20_000, default.slice_gas),
             backlog_max: draw_limit(1..=100, default.backlog_max),
             hot_stop_rate: draw_limit(1..=200, default.hot_stop_rate.into()) as u32,

@@ -21,6 +21,8 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "fetched_stops_committed",
         "fetches_abandoned",
         "ghosts_evicted",
+        "input_parts_requested",
+        "inputs_requested",
         "links_collected",
         "lock_waits",
         "replicas_deleted",

@@ -7,9 +7,8 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use crate::fault::{Fault, Result, new_corruption_error, new_fatal};
+use crate::input::Input;
 use crate::limits::MEMORY_BYTES_MAX;
 use crate::value::{Block, Kind, SPAN_LIMIT, Span, Value};
 
@@ -32,7 +31,7 @@ pub(crate) struct Heap {
     pub nursery_start: usize,
     /// One bit per word below `nursery_start`, set if the word may refer to the nursery.
     pub remembered: Vec<u64>,
-    pub input: Bytes,
+    pub input: Input,
     pub gas_remaining: Cell<u64>,
     pub symbols: Arc<Symbols>,
     pub patterns: crate::library::PatternCache,
@@ -178,8 +177,16 @@ impl Heap {
 
     #[inline]
     pub(crate) fn try_read_span(&self, span: Span) -> Option<&[u8]> {
-        let bytes: &[u8] = if span.is_in_input { &self.input } else { bytemuck::cast_slice(&self.words) };
-        bytes.get(span.offset..span.offset + span.length)
+        let range = span.offset..span.offset + span.length;
+        if span.is_in_input { self.input.get(range) } else { bytemuck::cast_slice(&self.words).get(range) }
+    }
+
+    /// Like `get_bytes(value)?.len()`, without reading the input.
+    #[inline]
+    pub(crate) fn get_byte_count(&self, value: Value) -> Result<usize> {
+        let span = value.to_span();
+        let limit = if span.is_in_input { self.input.len() } else { size_of_val(&self.words[..]) };
+        if span.offset + span.length <= limit { Ok(span.length) } else { Err(new_corruption_error()) }
     }
 
     /// The content of a value whose kind is `Str` (as UTF-8), `Bytes` or `Document`, in constant time.

@@ -7,6 +7,7 @@ mod document;
 mod fault;
 mod heap;
 mod host;
+mod input;
 mod library;
 pub mod limits;
 mod machine;
@@ -21,6 +22,7 @@ mod subscript;
 mod value;
 
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
+pub use input::{InputPart, MissingInput};
 pub use machine::{Machine, StateError, Summary, read_output, read_summary};
 pub use module::{LoadError, Module};
 pub use outcome::{AttemptSummary, Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};

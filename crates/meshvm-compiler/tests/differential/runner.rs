@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use meshvm_vm::{Budget, Machine, Module, Outcome, Step};
+use bytes::Bytes;
+use meshvm_vm::{Budget, InputPart, Machine, MissingInput, Module, Outcome, State, Step};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -65,6 +66,30 @@ fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machin
     }
 }
 
+/// Like `run_module`, but each stop starts without the input, and runs again with each range that it misses.
+fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome, Records) {
+    let (mut records, mut machine) = (INITIAL_RECORDS.clone(), Machine::new());
+    let input = Bytes::from(parse_document(request));
+    machine.start(module, BUDGET, input.clone()).unwrap();
+    let mut step = machine.run(records.entry(String::new()).or_default(), u64::MAX);
+    loop {
+        let state = match step {
+            Step::Hopped(state) => State { input: Bytes::new(), ..state },
+            Step::Finished(outcome) => return (outcome, records),
+            Step::Yielded => unreachable!("the slice is unlimited"),
+        };
+        let partition = meshvm_vm::read_summary(&state.image).unwrap().partition;
+        let (original, mut parts) = (records.entry(partition.to_owned()).or_default(), Vec::new());
+        (step, *original) = loop {
+            let mut copy = original.clone();
+            machine.resume_with_parts(module, BUDGET, &state, &parts).unwrap();
+            let step = machine.run(&mut copy, u64::MAX);
+            let Some(MissingInput { range, .. }) = machine.get_missing_input() else { break (step, copy) };
+            parts.push(InputPart { offset: range.start, bytes: input.slice(range) });
+        };
+    }
+}
+
 pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
     let bytes = meshvm_compiler::compile(&case.source).map_err(|error| error.render("case.py", &case.source))?;
     let module = Arc::new(Module::load(&bytes).map_err(|error| error.to_string())?);
@@ -72,6 +97,10 @@ pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
     let sliced_run = run_module(&module, &case.request, SHORT_SLICE_GAS, true);
     if run != sliced_run {
         return Err(format!("  in one slice:    {:?}\n  in short slices: {:?}", run.0, sliced_run.0));
+    }
+    let run_with_parts = run_module_with_input_parts(&module, &case.request);
+    if run != run_with_parts {
+        return Err(format!("  with the whole input: {:?}\n  with parts of it:     {:?}", run.0, run_with_parts.0));
     }
     let (outcome, records) = run;
     let format_records = |records: BTreeMap<_, Vec<u8>>| {

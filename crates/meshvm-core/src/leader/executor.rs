@@ -99,6 +99,7 @@ impl Leader {
             if token.transfer.get_attempt_id().is_atomic() {
                 self.propose_decision(inbound, &token, status, image, shard, context)?;
             } else {
+                self.remote_inputs.release(program.serial);
                 let tracer = Tracer { inbound: Some((&token, image)), epoch: self.epoch, context };
                 self.propose_result(inbound, program, status, &tracer.finish_trace(split_trace(image).0), context);
             }
@@ -113,7 +114,7 @@ impl Leader {
         } else if let Some(job) = self.find_job(program.job, shard, context)? {
             let stop = match arrival.origin {
                 Origin::Launch(_) => RunningStop::start(&job, &state.input, context),
-                Origin::Transfer { .. } => RunningStop::resume(&job, state, context),
+                Origin::Transfer { .. } => RunningStop::resume(&job, state, &arrival.input_parts, context),
             };
             match stop {
                 Ok(stop) => {
@@ -210,7 +211,15 @@ impl Leader {
             self.block_stop(arrival, tracker.owner, has_locks, tracker.conflicts, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         }
-        let Some(ending) = ending else {
+        if let Some(missing) = execution.stop.get_missing_input() {
+            let Execution { arrival, stop, .. } = execution;
+            let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
+            drop(stop.into_writes(context));
+            self.inbox.release(arrival.get_queue_key());
+            self.request_input(arrival, missing, stop_gas, context);
+            return Ok(STOP_OVERHEAD_GAS + gas);
+        }
+        let Some(mut ending) = ending else {
             self.suspend(execution, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         };
@@ -225,6 +234,9 @@ impl Leader {
             self.preserve_records(&footprint.writes, shard, context)?;
         }
         self.inbox.release(arrival.get_queue_key());
+        if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {
+            self.remote_inputs.leave_at_home(program, &mut state.input, shard, context);
+        }
         let image_bytes = self.propose_ending(arrival, attempt, footprint, ending, context);
         Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)
     }

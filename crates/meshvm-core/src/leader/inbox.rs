@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
 use meshvm_protocol::{Epoch, NodeId, ShardId, StopWait};
-use meshvm_vm::State;
+use meshvm_vm::{InputPart, State};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -38,12 +38,23 @@ pub(super) enum Origin {
 pub(super) struct Arrival {
     pub origin: Origin,
     pub state: State,
-    _reservation: Reservation,
+    /// What the stop has needed of an input that `state` does not carry.
+    pub input_parts: Vec<InputPart>,
+    reservation: Reservation,
 }
 
 impl Arrival {
     pub(super) fn new(origin: Origin, state: State, context: &Context) -> Self {
-        Self { origin, _reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)), state }
+        Self {
+            origin,
+            reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)),
+            state,
+            input_parts: Vec::new(),
+        }
+    }
+
+    pub(super) fn grow(&mut self, bytes: usize) {
+        self.reservation.grow(bytes);
     }
 
     pub(super) fn get_program(&self) -> ProgramKey {
@@ -145,6 +156,10 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
+    pub(super) fn len(&self) -> usize {
+        self.admissions.len()
+    }
+
     pub(super) fn count_runnable(&self) -> usize {
         self.runnable.len()
     }
@@ -276,6 +291,13 @@ impl Inbox {
             queue.is_active = true;
             self.runnable.push_back(key);
         }
+    }
+
+    /// Like `enqueue`, for a stop that has already had its turn.
+    pub(super) fn enqueue_first(&mut self, arrival: Arrival) {
+        let key = arrival.get_queue_key();
+        self.enqueue(arrival);
+        self.queues.get_mut(&key).expect("the queue has the arrival").ready.rotate_right(1);
     }
 
     /// Takes the next stop to run. Its queue runs nothing else until `release`.

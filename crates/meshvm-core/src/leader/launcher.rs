@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::inbox::{Arrival, Inbox, Origin};
 use crate::context::Context;
 use crate::error::{FatalError, Result};
-use crate::memory::Reservation;
+use crate::memory::{Pool, Reservation};
 use crate::state::{HomeJob, Shard};
 use crate::store::{UnpackedCommands, keys};
 use crate::token::ProgramKey;
@@ -107,8 +107,11 @@ impl Launcher {
                 .modules
                 .get_delayed_states(job)
                 .is_some_and(|pool| pool.used() >= context.memory.job_delay_limit);
-            let has_room =
-                !is_delayed && context.memory.can_start_program() && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
+            let resident_bytes = context.modules.get_resident_inputs(job).map_or(0, Pool::used);
+            let has_room = resident_bytes <= context.memory.resident_inputs.limit / 2
+                && !is_delayed
+                && context.memory.can_start_program()
+                && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
                 || running_count == 0
                 || shard.ledger.job_flags.is_cancelled(job)

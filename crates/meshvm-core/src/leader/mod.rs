@@ -23,6 +23,7 @@ mod partition_list;
 mod proposals;
 mod purge;
 mod rebuild;
+mod remote_input;
 mod requests;
 mod results;
 mod stop_record;
@@ -47,6 +48,8 @@ use self::participant::{Participant, Release, load_locks};
 use self::proposals::{Completion, Inbound, Proposals};
 use self::purge::Purges;
 use self::rebuild::Rebuilder;
+use self::remote_input::RemoteInputs;
+pub(crate) use self::remote_input::read_input_part;
 pub(crate) use self::requests::create_busy_error;
 use self::results::ResultReaders;
 use self::waiters::Waiters;
@@ -72,6 +75,7 @@ pub(crate) struct Leader {
     outbox: Outbox,
     rebuilder: Rebuilder,
     launcher: Launcher,
+    remote_inputs: RemoteInputs,
     result_readers: ResultReaders,
     locks: LockTable,
     waiters: Waiters,
@@ -101,6 +105,7 @@ impl Leader {
             proposals: Proposals::default(),
             outbox: Outbox::revive(shard, epoch, context),
             rebuilder: Rebuilder::new(shard.id),
+            remote_inputs: RemoteInputs::default(),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
             locks: load_locks(shard, context)?,
@@ -152,6 +157,11 @@ impl Leader {
         self.inbox.count_waiting_tokens()
     }
 
+    /// The transfers that this shard has admitted or offered, and that are not acknowledged yet.
+    pub(crate) fn count_transfers(&self) -> usize {
+        self.inbox.len() + self.outbox.len()
+    }
+
     pub(crate) fn count_blocked_stops(&self) -> u64 {
         self.waiters.len() as u64
     }
@@ -166,6 +176,7 @@ impl Leader {
             || self.inbox.needs_tick()
             || self.executor.needs_tick()
             || self.rebuilder.needs_tick()
+            || self.remote_inputs.needs_tick()
             || self.participant.needs_tick()
             || self.waiters.needs_tick()
             || self.launcher.queued_count() > 0
@@ -206,6 +217,9 @@ impl Leader {
             }
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
                 self.handle_job_definition(job, &data, context);
+            }
+            CustodyMessage::PayloadResponse { payload: PayloadId::InputPart { home, serial, range }, data } => {
+                self.handle_input_part(home, serial, range, data);
             }
             CustodyMessage::PayloadResponse { payload, data } => {
                 if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {
@@ -343,6 +357,7 @@ impl Leader {
         self.participant.expire_reads(context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
+        self.tick_remote_inputs(shard, context);
         self.sweep_links(shard, context)?;
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
         if context.memory.must_await_checkpoint() && self.proposals.is_empty() && context.now >= self.next_disk_probe {

@@ -105,6 +105,10 @@ impl Outbox {
         outbox
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.unacknowledged.len()
+    }
+
     pub(super) fn needs_tick(&self) -> bool {
         !self.unacknowledged.is_empty() || !self.unlogged_acknowledgements.is_empty()
     }

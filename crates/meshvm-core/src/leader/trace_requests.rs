@@ -48,6 +48,7 @@ impl Leader {
 
     fn describe_wait(&self, id: TransferId) -> StopWait {
         let wait = self.find_lock_wait(id).map(StopWait::Lock).or_else(|| self.executor.describe_wait(id));
+        let wait = wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input));
         wait.unwrap_or_else(|| self.inbox.describe_wait(id))
     }
 }

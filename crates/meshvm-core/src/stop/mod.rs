@@ -8,7 +8,7 @@ mod prepared;
 mod trace;
 
 use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
-use meshvm_vm::{Machine, State, Step, read_summary};
+use meshvm_vm::{InputPart, Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
 use self::host::StopHost;
@@ -34,6 +34,8 @@ pub(crate) struct RunningStop {
     gaps: GapCache,
     /// The gas that the program had used before the next slice.
     pub gas_used: u64,
+    /// The gas that the program had used before this stop.
+    pub initial_gas: u64,
     /// The gas of the last slice.
     pub slice_gas_used: u64,
     /// Whether any slice has used far more gas than it was given.
@@ -52,10 +54,17 @@ impl RunningStop {
     }
 
     /// Begins the stop that `state`, without its trailers, has hopped to. The error says why the state is unusable.
-    pub(crate) fn resume(job: &LoadedJob, state: &State, context: &mut Context) -> Result<Self, String> {
+    pub(crate) fn resume(
+        job: &LoadedJob,
+        state: &State,
+        input_parts: &[InputPart],
+        context: &mut Context,
+    ) -> Result<Self, String> {
         let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
         let mut stop = Self::new(summary.partition, summary.usage.gas_used, context);
-        stop.machine.resume(&job.module, job.budget, state).map_err(|error| error.to_string())?;
+        stop.machine
+            .resume_with_parts(&job.module, job.budget, state, input_parts)
+            .map_err(|error| error.to_string())?;
         Ok(stop)
     }
 
@@ -67,6 +76,7 @@ impl RunningStop {
             writes: Memtable::default(),
             gaps: GapCache::default(),
             gas_used,
+            initial_gas: gas_used,
             slice_gas_used: 0,
             has_overrun: false,
             scanned_bytes: 0,
@@ -109,7 +119,12 @@ impl RunningStop {
         let gas_used = ending.as_ref().map_or_else(|| self.machine.get_usage(), Ending::get_usage).gas_used;
         self.slice_gas_used = gas_used.saturating_sub(std::mem::replace(&mut self.gas_used, gas_used));
         self.has_overrun |= context.pacer.record_slice(self.slice_gas_used, context.config.slice_gas);
-        Ok(ending)
+        Ok(ending.filter(|_| self.get_missing_input().is_none()))
+    }
+
+    /// If there is any, the stop cannot continue, and must run again with it.
+    pub(crate) fn get_missing_input(&self) -> Option<MissingInput> {
+        self.machine.get_missing_input()
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

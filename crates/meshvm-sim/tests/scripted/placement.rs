@@ -45,6 +45,8 @@ fn measure_placement(placement: Placement, period_ms: u32) -> Measurement {
     let mut total = Measurement::default();
     for seed in 0..SEED_COUNT {
         let mut scenario = Scenario { seed, ..build_scenario(0, []) };
+        // The states must carry their inputs, or they would be too small to fetch.
+        scenario.config.input_request_cost_bytes = 1 << 30;
         scenario.jobs[0].batches[0].1 = programs.clone();
         scenario.jobs[0].placement = placement;
         scenario.jobs.push(build_contention(period_ms, &scenario.jobs[0]));

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, OUTPUT_SLOT, WINDOW_LENGTH};
 use crate::bytecode::Instruction;
 use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
+use crate::input::{Input, InputPart};
 use crate::limits::{CALL_DEPTH_MAX, INPUT_BYTES_MAX, STATE_BYTES_MAX};
 use crate::module::Module;
 use crate::value::Value;
@@ -159,7 +160,12 @@ impl Interpreter {
     }
 
     /// Copies an image in. Only the header and the frames are checked; objects are checked when they are accessed.
-    pub(super) fn load_image(&mut self, module: &Module, state: &State) -> Result<(), StateError> {
+    pub(super) fn load_image(
+        &mut self,
+        module: &Module,
+        state: &State,
+        parts: Option<&[InputPart]>,
+    ) -> Result<(), StateError> {
         let (header, partition, stack) = read_roots(&state.image)?;
         let image_start = module.constant_words.len();
         let heap_length = image_start + state.image.len() / WORD_BYTES;
@@ -167,9 +173,11 @@ impl Interpreter {
             return Err(StateError::ModuleMismatch);
         }
         let (expected_length, actual_length) = (header.input_bytes as usize, state.input.len());
-        if expected_length != actual_length {
-            return Err(StateError::InputMismatch { expected_length, actual_length });
-        }
+        let input = match parts {
+            _ if expected_length == actual_length => Input::from(state.input.clone()),
+            Some(parts) if actual_length == 0 => Input::from_parts(expected_length, parts),
+            _ => return Err(StateError::InputMismatch { expected_length, actual_length }),
+        };
         let (gas_used, gas_budget) = (header.gas_used, self.budget.gas);
         let gas_remaining =
             gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
@@ -177,7 +185,7 @@ impl Interpreter {
         self.heap.words.resize(heap_length, Value::ZERO);
         self.heap.words[..image_start].copy_from_slice(&module.constant_words);
         bytemuck::cast_slice_mut(&mut self.heap.words[image_start..]).copy_from_slice(&state.image);
-        self.begin_stop(state.input.clone(), gas_remaining);
+        self.begin_stop(input, gas_remaining);
         self.layout = header.layout;
         partition.clone_into(&mut self.stop.partition);
         (self.stop.hop_count, self.stop.write_count) = (header.hop_count, header.write_count);

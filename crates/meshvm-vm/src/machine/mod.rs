@@ -20,6 +20,7 @@ use crate::builtins::Stop;
 use crate::collector::Collector;
 use crate::fault::{Fault, Result, new_fatal};
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
+use crate::input::{Input, InputPart, MissingInput};
 use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
 use crate::value::{Span, Value};
@@ -40,6 +41,7 @@ const IDLE_BYTES_MAX: usize = 2 << 20;
 /// Runs programs, one stop at a time. Reusing a machine recycles its buffers and affects no result.
 #[derive(Debug, Default)]
 pub struct Machine {
+    missing_input: Option<MissingInput>,
     /// Kept between stops, so that the next stop of the same module does not touch the shared reference count.
     module: Option<Arc<Module>>,
     interpreter: Interpreter,
@@ -115,7 +117,26 @@ impl Machine {
     /// Prepares to continue after the `hop()` that produced `state`. Any stop in progress is discarded.
     pub fn resume(&mut self, module: &Arc<Module>, budget: Budget, state: &State) -> Result<(), StateError> {
         self.prepare(module, budget);
-        self.interpreter.load_image(module, state).inspect_err(|_| self.interpreter.frames.clear())
+        self.interpreter.load_image(module, state, None).inspect_err(|_| self.interpreter.frames.clear())
+    }
+
+    /// Like [`Machine::resume`], but `state.input` may be left out, with `parts` of it instead. The caller must check
+    /// [`Machine::get_missing_input`] after each call of `run`.
+    pub fn resume_with_parts(
+        &mut self,
+        module: &Arc<Module>,
+        budget: Budget,
+        state: &State,
+        parts: &[InputPart],
+    ) -> Result<(), StateError> {
+        self.prepare(module, budget);
+        self.interpreter.load_image(module, state, Some(parts)).inspect_err(|_| self.interpreter.frames.clear())
+    }
+
+    /// If the last call of `run` needed input that it did not have, its step and writes are meaningless, and the stop
+    /// must be run again with that part.
+    pub fn get_missing_input(&self) -> Option<MissingInput> {
+        self.missing_input.clone()
     }
 
     /// Executes instructions until the stop ends or they have used at least `slice_gas`. A builtin function is one
@@ -127,9 +148,10 @@ impl Machine {
         let module = self.module.as_deref().filter(|_| !self.interpreter.frames.is_empty());
         let module = module.expect("Machine::run needs a successful call of start or resume for each stop");
         let step = self.interpreter.run(module, host, slice_gas);
+        self.missing_input = self.interpreter.heap.input.get_missing();
         if !matches!(step, Step::Yielded) {
             self.interpreter.frames.clear();
-            self.interpreter.heap.input = Bytes::new();
+            self.interpreter.heap.input = Input::default();
             if self.memory_bytes() > IDLE_BYTES_MAX {
                 self.interpreter = Interpreter::default();
             }
@@ -161,7 +183,7 @@ impl Interpreter {
         self.stop.partition.clear();
         let document = Span { offset: 0, length: input.len(), is_in_input: true, is_known_ascii: false };
         // The setup is free, so that even a budget of zero ends in an exhaustion result.
-        self.begin_stop(input, u64::MAX);
+        self.begin_stop(input.into(), u64::MAX);
         let request = self.heap.decode_document(document)?;
         self.stack.clear();
         self.stack.resize(GLOBALS_START + module.global_names.len(), Value::UNBOUND);
@@ -173,7 +195,7 @@ impl Interpreter {
     }
 
     /// Makes all objects of the heap old.
-    fn begin_stop(&mut self, input: Bytes, gas_remaining: u64) {
+    fn begin_stop(&mut self, input: Input, gas_remaining: u64) {
         let heap = &mut self.heap;
         (heap.input, heap.nursery_start) = (input, heap.words.len());
         heap.gas_remaining.set(gas_remaining);

@@ -1,7 +1,5 @@
 //! `hop()`: deciding what travels.
 
-use bytes::Bytes;
-
 use super::image::HEADER_WORDS;
 use super::{Interpreter, OUTPUT_SLOT, new_limit_error};
 use crate::fault::{Fault, Result, exception};
@@ -67,7 +65,7 @@ impl Interpreter {
         }
         self.heap.charge(image_bytes / IMAGE_BYTES_PER_GAS)?;
         self.stop.hop_count = hop_count;
-        Ok(State { image: self.write_image(module, partition), input: std::mem::take(&mut self.heap.input) })
+        Ok(State { image: self.write_image(module, partition), input: self.heap.input.to_bytes() })
     }
 
     fn save_output(&mut self) -> Result<()> {
@@ -123,7 +121,7 @@ impl Interpreter {
             self.layout.root_capacity = 0;
         }
         if drops_input {
-            self.heap.input = Bytes::new();
+            self.heap.input.release();
         }
         self.layout.census_threshold =
             (self.heap.words.len() - image_start + live_length / 2 + GARBAGE_WORDS_MIN) as u32;

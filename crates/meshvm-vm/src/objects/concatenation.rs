@@ -81,7 +81,8 @@ impl Heap {
         let source = span.offset..span.offset + span.length;
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut self.words);
         if span.is_in_input {
-            bytes[destination_offset..destination_offset + span.length].copy_from_slice(&self.input[source]);
+            let source = self.input.get(source).expect("`get_bytes` has read this range");
+            bytes[destination_offset..destination_offset + span.length].copy_from_slice(source);
         } else {
             bytes.copy_within(source, destination_offset);
         }

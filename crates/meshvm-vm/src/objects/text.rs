@@ -46,7 +46,7 @@ impl Heap {
     #[inline]
     pub(crate) fn slice_text(&self, value: Value, range: Range<usize>) -> Result<Value> {
         let span = value.to_span();
-        if range.start > range.end || range.end > span.length || self.try_read_span(span).is_none() {
+        if range.start > range.end || range.end > self.get_byte_count(value)? {
             return Err(new_corruption_error());
         }
         Ok(Value::from_span(value.kind(), Span { offset: span.offset + range.start, length: range.len(), ..span }))
@@ -65,7 +65,7 @@ impl Heap {
     /// `len(value)` of a str or bytes.
     pub(crate) fn get_text_length(&self, value: Value) -> Result<usize> {
         if self.has_single_byte_items(value)? {
-            return Ok(self.get_bytes(value)?.len());
+            return self.get_byte_count(value);
         }
         Ok(self.get_str(value)?.chars().count())
     }

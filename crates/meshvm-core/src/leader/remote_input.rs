@@ -1,0 +1,197 @@
+//! Leaves a large launch input at its home, and reads the parts that a stop needs from there.
+//!
+//! Most of a state is often its input, of which a stop reads a few bytes. Such a program travels as its image alone. A
+//! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does not
+//! pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
+//!
+//! The input is immutable and committed, so any replica of the home can serve it, at any time. The constants are
+//! explained in journal/remote-input.md.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{INPUT_BYTES_MAX, Placement, ShardId, unpack};
+use meshvm_vm::{InputPart, MissingInput};
+use rustc_hash::FxHashMap;
+
+use super::Leader;
+use super::inbox::{Arrival, Origin};
+use crate::context::Context;
+use crate::error::Result;
+use crate::io::Timestamp;
+use crate::memory::Reservation;
+use crate::message::{InputRange, PayloadId};
+use crate::state::Shard;
+use crate::token::{ProgramKey, TransferId};
+
+/// Above this many programs in flight per pair of nodes, requests share their system calls.
+const UNBATCHED_PROGRAM_COUNT: f64 = 0.5;
+/// However many requests share a system call, each costs this share of an unbatched one.
+const BATCHED_COST_DIVISOR: usize = 16;
+/// A program must save at least this many batched requests per hop, which also pays for running a short stop again.
+const INPUT_COST_FACTOR_MIN: usize = 2;
+/// Requests are widened to multiples of this, and by this much, because reads tend to be close together.
+const PART_ALIGNMENT: usize = 128;
+/// Bounds the round trips of one stop. On a contended partition, each run may need another part.
+const PART_COUNT_MAX: usize = 7;
+/// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
+const BYTES_PER_GAS: usize = 3;
+const REQUEST_COUNT_MAX: u32 = 6;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+struct Wait {
+    arrival: Arrival,
+    range: InputRange,
+    next_request: Timestamp,
+    request_count: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct RemoteInputs {
+    /// At the home, by serial: the unpacked inputs, counted against the node and against their job.
+    resident: FxHashMap<u64, (Bytes, Reservation, Option<Reservation>)>,
+    /// At a stop, by home and serial.
+    waits: FxHashMap<(ShardId, u64), Wait>,
+    next_sweep: Timestamp,
+}
+
+impl RemoteInputs {
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
+    pub(super) fn is_waiting(&self, id: TransferId) -> bool {
+        self.waits.values().any(|wait| wait.arrival.is_transfer(id))
+    }
+
+    /// Takes `input` out of the state that a plain program's stop 0 has produced, if it should stay at the home.
+    pub(super) fn leave_at_home(
+        &mut self,
+        program: ProgramKey,
+        input: &mut Bytes,
+        shard: &Shard,
+        context: &mut Context,
+    ) {
+        if input.len() >= estimate_request_cost(program, shard, context)
+            && context.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
+            && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
+        {
+            let job_reservation =
+                context.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
+            self.resident.insert(program.serial, (mem::take(input), reservation, job_reservation));
+        }
+    }
+
+    pub(super) fn release(&mut self, serial: u64) {
+        self.resident.remove(&serial);
+    }
+}
+
+/// Returns what one request per hop costs a program of this job, in bytes that it could carry instead.
+fn estimate_request_cost(program: ProgramKey, shard: &Shard, context: &Context) -> usize {
+    let progress = &shard.ledger.jobs[&program.job].progress;
+    let program_count =
+        (progress.launched_count - progress.finished_count()) * u64::from(context.map.data_shard_count());
+    let programs_per_pair = program_count as f64 / context.map.members.len().pow(2) as f64;
+    let unbatched_bytes = context.config.input_request_cost_bytes;
+    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_pair).min(1.0);
+    (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
+}
+
+/// Answers a request at any replica of the home. Only its leader has `inputs`, and so a cache.
+pub(crate) fn read_input_part(
+    inputs: Option<&mut RemoteInputs>,
+    serial: u64,
+    range: InputRange,
+    read_packed_input: impl FnOnce() -> Result<Option<Bytes>>,
+    context: &Context,
+) -> Result<Option<Bytes>> {
+    let copy_part = |input: &Bytes, (start, end)| input.get(start as usize..end as usize).map(Bytes::copy_from_slice);
+    let mut resident = inputs.map(|inputs| &mut inputs.resident);
+    if let Some(range) = range
+        && let Some((input, ..)) = resident.as_ref().and_then(|resident| resident.get(&serial))
+    {
+        return Ok(copy_part(input, range));
+    }
+    // A program that takes its whole input needs it here no longer.
+    let cached = resident.as_mut().and_then(|resident| resident.remove(&serial));
+    let input = match cached {
+        Some((input, ..)) => Some(input),
+        None => read_packed_input()?.and_then(|packed| unpack(&packed, INPUT_BYTES_MAX).ok()),
+    };
+    let (Some(input), Some(range)) = (&input, range) else { return Ok(input) };
+    if let Some((resident, reservation)) = resident.zip(context.memory.resident_inputs.try_reserve(input.len())) {
+        resident.insert(serial, (input.clone(), reservation, None));
+    }
+    Ok(copy_part(input, range))
+}
+
+impl Leader {
+    pub(crate) fn get_remote_inputs(&mut self) -> &mut RemoteInputs {
+        &mut self.remote_inputs
+    }
+
+    /// Sets `arrival` aside until it has what it was `missing` after `gas` units of work.
+    pub(super) fn request_input(&mut self, arrival: Arrival, missing: MissingInput, gas: u64, context: &mut Context) {
+        let MissingInput { range, input_length } = missing;
+        let request_bytes =
+            context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * BYTES_PER_GAS;
+        let takes_whole = arrival.input_parts.len() == PART_COUNT_MAX
+            || range.len() > input_length / 4
+            || (arrival.input_parts.len() + 1) * request_bytes > input_length;
+        let range = if takes_whole {
+            context.counters.inputs_requested += 1;
+            None
+        } else {
+            context.counters.input_parts_requested += 1;
+            let end = (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT).min(input_length);
+            Some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
+        };
+        let ProgramKey { home, serial, .. } = arrival.get_program();
+        let mut wait = Wait { arrival, range, next_request: context.now, request_count: 0 };
+        wait.send_request(self.shard, context);
+        self.remote_inputs.waits.insert((home, serial), wait);
+    }
+
+    pub(super) fn handle_input_part(&mut self, home: ShardId, serial: u64, range: InputRange, bytes: Bytes) {
+        let waits = &mut self.remote_inputs.waits;
+        let is_expected = waits.get(&(home, serial)).is_some_and(|wait| wait.range == range);
+        let Some(Wait { mut arrival, .. }) = is_expected.then(|| waits.remove(&(home, serial))).flatten() else {
+            return;
+        };
+        arrival.grow(bytes.len());
+        match range {
+            Some((start, _)) => arrival.input_parts.push(InputPart { offset: start as usize, bytes }),
+            None => arrival.state.input = bytes,
+        }
+        self.inbox.enqueue_first(arrival);
+    }
+
+    pub(super) fn tick_remote_inputs(&mut self, shard: &Shard, context: &mut Context) {
+        // A late request may have cached the input of a program whose result was already proposed.
+        if context.now >= self.remote_inputs.next_sweep {
+            self.remote_inputs.next_sweep = context.now + SWEEP_INTERVAL;
+            self.remote_inputs.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
+        }
+        self.remote_inputs.waits.retain(|_, wait| {
+            if context.now >= wait.next_request {
+                wait.send_request(self.shard, context);
+            }
+            let is_given_up = wait.request_count > REQUEST_COUNT_MAX;
+            // The memory goes to programs that can run. The custodian will offer this one again.
+            if is_given_up && let Origin::Transfer { token, .. } = wait.arrival.origin {
+                self.inbox.forget(token.id);
+            }
+            !is_given_up
+        });
+    }
+}
+
+impl Wait {
+    fn send_request(&mut self, reply_to: ShardId, context: &mut Context) {
+        let ProgramKey { home, serial, .. } = self.arrival.get_program();
+        context.request_payload(home, PayloadId::InputPart { home, serial, range: self.range }, reply_to);
+        (self.next_request, self.request_count) = (context.now + context.routes.get_timeout(), self.request_count + 1);
+    }
+}

@@ -1,0 +1,34 @@
+# Batching rounds
+
+## Problem
+
+`main` used 22 of 32 vCPUs and was no faster with more threads. A node stepped as soon as one message arrived, so most
+writes to a socket carried one or two messages. With inputs [left at the home](remote-input.md), messages are small, and
+their system calls and wake-ups took 21 of the I/O threads' 39 µs per stop.
+
+## Design
+
+A node works in rounds. It steps until its round ends, sends one write per peer and lane, and sleeps through the rest of
+the round without polling its sockets. A round lasts 5 µs per transfer that the node has in flight, and at most 4 ms. A
+stop costs about 50 µs, so the round is a tenth of the time that those transfers need anyway, and a lone program waits
+for nothing.
+
+## Measurements
+
+`bench main`, single runs on an idle 32-vCPU VM, seconds and µs of CPU per stop.
+
+| Inputs | Nodes | No rounds | 2 ms | 4 ms | 8 ms |
+|---|---|---|---|---|---|
+| Carried | 16 | 7.96, 156; 7.02, 134 | | 7.53, 126 | |
+| At the home | 16 | 5.42, 111 | | 5.37, 91 | |
+| At the home | 30, no I/O threads | | 4.84, 96 | 4.28, 85 | 4.69, 81 |
+
+Rounds save CPU, not time, until there are enough nodes to use the cores that they free. Longer rounds lengthen the tail
+of the last programs.
+
+## A wrong guess
+
+The job was thought to be bound by memory bandwidth. It was also bound by latency: 21 MiB of states in motion per node are
+about 4,500 programs in all, each of which waits for a commit. Raising that limit to 51 MiB took `main` with carried inputs
+from 7.53 to 6.18 s, and halved the entries and syncs, for 90 MiB more per node. Leaving the inputs at the home puts ten
+times as many programs in motion within the old limit, so it stayed.
