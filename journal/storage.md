@@ -85,7 +85,8 @@ The chain cannot tell an earlier version of a leaf with the same first and last 
 versions in the free pages, case 1,499 of the same test copied one over its successor and gave a wrong answer. So each commit
 also stores the sum of all checksums, which the start of a store up to 256 MiB verifies. A larger store is exposed to a disk
 that loses a synced write of a page whose previous content was that same leaf. Damage to the newest meta page can make
-the store an older checkpoint, which is safe, like any old disk.
+the store an older checkpoint, which is safe, like any old disk. Of all 2,432 bit flips in the two meta pages, 4 in the tree depth overwrote the stack, so the depth
+is now checked, and 23 in the page size or page count make the node exit with an I/O error at every start or checkpoint.
 
 The cost, in µs per operation, with 2 million values of 200 bytes in tmpfs, on a busy 32-core VM, alternating runs:
 

@@ -19,6 +19,8 @@ const CASE_COUNT_VARIABLE: &str = "MESHVM_DAMAGE_CASE_COUNT";
 const KEY_COUNT: u32 = 2000;
 const PAGE_BYTES: usize = 4096;
 const PAGE_HEADER_BYTES: usize = 16;
+/// In each of the first two pages.
+const TREE_DEPTH_FIELD: Range<usize> = 94..96;
 
 /// Long keys give the tree three levels.
 fn build_key(index: u32) -> Vec<u8> {
@@ -149,8 +151,11 @@ fn an_outdated_entry_with_a_valid_checksum_is_found_at_the_start() {
 #[test]
 fn a_damaged_header_is_found_at_the_start() {
     let directory = TempDir::new().unwrap();
-    let mut content = create_store(directory.path());
-    content[..2 * PAGE_BYTES].fill(0x55);
-    fs::write(directory.path().join("data.mdb"), content).unwrap();
-    assert!(is_corruption(&Store::open(directory.path()).err().unwrap()));
+    let content = create_store(directory.path());
+    for field in [0..PAGE_BYTES, TREE_DEPTH_FIELD] {
+        let mut content = content.clone();
+        content.chunks_mut(PAGE_BYTES).take(2).for_each(|page| page[field.clone()].fill(0x55));
+        fs::write(directory.path().join("data.mdb"), content).unwrap();
+        assert!(is_corruption(&Store::open(directory.path()).err().unwrap()), "{field:?}");
+    }
 }

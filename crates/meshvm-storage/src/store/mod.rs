@@ -33,6 +33,8 @@ const MAP_BYTES: usize = 1 << 42;
 const MAP_BYTES_MIN: usize = 1 << 28;
 /// A store up to this size is read completely when it is opened, so that damage does not wait for its first use.
 const VERIFIED_FILE_BYTES_MAX: u64 = 256 << 20;
+/// The capacity of LMDB's cursors. A deletion trusts a greater depth, and overwrites the thread's stack.
+const TREE_DEPTH_MAX: u32 = 32;
 
 type Database = heed::Database<'static, Bytes, Bytes>;
 
@@ -113,6 +115,12 @@ fn open_database(directory: &Path) -> heed::Result<(Env<WithoutTls>, Database)> 
         opener.open_database::<Bytes, Bytes>(transaction, None).map(CommitOrAbort::<_, ()>::Commit)
     })?;
     let database = opened.unwrap_commit().expect("the unnamed database always exists");
+    let depth = environment.unnamed_database_stat().depth;
+    if depth > TREE_DEPTH_MAX {
+        return Err(
+            report_corruption(format!("the tree has {depth} levels, but at most {TREE_DEPTH_MAX} exist")).into()
+        );
+    }
     Ok((environment, database))
 }
 
