@@ -61,7 +61,7 @@ pub(super) fn patch_before_images(
 }
 
 fn split_key(key: &[u8]) -> Result<RecordCursor> {
-    let names = keys::split_record(key).ok_or_else(|| FatalError::Corrupt(format!("record key {key:?}")))?;
+    let names = keys::split_record(key)?;
     Ok(RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() })
 }
 

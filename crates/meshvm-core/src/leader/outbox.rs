@@ -64,6 +64,12 @@ struct Outbound {
     timed_since: Option<Timestamp>,
 }
 
+impl Outbound {
+    fn without_ghost(transfer: Transfer, probe_factor: u32, now: Timestamp) -> Self {
+        Self { transfer, ghost: None, delay: None, last_offer: now, probe_factor, timed_since: None }
+    }
+}
+
 pub(super) struct Outbox {
     shard: ShardId,
     epoch: Epoch,
@@ -80,14 +86,7 @@ impl Outbox {
         let mut unacknowledged = FxHashMap::default();
         for (&destination, queue) in &shard.ledger.outbox {
             for (&sequence, &transfer) in &queue.unacknowledged {
-                let outbound = Outbound {
-                    transfer,
-                    ghost: None,
-                    delay: None,
-                    last_offer: context.now,
-                    probe_factor: 0,
-                    timed_since: None,
-                };
+                let outbound = Outbound::without_ghost(transfer, 0, context.now);
                 unacknowledged.insert((destination, sequence), outbound);
             }
         }
@@ -152,21 +151,12 @@ impl Outbox {
     /// Hands on a transfer that has no state.
     pub(super) fn offer_token(&mut self, key: OutboxKey, transfer: Transfer, context: &mut Context) {
         context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
-        let (last_offer, probe_factor) = (context.now, FIRST_PROBE_FACTOR);
-        self.unacknowledged
-            .insert(key, Outbound { transfer, ghost: None, delay: None, last_offer, probe_factor, timed_since: None });
+        self.unacknowledged.insert(key, Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now));
     }
 
     /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
     pub(super) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
-        let outbound = Outbound {
-            transfer,
-            ghost: None,
-            delay: None,
-            last_offer: context.now,
-            probe_factor: PROBE_FACTOR_MAX / 2,
-            timed_since: None,
-        };
+        let outbound = Outbound::without_ghost(transfer, PROBE_FACTOR_MAX / 2, context.now);
         self.unacknowledged.insert(key, outbound);
         self.create_token(key.1, transfer)
     }

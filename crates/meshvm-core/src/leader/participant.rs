@@ -215,5 +215,5 @@ impl Leader {
 
 /// Returns the partition, and the key or prefix.
 pub(super) fn describe_access(access: &Access) -> Option<(String, String)> {
-    keys::split_record(access.get_key()).map(|(partition, key)| (partition.to_owned(), key.to_owned()))
+    keys::split_record(access.get_key()).ok().map(|(partition, key)| (partition.to_owned(), key.to_owned()))
 }

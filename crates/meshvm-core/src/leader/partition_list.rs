@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use meshvm_protocol::{PARTITION_BYTES_MAX, Record};
 
-use crate::error::{FatalError, Result};
+use crate::error::Result;
 use crate::store::{TableReader, keys};
 
 const PAGE_LENGTH_MAX: usize = 1000;
@@ -23,7 +23,7 @@ pub(super) fn list_partitions(
     while records.len() < PAGE_LENGTH_MAX && prefix.len() <= PARTITION_BYTES_MAX {
         let mut next_partition = None;
         reader.scan(&keys::all_records(), &first_key, |key, _| {
-            let names = keys::split_record(key).ok_or_else(|| FatalError::Corrupt(format!("record key {key:?}")))?;
+            let names = keys::split_record(key)?;
             next_partition = Some(names.0.to_owned());
             Ok(ControlFlow::Break(()))
         })?;

@@ -320,8 +320,7 @@ impl Leader {
                 first_key = keys::get_successor(&keys::record(&cursor.partition, &cursor.key));
             }
             reader.scan(&keys::all_records(), &first_key, |key, value| {
-                let names =
-                    keys::split_record(key).ok_or_else(|| FatalError::Corrupt(format!("record key {key:?}")))?;
+                let names = keys::split_record(key)?;
                 Ok(add_record(names.0, names.1, value.expect_inline()))
             })?;
         }

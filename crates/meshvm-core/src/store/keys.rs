@@ -6,6 +6,7 @@ use meshvm_protocol::{JobNumber, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::error::{FatalError, Result};
 use crate::token::AttemptId;
 
 pub(crate) type Key = SmallVec<[u8; 32]>;
@@ -93,10 +94,13 @@ pub(crate) fn partitions_with_prefix(length: usize, prefix: &str) -> Key {
 }
 
 /// Inverts [`record`].
-pub(crate) fn split_record(key: &[u8]) -> Option<(&str, &str)> {
-    let (length, rest) = key.get(1..)?.split_first_chunk()?;
-    let (partition, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
-    Some((str::from_utf8(partition).ok()?, str::from_utf8(key).ok()?))
+pub(crate) fn split_record(key: &[u8]) -> Result<(&str, &str)> {
+    let split_names = || {
+        let (length, rest) = key.get(1..)?.split_first_chunk()?;
+        let (partition, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
+        Some((str::from_utf8(partition).ok()?, str::from_utf8(key).ok()?))
+    };
+    split_names().ok_or_else(|| FatalError::Corrupt(format!("{key:?} is not the key of a record")))
 }
 
 /// Names a link within its shard. New links have the highest keys, so adding one touches little memory.
