@@ -82,8 +82,10 @@ BUGS = {
     "voting-before-catching-up": plant(
         "replication/election.rs", "self.floor.is_none_or(|floor| request.position >= floor)", "true"
     ),
-    "import-applied-again": plant("leader/requests.rs", "if batch_index < next_index {", "if false {"),
-    "import-within-a-stop": plant("leader/requests.rs", "self.interrupt_partition(&record.partition)", "drop(record)"),
+    "import-applied-again": plant(
+        "leader/imports.rs", "batch.batch_index == self.read_next_batch_index(batch.import_id, shard)?", "true"
+    ),
+    "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
     "read-without-quorum": plant(
         "leader/requests.rs",
         "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
@@ -135,16 +137,15 @@ BUGS = {
         "leader/executor.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
     ),
     "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
-    "atomic-import-ignores-locks": plant("leader/requests.rs", "self.is_locked(partition, &table_key)", "false"),
+    "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| batch.batch_index == next_index", "|_| false"),
     "atomic-scan-command-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
-    "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner);", ""),
+    "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner);", "true;"),
     "cut-no-before-images": plant("leader/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"),
     "cut-transfers-carry-no-clock": plant("leader/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
     "cut-omits-late-decisions": plant("leader/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
     "cut-omits-late-adds": plant("leader/cuts.rs", "writes.absorb(patches);", ""),
     "cut-read-before-decisions-arrive": plant("leader/cuts.rs", "transfer.clock < clock", "false"),
     "cut-ignores-fetched-stops": plant("leader/fetch.rs", "self.preserve_records(&writes, shard, context)?;", ""),
-    "cut-ignores-real-time": plant("leader/requests.rs", "is_access && self.cuts.is_starting()", "false"),
     "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
     "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
 }

@@ -18,6 +18,7 @@ use crate::delegate::FetchPlan;
 use crate::finished_programs::FinishedPrograms;
 use crate::io::{Effects, Log, LogPosition, LogReader, RequestId, StoreView, Timestamp};
 use crate::liveness::Liveness;
+use crate::locks::draw_next_priority;
 use crate::memory::Memory;
 use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, PayloadId, PeerMessage};
 use crate::metrics::Counters;
@@ -174,7 +175,7 @@ impl Context {
 
     /// Returns a priority that is younger than all that this node has seen.
     pub(crate) fn draw_priority(&mut self) -> u64 {
-        self.last_priority += 1;
+        self.last_priority = draw_next_priority(self.last_priority, self.node);
         self.last_priority
     }
 
@@ -197,7 +198,9 @@ impl Context {
 
     /// Offers a transfer, and returns `false` if its queue is congested and only the token was sent.
     pub(crate) fn offer(&mut self, destination: ShardId, token: FencingToken, state: &State) -> bool {
-        let has_room = !self.congested_queues.contains_key(&token.transfer.queue);
+        // An atomic program holds locks, so it does not spend a round trip to ask for room.
+        let has_room =
+            token.transfer.get_attempt_id().is_atomic() || !self.congested_queues.contains_key(&token.transfer.queue);
         if has_room {
             self.send_state(destination, token, state.clone());
         } else {

@@ -58,6 +58,7 @@ define_counters! {
     fenced_states,
     /// Stops that met a lock, and were discarded to run again later.
     lock_waits,
+    imports_blocked,
     attempts_wounded,
     attempts_repeated,
     cuts_opened,

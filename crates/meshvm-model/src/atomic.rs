@@ -151,11 +151,11 @@ impl AtomicModel {
         let (attempt, is_plain) = ((index, cluster.programs[index].attempt), self.programs[index].len() == 1);
         let locks = cluster.footprints[key].iter().filter(|footprint| footprint.1.conflicts_with(mode));
         let holders: Vec<_> = locks.map(|footprint| footprint.0).filter(|&holder| holder != attempt).collect();
-        // A holder of the key may overtake a claim. Only first attempts do so here, which keeps the search finite.
+        // Plain stops overtake claims. So may a holder of the key; here only in its first attempt, to keep the search finite.
         let may_overtake = attempt.1 == 0 && cluster.footprints[key].iter().any(|footprint| footprint.0 == attempt);
         let is_claimed = (0..index).filter(|&older| cluster.programs[older].phase == Phase::Waiting).any(|older| {
             self.get_next_stop(cluster, older).is_some_and(|claim| claim.0 == key && claim.1.conflicts_with(mode))
-        }) && !may_overtake;
+        }) && !(may_overtake || is_plain);
         let program = &mut cluster.programs[index];
         if (is_claimed || !holders.is_empty()) && !(is_plain && self.has_defect(AtomicDefect::PlainStopsIgnoreLocks)) {
             program.phase = Phase::Waiting;

@@ -20,6 +20,8 @@ pub(crate) struct History {
     pub(crate) reads: Vec<PartitionRead>,
     /// Reads of the transaction workload while programs ran.
     pub(crate) log_reads: Vec<meshvm_serializability::LogRead>,
+    /// The longest time that an import of the transaction workload took while programs ran.
+    pub(crate) import_duration_max: Duration,
     /// Exports from consistent cuts while programs ran.
     pub(crate) exports: Vec<ExportHistory>,
     /// By partition: the records after all jobs were deleted.

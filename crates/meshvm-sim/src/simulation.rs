@@ -57,6 +57,8 @@ pub struct Report {
     pub peer_message_bytes: u64,
     /// By program id: when its result first reached a client.
     pub result_times: BTreeMap<String, Duration>,
+    /// Of the imports into the records of the transaction workload.
+    pub import_duration_max: Duration,
 }
 
 /// Runs `scenario`. With `is_tracing`, prints every fault, message, request and response.
@@ -90,6 +92,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
         virtual_duration: context.get_time(),
         peer_message_bytes: simulation.peer_message_bytes,
         result_times: result_times.collect(),
+        import_duration_max: context.history.borrow().import_duration_max,
     })
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshvm_client::{Client, ClientError, ClientOptions};
 use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
-    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, Record, RequestError, Response, ShardId, ShardRequest,
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, Record, RequestError, Response, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -56,7 +56,10 @@ impl Bank {
     }
 
     fn open_cut(&self, id: u128, timeout: Duration) -> CutId {
-        let mut opener = CutOpener::new(CutId(id << 64), timeout);
+        self.run_rounds(CutOpener::new(CutId(id << 64), timeout))
+    }
+
+    fn run_rounds(&self, mut opener: CutOpener) -> CutId {
         loop {
             let get_status =
                 |shard| match self.send_request(shard, ShardRequest::Cut(opener.id, opener.request.clone())) {
@@ -183,6 +186,25 @@ fn cut_that_times_out_or_would_copy_too_much_is_deleted_and_refuses_reads() {
     let id = bank.open_cut(2, CUT_TIMEOUT_MAX);
     bank.test.run_client(&["run", "large.py", "--input=false"]).assert_success();
     assert_closed(id);
+}
+
+#[test]
+fn write_that_follows_one_after_the_cut_is_not_in_the_cut() {
+    let bank = Bank::start();
+    let locate = |partition: &str| bank.client.map().locate_partition(partition);
+    let other_partition = (0..100).map(|index| format!("p{index}")).find(|name| locate(name) != locate("p")).unwrap();
+    let mut opener = CutOpener::new(CutId(1), CUT_TIMEOUT_MAX);
+    let settings = CutSettings { clock: 1, start_timeout: Duration::from_secs(1), timeout: CUT_TIMEOUT_MAX };
+    for shard in bank.client.map().data_shards() {
+        bank.send_request(shard, ShardRequest::Cut(opener.id, CutRequest::Open(settings))).unwrap();
+    }
+    // Only the first shard passes the cut, and no transfer tells the second.
+    bank.send_request(locate("p"), ShardRequest::Cut(opener.id, CutRequest::Start)).unwrap();
+    for partition in ["p", &other_partition] {
+        bank.import_records([json!({"partition": partition, "key": "k", "value": 0})].into_iter());
+    }
+    opener.request = CutRequest::Start;
+    assert_eq!(bank.read_cut(bank.run_rounds(opener)).unwrap().len(), ACCOUNT_COUNT);
 }
 
 #[test]

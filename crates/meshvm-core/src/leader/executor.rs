@@ -118,7 +118,7 @@ impl Leader {
             };
             match stop {
                 Ok(stop) => {
-                    let tracker = self.create_tracker(&arrival, attempt.as_ref(), context);
+                    let tracker = self.create_tracker(&arrival, attempt.as_ref());
                     let execution = Execution {
                         arrival,
                         stop,
@@ -160,22 +160,13 @@ impl Leader {
         Ok((State { image, input }, Some(attempt)))
     }
 
-    fn create_tracker(
-        &self,
-        arrival: &Arrival,
-        attempt: Option<&Attempt>,
-        context: &mut Context,
-    ) -> Option<AccessTracker> {
+    fn create_tracker(&self, arrival: &Arrival, attempt: Option<&Attempt>) -> Option<AccessTracker> {
         let (id, is_contended) = (arrival.get_attempt_id(), self.locks.is_in_use(arrival.get_queue_key()));
         if matches!(arrival.origin, Origin::Launch(_)) || !(is_contended || id.is_atomic()) {
             return None;
         }
-        let priority =
-            attempt.map(|attempt| attempt.priority).or(self.waiters.get_owner(id).map(|owner| owner.priority));
-        Some(AccessTracker::new(
-            Owner { priority: priority.unwrap_or_else(|| context.draw_priority()), id },
-            is_contended,
-        ))
+        // A plain stop gets its priority when it first waits.
+        Some(AccessTracker::new(Owner { priority: attempt.map_or(0, |attempt| attempt.priority), id }, is_contended))
     }
 
     /// Gives one slice to the long stop whose turn it is, and returns whether there was one.

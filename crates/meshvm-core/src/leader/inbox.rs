@@ -23,6 +23,8 @@ const REQUEST_TIMEOUT_FACTOR: u32 = 4;
 const REQUEST_WINDOW_FACTOR: usize = 3;
 /// The memory of a queued item beyond its state.
 const ITEM_BYTES: usize = 192;
+/// How far into a queue an atomic stop looks for a position ahead of plain stops.
+const OVERTAKING_DEPTH_MAX: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) enum Origin {
@@ -124,6 +126,10 @@ impl WaitingTokens {
         self.len() == 0
     }
 
+    fn has_atomic(&self) -> bool {
+        !self.lists[1].is_empty()
+    }
+
     fn get_list(&mut self, attempt: AttemptId) -> &mut VecDeque<TransferId> {
         &mut self.lists[usize::from(attempt.is_atomic())]
     }
@@ -145,6 +151,16 @@ struct Queue {
     is_active: bool,
 }
 
+impl Queue {
+    /// An atomic program holds its locks while it is queued, so it goes between the first two adjacent plain stops.
+    fn find_position(&self, arrival: &Arrival) -> usize {
+        let is_plain = |arrival: &Arrival| !arrival.get_attempt_id().is_atomic();
+        let depth = if is_plain(arrival) { 0 } else { self.ready.len().min(OVERTAKING_DEPTH_MAX) };
+        let position = (1..depth).find(|&index| is_plain(&self.ready[index - 1]) && is_plain(&self.ready[index]));
+        position.unwrap_or(self.ready.len())
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Inbox {
     admissions: FxHashMap<TransferId, Admission>,
@@ -153,6 +169,9 @@ pub(super) struct Inbox {
     /// The queues whose `waiting` is not empty.
     starved: VecDeque<QueueKey>,
     request_deadlines: VecDeque<(Timestamp, TransferId)>,
+    /// By queue, the states of the plain stops that have recently met a lock. They count against the share of the
+    /// queue, because further plain states would only meet that lock too, and be dropped.
+    pub blocked_bytes: FxHashMap<QueueKey, usize>,
 }
 
 impl Inbox {
@@ -162,6 +181,10 @@ impl Inbox {
 
     pub(super) fn count_runnable(&self) -> usize {
         self.runnable.len()
+    }
+
+    fn get_blocked_bytes(&self, key: QueueKey) -> usize {
+        self.blocked_bytes.get(&key).copied().unwrap_or(0)
     }
 
     pub(super) fn count_waiting_tokens(&self) -> usize {
@@ -189,7 +212,9 @@ impl Inbox {
         let (key, state_bytes) = (token.transfer.queue, token.transfer.state_bytes as usize);
         let attempt = token.transfer.get_attempt_id();
         let ready_bytes = self.queues.get(&key).map_or(0, |queue| queue.ready_bytes);
-        let mut has_room = context.memory.inbox.has_room() && ready_bytes < context.memory.partition_limit;
+        // Atomic programs have a share of their own, because they hold locks while they wait.
+        let used_bytes = if attempt.is_atomic() { ready_bytes / 2 } else { ready_bytes + self.get_blocked_bytes(key) };
+        let mut has_room = context.memory.inbox.has_room() && used_bytes < context.memory.partition_limit;
         let mut is_known = false;
         if let Some(admission) = self.admissions.get_mut(&token.id) {
             // A custodian's probe does not displace its delegate, which has the state.
@@ -286,7 +311,7 @@ impl Inbox {
         let key = arrival.get_queue_key();
         let queue = self.queues.entry(key).or_default();
         queue.ready_bytes += measure_state(&arrival.state);
-        queue.ready.push_back(arrival);
+        queue.ready.insert(queue.find_position(&arrival), arrival);
         if !queue.is_active {
             queue.is_active = true;
             self.runnable.push_back(key);
@@ -353,8 +378,12 @@ impl Inbox {
             && context.memory.can_request_state()
             && let Some(key) = self.starved.pop_front()
         {
+            let blocked_bytes = self.get_blocked_bytes(key);
             let queue = self.queues.get_mut(&key).expect("starved queues exist");
-            if queue.ready_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR >= context.memory.partition_limit {
+            let blocked_bytes = if queue.waiting.has_atomic() { 0 } else { blocked_bytes };
+            if queue.ready_bytes + blocked_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR
+                >= context.memory.partition_limit
+            {
                 full_queue_count += 1;
             } else if let Some(id) = queue.waiting.take_next() {
                 full_queue_count = 0;

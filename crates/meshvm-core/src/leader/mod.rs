@@ -14,6 +14,7 @@ mod coordinator;
 mod cuts;
 mod executor;
 mod fetch;
+mod imports;
 mod inbox;
 mod launcher;
 mod outbox;
@@ -41,6 +42,7 @@ use self::cuts::Cuts;
 use self::executor::Executor;
 use self::fetch::Fetches;
 pub(crate) use self::fetch::{CopyVersion, FetchedStop};
+use self::imports::Imports;
 use self::inbox::Inbox;
 use self::launcher::Launcher;
 use self::outbox::Outbox;
@@ -82,6 +84,7 @@ pub(crate) struct Leader {
     participant: Participant,
     coordinator: Coordinator,
     cuts: Cuts,
+    imports: Imports,
     /// Includes the uncommitted tail.
     job_flags: JobFlags,
     purges: Purges,
@@ -112,6 +115,7 @@ impl Leader {
             waiters: Waiters::default(),
             participant: Participant::default(),
             coordinator: Coordinator::default(),
+            imports: Imports::default(),
             cuts: Cuts::load(shard, context.now)?,
             job_flags: shard.ledger.job_flags.clone(),
             purges: Purges::default(),
@@ -126,6 +130,7 @@ impl Leader {
         tracing::info!(shard = %self.shard, epoch = %self.epoch, "no longer leading");
         let mut requests: Vec<_> =
             self.result_readers.into_requests().chain(self.participant.into_requests()).collect();
+        requests.extend(self.imports.into_requests());
         for completion in self.proposals.into_completions() {
             match completion {
                 Completion::Respond(request, _)
@@ -178,6 +183,7 @@ impl Leader {
             || self.rebuilder.needs_tick()
             || self.remote_inputs.needs_tick()
             || self.participant.needs_tick()
+            || self.imports.needs_tick()
             || self.waiters.needs_tick()
             || self.launcher.queued_count() > 0
             || !self.result_readers.is_empty()

@@ -17,7 +17,7 @@ use crate::locks::{Access, Footprint, FootprintRecord, Holder, LockTable, Owner}
 use crate::memory::Reservation;
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
-use crate::store::{Key, Memtable, UnpackedCommands, encode_writes, keys};
+use crate::store::{Memtable, UnpackedCommands, encode_writes, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// The limit on the footprints of one attempt. It bounds the leaders' memory and the log entry that commits them.
@@ -135,13 +135,14 @@ impl Leader {
         Some(encoded)
     }
 
-    /// Carries out the decisions that have arrived, and answers the reads that waited for them.
+    /// Carries out the decisions that have arrived, and answers the imports and reads that waited for them.
     pub(super) fn release_locks(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
         while context.memory.can_run_stop()
             && let Some(release) = self.participant.releases.pop_front()
         {
             self.propose_release(release, shard, context)?;
         }
+        self.resume_imports(shard, context)?;
         let is_unblocked = |read: &mut BlockedRead| {
             while read.attempts.pop_if(|id| self.locks.get_holder(*id).is_none()).is_some() {}
             read.attempts.is_empty()
@@ -205,11 +206,6 @@ impl Leader {
             _reservation: reservation,
         });
         None
-    }
-
-    pub(super) fn is_locked(&self, partition: &str, key: &Key) -> bool {
-        self.locks.is_in_use(QueueKey::hash(partition.as_bytes()))
-            && self.locks.iter_conflicting_holders(&Access::Write(key.clone())).next().is_some()
     }
 }
 

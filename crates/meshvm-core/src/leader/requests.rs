@@ -9,22 +9,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{
     BATCH_BYTES, CutRequest, INPUT_BYTES_MAX, JobDefinition, JobNumber, KEY_BYTES_MAX, Launch, NAME_BYTES_MAX,
-    PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RecordCursor, RecordQuery, RequestError, Response, ShardId,
-    ShardRequest,
+    PARTITION_BYTES_MAX, Record, RecordCursor, RecordQuery, RequestError, Response, ShardId, ShardRequest,
 };
 
+use super::imports::ImportBatch;
 use super::partition_list::list_partitions;
 use super::proposals::Completion;
 use super::{Leader, catalog};
 use crate::context::Context;
-use crate::error::{FatalError, decode, encode};
+use crate::error::{FatalError, encode};
 use crate::io::RequestId;
 use crate::state::{Command, LaunchRecord, Shard};
 use crate::stop::scan_partition;
 use crate::store::{Memtable, encode_writes, keys};
 
 /// Keeps every log entry well below the size limit of a message.
-const REQUEST_BYTES_MAX: usize = 24 << 20;
+pub(super) const REQUEST_BYTES_MAX: usize = 24 << 20;
 /// What a launch adds to its log entry besides its id and its input.
 const LAUNCH_OVERHEAD_BYTES: usize = 48;
 /// The memory that a pending request takes beyond its data.
@@ -61,7 +61,7 @@ pub(super) fn check_length(name: &str, length: usize, length_max: usize) -> Resu
     Ok(())
 }
 
-fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Result<(), Failure> {
+pub(super) fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Result<(), Failure> {
     if expected != actual {
         return Err(create_invalid_failure(format!("{name:?} belongs to shard {expected}, not to shard {actual}")));
     }
@@ -143,9 +143,7 @@ impl Leader {
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
             ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard, context)?,
             ShardRequest::Import { import_id, batch_index, records } => {
-                let writes = self.decide_import(import_id, batch_index, records, shard, context)?;
-                self.preserve_records(&writes, shard, context)?;
-                self.respond_after(writes, id, Response::Done, 0, context);
+                self.handle_import(ImportBatch { request: id, import_id, batch_index, records }, shard, context)?
             }
             ShardRequest::ReadRecords(query) => {
                 check_query(&query)?;
@@ -240,48 +238,6 @@ impl Leader {
         self.job_flags.cancel(job, closes);
         self.proposals.open_batch().add(&Command::CancelJob { job, closes }, Completion::RespondWithProgress(id, job));
         Ok(())
-    }
-
-    /// Returns no writes for a batch that was applied before, so a delayed copy cannot undo a later correction.
-    fn decide_import(
-        &mut self,
-        import_id: u128,
-        batch_index: u64,
-        records: Vec<Record>,
-        shard: &Shard,
-        context: &Context,
-    ) -> Result<Memtable, Failure> {
-        let counter_key = keys::import(import_id);
-        let next_index: u64 = self.proposals.read(shard).get_inline(&counter_key)?.map_or(Ok(0), decode)?;
-        let mut writes = Memtable::default();
-        if batch_index < next_index {
-            return Ok(writes);
-        }
-        if batch_index > next_index {
-            let reason = format!("import batch {batch_index} arrived before batch {next_index}");
-            return Err(Failure::Immediate(create_busy_error(reason)));
-        }
-        check_length("the import batch", records.iter().map(measure_record).sum(), REQUEST_BYTES_MAX)?;
-        for Record { partition, key, value } in &records {
-            check_length("a partition name", partition.len(), PARTITION_BYTES_MAX)?;
-            check_length("a record key", key.len(), KEY_BYTES_MAX)?;
-            check_length("a record value", value.len(), RECORD_BYTES_MAX)?;
-            check_shard(partition, context.map.locate_partition(partition), shard.id)?;
-            meshvm_document::validate(value).map_err(|error| {
-                create_invalid_failure(format!(
-                    "the value of key {key:?} of partition {partition:?} is malformed: {error}"
-                ))
-            })?;
-            let table_key = keys::record(partition, key);
-            if self.is_locked(partition, &table_key) {
-                let reason = format!("an atomic program has locked key {key:?} of partition {partition:?}");
-                return Err(Failure::Immediate(create_busy_error(reason)));
-            }
-            writes.put(table_key, value[..].into());
-        }
-        records.iter().for_each(|record| self.interrupt_partition(&record.partition));
-        writes.put(counter_key, encode(&(next_index + 1))[..].into());
-        Ok(writes)
     }
 
     /// Answers with a page of records.

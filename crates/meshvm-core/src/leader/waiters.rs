@@ -2,7 +2,8 @@
 //!
 //! A waiter depends on one blocker at a time: the nearest older waiter, or else a holder. So a release examines only
 //! the stops that it can unblock. A waiter waits for older owners only, and wounds younger holders, so there is no
-//! deadlock. It keeps its claims until it has run to an end, so younger stops cannot starve it.
+//! deadlock. It keeps its claims until it has run to an end, so younger stops cannot starve it. A plain stop
+//! waits only for holders, as the next in age, so plain stops and atomic programs take turns at a contended lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -89,7 +90,7 @@ impl Leader {
     pub(super) fn block_stop(
         &mut self,
         arrival: Arrival,
-        owner: Owner,
+        mut owner: Owner,
         has_locks: bool,
         conflicts: BTreeSet<Access>,
         context: &mut Context,
@@ -100,6 +101,11 @@ impl Leader {
         if !owner.id.is_atomic() && !memory.locks.has_room() && self.waiters.get_owner(owner.id).is_none() {
             // The custodian's next probe brings it back. Atomic programs are limited when they start.
             return self.inbox.forget(token.id);
+        }
+        if !owner.id.is_atomic() {
+            let holder = conflicts.iter().filter_map(|access| self.locks.find_youngest_holder(access)).max();
+            let new_owner = Owner::follow(holder.expect("only holders block a plain stop"), owner.id);
+            owner = self.waiters.get_owner(owner.id).unwrap_or(new_owner);
         }
         let waiter = self.waiters.waiters.entry(owner.id).or_insert_with(|| Waiter {
             owner,
@@ -116,7 +122,14 @@ impl Leader {
                 waiter.claims.push(access);
             }
         }
-        let reservation = memory.blocked_states.try_reserve(measure_state(&arrival.state));
+        let state_bytes = measure_state(&arrival.state);
+        if !owner.id.is_atomic() {
+            *self.inbox.blocked_bytes.entry(token.transfer.queue).or_default() += state_bytes;
+        }
+        let reservation = memory
+            .blocked_states
+            .try_reserve(state_bytes)
+            .or_else(|| (memory.inbox.used() < memory.inbox.limit / 2).then(|| memory.inbox.reserve(state_bytes)));
         let arrival = reservation.map(|reservation| Box::new((arrival.origin, arrival.state, reservation)));
         waiter.phase = Phase::Blocked { blocker: None, arrival };
         self.examine_waiter(owner.id, context);
@@ -149,6 +162,9 @@ impl Leader {
             match arrival.take().map(|arrival| *arrival) {
                 Some((origin, state, _)) => self.inbox.enqueue(Arrival::new(origin, state, context)),
                 None => self.inbox.request_again(waiter.token.id, context),
+            }
+            if !id.is_atomic() {
+                self.inbox.blocked_bytes.remove(&waiter.token.transfer.queue);
             }
             waiter.phase = Phase::Woken;
             return;
@@ -205,6 +221,7 @@ impl Leader {
         if context.now >= self.waiters.next_queries {
             self.waiters.next_queries = context.now + QUERY_INTERVAL;
             self.waiters.recent_queries.clear();
+            self.inbox.blocked_bytes.clear();
             let ids: Vec<_> = self.waiters.waiters.keys().copied().collect();
             ids.into_iter().for_each(|id| self.examine_waiter(id, context));
         }

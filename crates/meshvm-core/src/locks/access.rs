@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use meshvm_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -15,6 +16,20 @@ pub(crate) struct Owner {
     /// The logical time at which the program first started.
     pub priority: u64,
     pub id: AttemptId,
+}
+
+impl Owner {
+    /// Returns the owner as which the plain stop or import `id` waits for `holder`: the next in age. So it wounds no
+    /// current holder, and it runs before the next younger atomic program gets the lock.
+    pub(crate) fn follow(holder: Self, id: AttemptId) -> Self {
+        Self { priority: holder.priority + 1, id }
+    }
+}
+
+/// Returns an even priority above `priority`. Its low bits come from `node`, so ties between programs are rare.
+pub(crate) fn draw_next_priority(priority: u64, node: NodeId) -> u64 {
+    const NODE_MASK: u64 = (1 << 10) - 1;
+    (priority | NODE_MASK) + 1 + ((u64::from(node.0) << 1) & NODE_MASK)
 }
 
 /// The table keys that start with `prefix`, from `first` up to and including `last`.
@@ -75,9 +90,10 @@ impl AccessIndex {
         entry.or_default().insert(owner)
     }
 
-    pub(crate) fn remove(&mut self, access: Access, owner: Owner) {
-        let Entry::Occupied(mut entry) = self.owners.entry(access) else { return };
-        entry.get_mut().remove(&owner);
+    /// Returns whether the pair was present.
+    pub(crate) fn remove(&mut self, access: Access, owner: Owner) -> bool {
+        let Entry::Occupied(mut entry) = self.owners.entry(access) else { return false };
+        let was_present = entry.get_mut().remove(&owner);
         if entry.get().is_empty()
             && let (Access::Scan(range), _) = entry.remove_entry()
             && let Entry::Occupied(mut count) = self.scan_counts.entry(range.prefix.len())
@@ -87,6 +103,7 @@ impl AccessIndex {
                 count.remove();
             }
         }
+        was_present
     }
 
     /// Returns the owners of each access that conflicts with `access`.

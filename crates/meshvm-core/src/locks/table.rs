@@ -31,7 +31,7 @@ pub(crate) struct LockTable {
     held: AccessIndex,
     /// What waiting stops of atomic programs need. A younger stop does not overtake a claim, so no stop starves.
     atomic_claims: AccessIndex,
-    /// The same for plain stops. They take no locks, so they may overtake each other, and a release wakes them all.
+    /// The same for plain stops and imports. They take no locks, so they overtake any claim, and a release wakes them all.
     plain_claims: AccessIndex,
     /// By partition, the number of footprints and waiting stops.
     use_counts: FxHashMap<QueueKey, u64>,
@@ -75,6 +75,10 @@ impl LockTable {
         self.held.find_conflicts(access).into_iter().flat_map(|owners| owners.iter().rev().copied())
     }
 
+    pub(crate) fn find_youngest_holder(&self, access: &Access) -> Option<Owner> {
+        self.held.find_conflicts(access).into_iter().filter_map(|owners| owners.last().copied()).max()
+    }
+
     /// Iterates over the conflicting holders that are younger than `owner`.
     pub(crate) fn iter_younger_holders(&self, access: &Access, owner: Owner) -> impl Iterator<Item = Owner> {
         let sets = self.held.find_conflicts(access).into_iter();
@@ -87,10 +91,11 @@ impl LockTable {
 
     /// Returns the youngest of the older waiting stops that `owner` must not overtake with `access`.
     pub(crate) fn find_older_claimant(&self, access: &Access, owner: Owner) -> Option<Owner> {
-        let mut claims = self.atomic_claims.find_conflicts(access);
-        if owner.id.is_atomic() {
-            claims.extend(self.plain_claims.find_conflicts(access));
+        if !owner.id.is_atomic() {
+            return None;
         }
+        let mut claims = self.atomic_claims.find_conflicts(access);
+        claims.extend(self.plain_claims.find_conflicts(access));
         let claimant = claims.iter().filter_map(|owners| owners.range(..owner).next_back().copied()).max();
         // A holder that queued behind a stop that waits for it would only delay that stop.
         claimant.filter(|_| !self.held.has_overlap(access, owner))
@@ -126,7 +131,9 @@ impl LockTable {
 
     pub(crate) fn release(&mut self, id: AttemptId) -> Option<Holder> {
         let mut holder = self.holders.remove(&id)?;
-        holder.accesses.drain(..).for_each(|access| self.held.remove(access, holder.owner));
+        for access in holder.accesses.drain(..) {
+            self.held.remove(access, holder.owner);
+        }
         holder.stops.iter().for_each(|&(_, partition)| decrease(&mut self.use_counts, partition, 1));
         for (key, adds) in &holder.footprint.adds {
             decrease(&mut self.added_magnitudes, key.clone(), adds.magnitude);
@@ -142,7 +149,7 @@ impl LockTable {
     }
 
     pub(crate) fn remove_claim(&mut self, access: Access, owner: Owner, partition: QueueKey) {
-        self.get_claims(owner).remove(access, owner);
-        decrease(&mut self.use_counts, partition, 1);
+        let was_present = self.get_claims(owner).remove(access, owner);
+        decrease(&mut self.use_counts, partition, was_present.into());
     }
 }

@@ -43,7 +43,10 @@ impl Context {
             for batch_index in (0..).take_while(|_| self.get_time() < scenario.heal_time) {
                 let (partition, value) = (workload.format_partition(0), encode_document(&batch_index));
                 let record = Record { partition, key: IMPORTED_KEY.into(), value };
+                let sent_time = self.get_time();
                 self.import_batch(import_id, batch_index, vec![record]).await?;
+                let duration_max = self.history.borrow().import_duration_max.max(self.get_time() - sent_time);
+                self.history.borrow_mut().import_duration_max = duration_max;
                 self.sleep_randomly(REQUEST_INTERVAL_MAX).await;
             }
             Ok(())

@@ -2,6 +2,7 @@
 //! add that the run reached the situation in question.
 
 mod balancing;
+mod contention;
 mod placement;
 
 use std::collections::BTreeMap;

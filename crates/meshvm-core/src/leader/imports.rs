@@ -1,0 +1,165 @@
+//! Import batches. A batch that meets a lock waits with a claim on all its keys, like a plain stop, so a succession of
+//! atomic programs cannot starve it.
+
+use std::time::Duration;
+
+use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, Response, ShardId};
+
+use super::Leader;
+use super::requests::{
+    Failure, REQUEST_BYTES_MAX, check_length, check_shard, create_busy_error, create_invalid_failure, measure_record,
+};
+use crate::context::Context;
+use crate::error::{Result, decode, encode};
+use crate::io::{RequestId, Timestamp};
+use crate::locks::{Access, Owner};
+use crate::memory::Reservation;
+use crate::state::Shard;
+use crate::store::{Memtable, keys};
+use crate::token::{AttemptId, QueueKey};
+
+/// After this, a blocked batch drops its claims and is refused with the reason, and its client tries again.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(super) struct ImportBatch {
+    pub request: RequestId,
+    pub import_id: u128,
+    pub batch_index: u64,
+    pub records: Vec<Record>,
+}
+
+struct BlockedImport {
+    batch: ImportBatch,
+    owner: Owner,
+    /// A holder of a conflicting lock, and the index of the record.
+    blocker: (AttemptId, usize),
+    deadline: Timestamp,
+    _reservation: Reservation,
+}
+
+#[derive(Default)]
+pub(super) struct Imports {
+    blocked: Vec<BlockedImport>,
+    last_serial: u64,
+}
+
+impl Imports {
+    pub(super) fn needs_tick(&self) -> bool {
+        !self.blocked.is_empty()
+    }
+
+    pub(super) fn into_requests(self) -> impl Iterator<Item = RequestId> {
+        self.blocked.into_iter().map(|import| import.batch.request)
+    }
+}
+
+fn get_access(record: &Record) -> Access {
+    Access::Write(keys::record(&record.partition, &record.key))
+}
+
+fn get_queue_key(record: &Record) -> QueueKey {
+    QueueKey::hash(record.partition.as_bytes())
+}
+
+fn check_records(records: &[Record], shard: ShardId, context: &Context) -> Result<(), Failure> {
+    check_length("the import batch", records.iter().map(measure_record).sum(), REQUEST_BYTES_MAX)?;
+    for Record { partition, key, value } in records {
+        check_length("a partition name", partition.len(), PARTITION_BYTES_MAX)?;
+        check_length("a record key", key.len(), KEY_BYTES_MAX)?;
+        check_length("a record value", value.len(), RECORD_BYTES_MAX)?;
+        check_shard(partition, context.map.locate_partition(partition), shard)?;
+        meshvm_document::validate(value).map_err(|error| {
+            create_invalid_failure(format!("the value of key {key:?} of partition {partition:?} is malformed: {error}"))
+        })?;
+    }
+    Ok(())
+}
+
+impl Leader {
+    pub(super) fn handle_import(
+        &mut self,
+        batch: ImportBatch,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let next_index = self.read_next_batch_index(batch.import_id, shard)?;
+        if batch.batch_index > next_index {
+            let reason = format!("import batch {} arrived before batch {next_index}", batch.batch_index);
+            return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        check_records(&batch.records, shard.id, context)?;
+        let conflict = self.find_youngest_holder(&batch.records).filter(|_| batch.batch_index == next_index);
+        let Some((holder, record_index)) = conflict else { return Ok(self.propose_import(batch, shard, context)?) };
+
+        context.counters.imports_blocked += 1;
+        self.imports.last_serial += 1;
+        // No program has the metadata shard as its home.
+        let id = AttemptId { home: ShardId::METADATA, serial: self.imports.last_serial, number: 0 };
+        let (owner, mut bytes) = (Owner::follow(holder, id), 0);
+        for record in &batch.records {
+            let access = get_access(record);
+            bytes += measure_record(record) + access.memory_bytes();
+            self.locks.add_claim(access, owner, get_queue_key(record));
+        }
+        self.imports.blocked.push(BlockedImport {
+            batch,
+            owner,
+            blocker: (holder.id, record_index),
+            deadline: context.now + LOCK_TIMEOUT,
+            _reservation: context.memory.uncommitted_requests.reserve(bytes),
+        });
+        Ok(())
+    }
+
+    fn read_next_batch_index(&self, import_id: u128, shard: &Shard) -> Result<u64> {
+        self.proposals.read(shard).get_inline(&keys::import(import_id))?.map_or(Ok(0), decode)
+    }
+
+    /// Returns the youngest holder of a lock on any of `records`, and the index of that record.
+    fn find_youngest_holder(&self, records: &[Record]) -> Option<(Owner, usize)> {
+        let records = records.iter().enumerate().filter(|(_, record)| self.locks.is_in_use(get_queue_key(record)));
+        records.filter_map(|(index, record)| Some((self.locks.find_youngest_holder(&get_access(record))?, index))).max()
+    }
+
+    /// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
+    fn propose_import(&mut self, batch: ImportBatch, shard: &Shard, context: &mut Context) -> Result<()> {
+        let mut writes = Memtable::default();
+        if batch.batch_index == self.read_next_batch_index(batch.import_id, shard)? {
+            for Record { partition, key, value } in &batch.records {
+                self.interrupt_partition(partition);
+                writes.put(keys::record(partition, key), value[..].into());
+            }
+            self.preserve_records(&writes, shard, context)?;
+            writes.put(keys::import(batch.import_id), encode(&(batch.batch_index + 1))[..].into());
+        }
+        self.respond_after(writes, batch.request, Response::Done, 0, context);
+        Ok(())
+    }
+
+    /// Applies the batches whose keys are no longer locked, and refuses those that have timed out.
+    pub(super) fn resume_imports(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        for mut import in std::mem::take(&mut self.imports.blocked) {
+            let mut blocker = Some(import.blocker);
+            if self.locks.get_holder(import.blocker.0).is_none() {
+                blocker = self.find_youngest_holder(&import.batch.records).map(|(holder, index)| (holder.id, index));
+            }
+            if let Some(blocker) = blocker.filter(|_| context.now < import.deadline) {
+                import.blocker = blocker;
+                self.imports.blocked.push(import);
+                continue;
+            }
+            let BlockedImport { batch, owner, .. } = import;
+            for record in &batch.records {
+                self.locks.remove_claim(get_access(record), owner, get_queue_key(record));
+            }
+            if let Some(Record { partition, key, .. }) = blocker.map(|(_, index)| &batch.records[index]) {
+                let reason = format!("an atomic program has locked key {key:?} of partition {partition:?}");
+                context.refuse(batch.request, create_busy_error(reason));
+            } else {
+                self.propose_import(batch, shard, context)?;
+            }
+            self.notify_dependents(owner.id, context);
+        }
+        Ok(())
+    }
+}
