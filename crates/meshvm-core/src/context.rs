@@ -82,6 +82,8 @@ pub(crate) struct Context {
     pub memory: Memory,
     pub counters: Counters,
     pub liveness: Liveness,
+    /// The node skips heartbeats (see `liveness`).
+    pub is_idle: bool,
     pub balancer: Balancer,
     pub pacer: Pacer,
     pub routes: Routes,
@@ -120,6 +122,7 @@ impl Context {
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
             liveness: Liveness::new(identity.node, &config, now),
+            is_idle: false,
             balancer: Balancer::default(),
             pacer: Pacer::default(),
             modules: ModuleCache::default(),
@@ -223,11 +226,15 @@ impl Context {
         if !self.has_shard(shard) {
             return;
         }
-        let leader = self.routes.get(shard, &self.map).leader;
-        if leader != self.node {
+        self.watch_leader(shard);
+        self.send(self.routes.get(shard, &self.map).leader, body);
+    }
+
+    /// Looks for another leader of `shard` if the presumed one stays silent.
+    pub(crate) fn watch_leader(&mut self, shard: ShardId) {
+        if self.routes.get(shard, &self.map).leader != self.node {
             self.routes.watch(shard, self.now);
         }
-        self.send(leader, body);
     }
 
     pub(crate) fn send_to_group(&mut self, node: NodeId, shard: ShardId, message: GroupMessage) {
@@ -243,7 +250,13 @@ impl Context {
 
     fn build_consensus_batch(&self, messages: Vec<(ShardId, GroupMessage)>) -> Body {
         let is_shedding = self.balancer.is_shedding();
-        Body::Consensus { boot_id: self.boot_id, map_version: self.map.version, is_shedding, messages }
+        Body::Consensus {
+            boot_id: self.boot_id,
+            map_version: self.map.version,
+            is_shedding,
+            is_idle: self.is_idle,
+            messages,
+        }
     }
 
     pub(crate) fn send_receipts(&mut self) {

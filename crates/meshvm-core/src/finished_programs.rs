@@ -3,25 +3,24 @@
 //! The node asks the homes of its links in turn. The rate follows the node's own stops, not the number of shards,
 //! so collection costs the same per stop in a cluster of any size.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{NodeId, ShardId};
 use rangemap::RangeSet;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::io::Timestamp;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A poll asks this many homes, plus one per `STOPS_PER_HOME` stops since the last one.
-const HOME_COUNT_MIN: usize = 16;
-const STOPS_PER_HOME: u64 = 128;
+/// A poll asks this many leaders, plus one per `STOPS_PER_LEADER` stops since the last one.
+const LEADER_COUNT_MIN: usize = 3;
+const STOPS_PER_LEADER: u64 = 128;
 
 #[derive(Default)]
 pub(crate) struct FinishedPrograms {
     serials: FxHashMap<ShardId, RangeSet<u64>>,
     next_poll: Timestamp,
-    last_home: ShardId,
+    last_leader: NodeId,
     stop_count: u64,
 }
 
@@ -34,23 +33,31 @@ impl FinishedPrograms {
         self.serials.insert(home, serials);
     }
 
-    /// Returns the next of `homes` to ask, if a poll is due. `stop_count` is the node's total.
+    /// If a poll is due, returns the next of `homes` to ask, in one group per leader. `stop_count` is the node's total.
     pub(crate) fn poll(
         &mut self,
         homes: impl Iterator<Item = ShardId>,
+        get_leader: impl Fn(ShardId) -> NodeId,
         stop_count: u64,
         now: Timestamp,
-    ) -> Vec<ShardId> {
+    ) -> Vec<Vec<ShardId>> {
         if now < self.next_poll {
             return Vec::new();
         }
-        let homes: BTreeSet<_> = homes.collect();
-        self.serials.retain(|home, _| homes.contains(home));
-        let count = HOME_COUNT_MIN + ((stop_count - self.stop_count) / STOPS_PER_HOME) as usize;
-        let (earlier, later): (Vec<_>, Vec<_>) = homes.into_iter().partition(|&home| home <= self.last_home);
-        let chosen: Vec<_> = later.into_iter().chain(earlier).take(count).collect();
-        self.last_home = chosen.last().copied().unwrap_or_default();
+        let mut homes =
+            Vec::from_iter(homes.collect::<FxHashSet<_>>().into_iter().map(|home| (get_leader(home), home)));
+        homes.sort_unstable();
+        self.serials.retain(|&home, _| homes.binary_search(&(get_leader(home), home)).is_ok());
+        let first_index = homes.partition_point(|&(leader, _)| leader <= self.last_leader);
+        homes.rotate_left(first_index);
+        let count = LEADER_COUNT_MIN + ((stop_count - self.stop_count) / STOPS_PER_LEADER) as usize;
         (self.next_poll, self.stop_count) = (now + POLL_INTERVAL, stop_count);
-        chosen
+        let groups = homes.chunk_by(|first, second| first.0 == second.0).take(count);
+        groups
+            .map(|group| {
+                self.last_leader = group[0].0;
+                group.iter().map(|&(_, home)| home).collect()
+            })
+            .collect()
     }
 }

@@ -24,6 +24,7 @@ mod delegate;
 mod elected_leader;
 mod error;
 mod finished_programs;
+mod idle;
 mod io;
 mod leader;
 mod liveness;

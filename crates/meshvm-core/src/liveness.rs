@@ -6,6 +6,7 @@ use meshvm_protocol::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::config::Config;
+use crate::idle::IDLE_HEARTBEAT_PERIOD;
 use crate::io::Timestamp;
 
 /// One observation cannot put the estimate of the scheduling delay above this.
@@ -18,6 +19,7 @@ const TOLERATED_DELAY: Duration = Duration::from_millis(50);
 
 struct Peer {
     boot_id: u64,
+    /// Later than the last message by the heartbeats that the peer will skip.
     last_heard: Timestamp,
     /// The start of the period in which the peer has not been silent for a timeout.
     stable_since: Timestamp,
@@ -78,19 +80,25 @@ impl Liveness {
     }
 
     /// Records a consensus message, and returns whether the peer's previous message had another boot id.
-    pub(crate) fn record_message(&mut self, node: NodeId, boot_id: u64, now: Timestamp) -> bool {
+    pub(crate) fn record_message(&mut self, node: NodeId, boot_id: u64, is_idle: bool, now: Timestamp) -> bool {
         let timeout = self.get_timeout();
+        let skipped_time = if is_idle { self.heartbeat_interval * (IDLE_HEARTBEAT_PERIOD - 1) } else { Duration::ZERO };
         let peer = self.peers.entry(node).or_insert(Peer { boot_id, last_heard: now, stable_since: now });
         let has_restarted = peer.boot_id != boot_id;
         if has_restarted || now - peer.last_heard > timeout {
             peer.stable_since = now;
         }
         let lateness = (now - peer.last_heard).saturating_sub(self.heartbeat_interval);
-        (peer.boot_id, peer.last_heard) = (boot_id, now);
+        (peer.boot_id, peer.last_heard) = (boot_id, peer.last_heard.max(now + skipped_time));
         if !has_restarted {
             self.record_lateness(node, lateness, now);
         }
         has_restarted
+    }
+
+    /// The time from which the silence of `node` counts, if it has just sent a message.
+    pub(crate) fn get_contact_time(&self, node: NodeId, now: Timestamp) -> Timestamp {
+        self.peers.get(&node).map_or(now, |peer| peer.last_heard.max(now))
     }
 
     pub(crate) fn get_silence(&self, node: NodeId, now: Timestamp) -> Duration {

@@ -34,6 +34,8 @@ pub(crate) enum Body {
         map_version: u64,
         /// The sender leads a very hot shard, and takes no other leadership back.
         is_shedding: bool,
+        /// The sender may skip its next heartbeats.
+        is_idle: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
     /// For the leader of a shard.
@@ -61,9 +63,9 @@ pub(crate) enum Body {
         id: TransferId,
         message: FetchMessage,
     },
-    /// Any replica of the home shard answers with the serials of the programs that have their result.
-    FindFinished(ShardId),
-    Finished(ShardId, RangeSet<u64>),
+    /// For each home shard, any replica answers with the serials of the programs that have their result.
+    FindFinished(Vec<ShardId>),
+    Finished(Vec<(ShardId, RangeSet<u64>)>),
     FindLeader(ShardId),
     /// Answers `FindLeader`, a misdirected message or a fenced offer.
     Redirect {

@@ -12,6 +12,7 @@ use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::error::FatalError;
+use crate::idle::IdleDetector;
 use crate::io::{Effects, Input, RequestId, Timestamp};
 use crate::leader::Leader;
 use crate::membership::{Membership, MembershipMessage};
@@ -33,6 +34,7 @@ pub struct Node {
     checkpointer: Checkpointer,
     delegate: Delegate,
     membership: Membership,
+    idle_detector: IdleDetector,
     context: Context,
     /// What the last step asked the driver for.
     deadline: Timestamp,
@@ -50,6 +52,7 @@ impl Node {
             checkpointer,
             delegate: Delegate::default(),
             membership: Membership::default(),
+            idle_detector: IdleDetector::default(),
             context,
             deadline: now,
             next_tick: now,
@@ -233,19 +236,16 @@ impl Node {
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
         let (replicas, context) = (&mut self.replicas, &mut self.context);
         match body {
-            Body::Custody(shard, _)
-            | Body::PayloadRequest { shard, .. }
-            | Body::FindFinished(shard)
-            | Body::FindLeader(shard)
+            Body::Custody(shard, _) | Body::PayloadRequest { shard, .. } | Body::FindLeader(shard)
                 if !replicas.contains_key(&shard) =>
             {
                 self.membership.redirect_sender(sender, shard, context)
             }
             Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,
-            Body::Consensus { boot_id, map_version, is_shedding, messages } => {
+            Body::Consensus { boot_id, map_version, is_shedding, is_idle, messages } => {
                 context.balancer.record_peer(sender, is_shedding);
                 self.membership.compare_versions(sender, map_version, context);
-                if context.liveness.record_message(sender, boot_id, context.now) {
+                if context.liveness.record_message(sender, boot_id, is_idle, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
                 }
                 for (shard, message) in messages {
@@ -294,15 +294,23 @@ impl Node {
                 }
             }
             Body::Fetch { shard, id, message } => self.delegate.handle_message(shard, id, message, context)?,
-            Body::FindFinished(home) => {
-                if let Some(replica) = replicas.get(&home) {
-                    context.send(sender, Body::Finished(home, replica.shard.ledger.finished_serials.clone()));
+            Body::FindFinished(homes) => {
+                let mut serials = Vec::new();
+                for home in homes {
+                    let Some(replica) = replicas.get(&home) else {
+                        self.membership.redirect_sender(sender, home, context);
+                        continue;
+                    };
+                    serials.push((home, replica.shard.ledger.finished_serials.clone()));
                     if replica.leader.is_none() {
                         context.send(sender, replica.create_redirect(context));
                     }
                 }
+                context.send(sender, Body::Finished(serials));
             }
-            Body::Finished(home, serials) => context.finished_programs.update(home, serials),
+            Body::Finished(serials) => {
+                serials.into_iter().for_each(|(home, serials)| context.finished_programs.update(home, serials))
+            }
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
                     context.send(sender, replica.create_redirect(context));
@@ -358,7 +366,9 @@ impl Node {
         }
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
-            self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
+            if self.idle_detector.is_heartbeat_due(&self.replicas, context) {
+                self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
+            }
             let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
                 shard: shard.id,
                 stop_count: shard.stop_count,
@@ -377,8 +387,10 @@ impl Node {
         }
         let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
         let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());
-        for home in context.finished_programs.poll(homes, context.counters.stops_committed, now) {
-            context.route(home, Body::FindFinished(home));
+        let get_leader = |home| context.routes.get(home, &context.map).leader;
+        for homes in context.finished_programs.poll(homes, get_leader, context.counters.stops_committed, now) {
+            homes.iter().for_each(|&home| context.watch_leader(home));
+            context.route(homes[0], Body::FindFinished(homes));
         }
         context.congested_queues.retain(|_, expiry| *expiry > now);
         context.send_receipts();

@@ -16,6 +16,8 @@ use crate::state::{Command, Shard};
 use crate::store::{Key, LinkId, Memtable, keys};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval doubles up to this while the shard has no stops and one sweep covers its links. Each costs three syncs.
+const IDLE_SWEEP_INTERVAL_MAX: Duration = Duration::from_secs(4);
 /// A sweep examines this many links, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
 const SWEEP_LINK_COUNT_MIN: u64 = 4096;
 const SWEEP_LINKS_PER_STOP: u64 = 2;
@@ -26,12 +28,18 @@ const BUSY_STOP_COUNT: u64 = 128;
 pub(super) struct Sweep {
     next_key: Key,
     next_time: Timestamp,
+    interval: Duration,
     stop_count: u64,
 }
 
 impl Sweep {
     pub(super) fn new(shard: &Shard) -> Self {
-        Self { next_key: Key::new(), next_time: Timestamp::default(), stop_count: shard.stop_count }
+        Self {
+            next_key: Key::new(),
+            next_time: Timestamp::default(),
+            interval: SWEEP_INTERVAL,
+            stop_count: shard.stop_count,
+        }
     }
 }
 
@@ -43,7 +51,9 @@ impl Leader {
             return Ok(());
         }
         let new_stop_count = shard.stop_count - sweep.stop_count;
-        (sweep.next_time, sweep.stop_count) = (context.now + SWEEP_INTERVAL, shard.stop_count);
+        let is_idle = new_stop_count == 0 && shard.ledger.count_links() <= SWEEP_LINK_COUNT_MIN;
+        sweep.interval = if is_idle { IDLE_SWEEP_INTERVAL_MAX.min(2 * sweep.interval) } else { SWEEP_INTERVAL };
+        (sweep.next_time, sweep.stop_count) = (context.now + sweep.interval, shard.stop_count);
         // Under load, a later sweep finds more garbage for the same work.
         if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
             return Ok(());

@@ -39,9 +39,9 @@ pub(super) struct Election {
 }
 
 impl Election {
-    pub(super) fn record_leader_contact(&mut self, now: Timestamp) {
-        self.last_leader_contact = Some(now);
-        self.next_campaign = now;
+    pub(super) fn record_leader_contact(&mut self, leader: NodeId, context: &Context) {
+        self.last_leader_contact = Some(context.liveness.get_contact_time(leader, context.now));
+        self.next_campaign = context.now;
         self.failed_campaign_count = 0;
         self.deferred_epoch = None;
     }

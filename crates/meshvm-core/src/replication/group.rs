@@ -176,7 +176,7 @@ impl Group {
                 context.counters.fenced_entries += message.entries.len() as u64;
             }
             RaftKind::Append => {
-                self.election.record_leader_contact(context.now);
+                self.election.record_leader_contact(sender, context);
                 // The leader resends what is dropped here.
                 let backlog = context.log.end() - context.synced_position;
                 if backlog > context.memory.log_backlog_limit || context.memory.must_await_checkpoint() {
@@ -222,7 +222,7 @@ impl Group {
                 if self.raw.raft.leader_id != u64::from(sender.0) {
                     self.raw.raft.become_follower(epoch.0, sender.0.into());
                 }
-                self.election.record_leader_contact(context.now);
+                self.election.record_leader_contact(sender, context);
                 // Unlike Raft's own heartbeat, this names the entry's epoch, so it is safe after a disk loss.
                 if committed.index > 0 {
                     self.raw.raft.raft_log.maybe_commit(committed.index, committed.epoch.0);
@@ -231,6 +231,14 @@ impl Group {
             None if epoch == self.epoch() => self.suspect_node(sender, context),
             _ => {}
         }
+    }
+
+    /// Whether a heartbeat would repair nothing: the shard has a leader, and no follower of this one lacks an entry.
+    pub(crate) fn is_settled(&self, context: &Context) -> bool {
+        let is_current = |peer: &Peer| self.get_match_index(peer.node) == self.raw.raft.raft_log.last_index();
+        self.rejoin.is_none()
+            && self.get_leader(context).is_some()
+            && (!self.is_leader() || self.peers.iter().all(is_current))
     }
 
     /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers.
