@@ -5,5 +5,5 @@ cd "$(dirname "$0")/.."
 
 source scripts/python-environment.sh
 
-cargo test --workspace --locked
+cargo test --workspace --locked --no-fail-fast
 MESHVM_EXECUTABLE=$(realpath "${CARGO_TARGET_DIR:-target}/debug/meshvm") pytest --quiet python
