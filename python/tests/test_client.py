@@ -136,6 +136,28 @@ def test_interrupted_run_resumes_without_repeating_writes(client: Client, tmp_pa
     assert client.get(partition, "counter") == {"count": sum(hop_counts)}
 
 
+def test_run_is_resumed_after_a_crash_during_its_last_result(client: Client, tmp_path: Path) -> None:
+    program = write_program(tmp_path, COUNTER_SOURCE)
+    results = client.run(program, build_inputs("last", [1]))
+    assert next(results).status == "completed"
+    # The command has time to exit meanwhile, if it does not wait for the reader.
+    assert client.get("last", "counter") == {"count": 1}
+    del results
+    assert [result.status for result in client.run(program, build_inputs("last", [1]))] == ["completed"]
+    assert client.get("last", "counter") == {"count": 1}
+    list(client.run(program, build_inputs("last", [1])))
+    assert client.get("last", "counter") == {"count": 2}
+
+
+def test_retry_repeats_writes_only_on_request(client: Client, tmp_path: Path) -> None:
+    program = write_program(tmp_path, COUNTER_SOURCE)
+    list(client.run(program, build_inputs("repeat", [2]), job_id="repeat", max_hops=1))
+    with pytest.raises(MeshvmError, match="a second time"):
+        client.launch(program, build_inputs("repeat", [2]), retry_failed="repeat")
+    list(client.run(program, build_inputs("repeat", [2]), retry_failed="repeat", repeat_writes=True))
+    assert client.get("repeat", "counter") == {"count": 3}
+
+
 def test_job_can_be_cancelled_and_deleted(client: Client, tmp_path: Path) -> None:
     program = write_program(tmp_path, COUNTER_SOURCE)
     job = client.launch(program, build_inputs("cancel", [ENDLESS_HOP_COUNT]), max_hops=ENDLESS_HOP_COUNT)

@@ -95,8 +95,9 @@ fn results_report_each_status_and_can_be_read_again() {
     let status = cluster.run_client(&["job", "status", "mixed", "--json"]).assert_success().parse_json();
     assert_eq!(status["status_counts"], json!({"completed": 1, "hops_exhausted": 1, "failed": 1}));
 
+    run_job(&cluster, "--retry-failed mixed").assert_error("--repeat-writes");
     for _ in 0..2 {
-        assert_eq!(run_job(&cluster, "--retry-failed mixed").parse_json_lines().len(), 2);
+        assert_eq!(run_job(&cluster, "--retry-failed mixed --repeat-writes").parse_json_lines().len(), 2);
         assert_eq!(count_stops(&cluster), 14 + 51);
     }
 }

@@ -117,6 +117,7 @@ class Client:
         rate: int | None = None,
         placement: Placement | None = None,
         retry_failed: str | None = None,
+        repeat_writes: bool = False,
         id_column: str | None = None,
         column_types: ColumnTypes | None = None,
     ) -> Iterator[Result]:
@@ -129,9 +130,10 @@ class Client:
         options = format_options(
             job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
         )
+        options += format_options(retry_failed=retry_failed, repeat_writes=repeat_writes, id_column=id_column)
+        options += _format_types(column_types)
         with _open_inputs(inputs) as source:
-            options += format_options(retry_failed=retry_failed, id_column=id_column) + _format_types(column_types)
-            yield from self._stream_results("run", os.path.abspath(program), source, *options)
+            yield from self._stream_results("run", os.path.abspath(program), source, "--await-reader", *options)
 
     def dry_run(
         self,
@@ -160,6 +162,7 @@ class Client:
         rate: int | None = None,
         placement: Placement | None = None,
         retry_failed: str | None = None,
+        repeat_writes: bool = False,
         id_column: str | None = None,
         column_types: ColumnTypes | None = None,
     ) -> "Job":
@@ -170,8 +173,9 @@ class Client:
         options = format_options(
             job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
         )
+        options += format_options(retry_failed=retry_failed, repeat_writes=repeat_writes, id_column=id_column)
+        options += _format_types(column_types)
         with _open_inputs(inputs) as source:
-            options += format_options(retry_failed=retry_failed, id_column=id_column) + _format_types(column_types)
             summary = self._execute("run", os.path.abspath(program), source, "--detach", "--json", *options)
         return Job(self, json.loads(summary)["job_id"])
 

@@ -9,6 +9,7 @@ import tempfile
 from collections.abc import Container, Generator, Mapping, Sequence
 
 WARNING_PREFIX = "warning: "
+RESUMPTION_PREFIX = "resuming job "
 
 
 class MeshvmError(Exception):
@@ -32,8 +33,12 @@ def find_executable() -> str:
 
 
 def format_options(**options: object) -> list[str]:
-    """Return `--name=value` for each option that is not `None`. This form allows a value that starts with `-`."""
-    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+    """Return `--name` for `True`, nothing for `False` or `None`, else `--name=value`, which allows a leading `-`."""
+    return [
+        f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}"
+        for name, value in options.items()
+        if value is not None and value is not False
+    ]
 
 
 def stream_lines(
@@ -41,14 +46,14 @@ def stream_lines(
 ) -> Generator[bytes, None, None]:
     """Yield the lines of the standard output of `meshvm ARGUMENTS`. Closing the generator kills the process.
 
-    The warnings of a command that succeeds go to the logger `meshvm`.
+    If the command succeeds, its warnings and its note that it resumed a job go to the logger `meshvm`.
     """
     with (
         tempfile.TemporaryFile() as diagnostics,
         subprocess.Popen(
             [find_executable(), *arguments],
             env={**os.environ, **environment},
-            stdin=subprocess.DEVNULL,
+            stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=diagnostics,
         ) as process,
@@ -57,7 +62,9 @@ def stream_lines(
         try:
             # A process that is killed can leave an incomplete last line; its exit code reports that.
             yield from (line for line in process.stdout if line.endswith(b"\n"))
-            exit_code = process.wait()
+            # Confirms to `run --await-reader` that the caller has handled every line.
+            process.communicate(b"\n")
+            exit_code = process.returncode
         finally:
             process.kill()
         diagnostics.seek(0)
@@ -65,5 +72,5 @@ def stream_lines(
         if exit_code not in success_codes:
             raise MeshvmError(message or f"meshvm {arguments[0]} exited with code {exit_code}", exit_code)
         for line in message.splitlines():
-            if line.startswith(WARNING_PREFIX):
+            if line.startswith((WARNING_PREFIX, RESUMPTION_PREFIX)):
                 logging.getLogger("meshvm").warning(line.removeprefix(WARNING_PREFIX))

@@ -1,11 +1,12 @@
 //! `meshvm run`.
 
 use std::collections::BTreeSet;
+use std::io::{Read, Write};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
 use meshvm_client::{
     Client, ClientError, CsvOptions, Inputs, JobRun, ResultCounts, RunOptions, RunSummary, Source, parse_variant,
@@ -54,9 +55,12 @@ pub(crate) struct Arguments {
     /// Names the job [default: an identical job that was interrupted, else a new one]
     #[arg(long, value_name = "ID")]
     job_id: Option<String>,
-    /// Launch only the inputs whose programs did not complete in this job; their earlier writes stay
+    /// Launch only the inputs whose programs did not complete in this job
     #[arg(long, value_name = "JOB_ID")]
     retry_failed: Option<String>,
+    /// Retry also if some of those programs had written; they start from the beginning, and so write again
+    #[arg(long, requires = "retry_failed")]
+    repeat_writes: bool,
     /// The gas budget of each program
     #[arg(long, value_name = "N", default_value_t = Budget::default().gas)]
     gas: u64,
@@ -81,6 +85,9 @@ pub(crate) struct Arguments {
     /// Run the programs in this process against the cluster's records, list their writes and apply none
     #[arg(long, conflicts_with_all = ["detach", "job_id", "rate"])]
     dry_run: bool,
+    /// After the last result, close stdout, and count the job as interrupted unless a byte then arrives on stdin
+    #[arg(long, hide = true, conflicts_with_all = ["detach", "dry_run"])]
+    await_reader: bool,
     #[command(flatten)]
     file_arguments: FileArguments,
 }
@@ -113,7 +120,8 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         }
         if let Some(earlier_job_id) = &arguments.retry_failed {
             ensure!(run_options.job_id.as_ref() != Some(earlier_job_id), "--job-id must differ from --retry-failed");
-            inputs = inputs.select_programs(find_failed_programs(&client, earlier_job_id).await?)?;
+            let may_repeat_writes = arguments.repeat_writes || arguments.dry_run;
+            inputs = inputs.select_programs(find_failed_programs(&client, earlier_job_id, may_repeat_writes).await?)?;
         }
         let output = DataOutput::open(arguments.output.as_deref())?;
         for path in arguments.inputs.iter().chain([&arguments.program]) {
@@ -128,6 +136,9 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         }
         if let Err(error) = write_results(&mut run, output, arguments.detach).await {
             return Err(explain_interruption(error, &run));
+        }
+        if arguments.await_reader {
+            tokio::task::spawn_blocking(wait_for_reader).await??;
         }
         let summary = run.finish().await?;
         print_summary(&summary, arguments.detach, options)?;
@@ -159,7 +170,7 @@ async fn execute_dry_run(
     Ok(exit_code::from_success(counts.is_all_completed()))
 }
 
-async fn find_failed_programs(client: &Client, job_id: &str) -> Result<BTreeSet<String>> {
+async fn find_failed_programs(client: &Client, job_id: &str, may_repeat_writes: bool) -> Result<BTreeSet<String>> {
     let mut results = client.open_results(job_id).await?;
     ensure!(results.is_launch_complete, "launching job {job_id} was interrupted; resume it before a retry");
     let mut ids = BTreeSet::new();
@@ -168,6 +179,13 @@ async fn find_failed_programs(client: &Client, job_id: &str) -> Result<BTreeSet<
         ids.extend(failed_programs.map(|program| program.program_id));
     }
     let (programs, partial_write_count) = (format_count(ids.len(), "program"), results.counts.partial_write_count);
+    ensure!(
+        may_repeat_writes || partial_write_count == 0,
+        "{} of job {job_id} ended early after writing, and a retry would apply those writes a second time. \
+         Pass --repeat-writes if that is harmless, or undo them first. A program with @atomic leaves none.\n\
+         No program was launched.",
+        format_count(partial_write_count, "program")
+    );
     eprintln!("retrying {programs} of job {job_id}, of which {partial_write_count} had already written");
     Ok(ids)
 }
@@ -187,6 +205,13 @@ async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bo
             progress_bar.set_message(format!(", {} launched", progress.acknowledged_count));
         }
     }
+}
+
+/// Results in a pipe are lost if their reader, such as the Python client, crashes. The job must then stay resumable,
+/// or the repeated call would run every program again.
+fn wait_for_reader() -> Result<()> {
+    rustix::stdio::dup2_stdout(std::fs::File::options().write(true).open("/dev/null")?)?;
+    std::io::stdin().read_exact(&mut [0]).context("the reader did not confirm the results")
 }
 
 /// Adds what was launched and how to continue.
@@ -209,7 +234,7 @@ fn print_summary(summary: &RunSummary, is_detached: bool, options: &GlobalOption
     let json = serde_json::to_string(summary)?;
     if is_detached {
         let line = format!("{}\n", if options.json { &json } else { job_id });
-        std::io::Write::write_all(&mut std::io::stdout(), line.as_bytes())?;
+        std::io::stdout().write_all(line.as_bytes())?;
         eprintln!("job {job_id}: {} launched in {elapsed_seconds:.2} s", format_count(program_count, "program"));
     } else if options.json {
         eprintln!("{json}");
