@@ -94,3 +94,10 @@ The cost, in µs per operation, with 2 million values of 200 bytes in tmpfs, on 
 |---|---|---|---|---|---|---|
 | value checksums | 1.5, 1.6, 1.6 | 14.2, 10.7, 10.5 | 11.8, 9.3, 10.8 | 2.2, 2.2, 2.7 | 2.1, 2.1, 2.5 | 6.0, 5.8, 7.0 |
 | with the chain | 1.6, 1.8, 1.6 | 11.4, 14.1, 13.5 | 11.7, 12.3, 14.1 | 2.5, 2.4, 3.1 | 3.0, 3.2, 4.1 | 6.6, 7.2, 8.9 |
+
+## Scans over tombstones
+
+A deleted key stays in the memtable until the next checkpoint, and gas cannot depend on when that is. So a program that
+used a partition as a queue (scan for the first record, delete it) passed all earlier tombstones for free, in quadratic
+time, and blocked its node. Scans now cache the key ranges that hold only tombstones (`store/gaps.rs`); a put splits its
+range. On a busy machine, 40,000 such pops in one stop took more than 100 s, and now 0.3 s; 400,000 take 2.6 s.

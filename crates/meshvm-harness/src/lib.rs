@@ -1,5 +1,6 @@
-//! What the demo, the benchmarks, the fault checks and the tests share: clusters of local node processes, generated
-//! workloads, and checks of their answers. Every function blocks, so call it outside an async runtime.
+//! Operates clusters from outside: starts local node processes, initializes a cluster and monitors its health. It also
+//! generates and verifies workloads for the demo, the benchmarks, the fault checks and the tests. Every function
+//! blocks, so call it outside an async runtime.
 
 mod cluster;
 mod files;

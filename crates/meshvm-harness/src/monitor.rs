@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::future::{join_all, select_ok};
+use futures_util::future::{join_all, select_ok};
 use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials};
 use tokio::runtime::Runtime;

@@ -113,11 +113,6 @@ impl Generator {
         })
     }
 
-    /// Returns the manifest that most parcels lead to.
-    pub fn hottest_manifest(&self) -> &str {
-        &self.manifests[0]
-    }
-
     pub fn write_records(&self, path: &Path) -> Result<()> {
         let item_bytes = RECORD_LINE_BYTES * self.options.parcels_per_manifest;
         write_items(path, 0..self.manifests.len(), item_bytes, |index, output| self.append_manifest(index, output))

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures_util::future::try_join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use meshvm_client::Client;
 use meshvm_harness::workload::{DatasetOptions, TransferLedger, TransferOptions};
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Outcome, ShardRequest, Status};
