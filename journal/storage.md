@@ -60,8 +60,8 @@ is appended. `tests/log.rs` checks this at every byte offset.
 
 - **Memory.** A write transaction keeps up to 131,072 dirty entries on the heap, and a value of any length is one entry.
   `WRITE_MAP` avoids the heap, but makes the file as long as the map and turns a full disk into SIGBUS. Several
-  transactions are not atomic. So the list is compiled with 2,048 entries, and after each 16 MiB the store puts and
-  deletes a 4 MiB value, which makes LMDB write its dirty pages out. `tests/store_memory.rs` puts 150 MB in one
+  transactions are not atomic. So the list is compiled with 512 entries, and after each 16 MiB of large values the store puts and
+  deletes a 1 MiB value ([why only then](memory-budget.md#the-stores-file)), which makes LMDB write its dirty pages out. `tests/store_memory.rs` puts 150 MB in one
   transaction, with values of 200 B, 34 KB and 1 MiB, and requires under 64 MiB of anonymous memory.
 
 ## A damaged store

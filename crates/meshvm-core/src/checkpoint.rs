@@ -18,7 +18,10 @@ use crate::replication::{EntryId, Vote};
 use crate::state::Ledger;
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
 
-pub(crate) const MANIFEST_KEY: &[u8] = b"manifest";
+/// Followed by the index of a part.
+pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
+/// Fits in one page. A value of megabytes needs a run of free pages, and without one the store's file grows.
+const MANIFEST_PART_BYTES: usize = 4000;
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
 const NEW_ENTRY_COUNT_MAX: usize = 200_000;
 /// A node whose log has stopped growing for this long frees its memtables and log, if they are worth it.
@@ -66,7 +69,10 @@ impl Checkpoint {
         log: &dyn LogReader,
         sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
     ) -> Result<(), FatalError> {
-        sink(StoreWrite::Put { key: MANIFEST_KEY, value: &encode(&self.manifest) })?;
+        sink(StoreWrite::DeletePrefix { prefix: MANIFEST_PREFIX })?;
+        for (index, value) in (0u32..).zip(encode(&self.manifest).chunks(MANIFEST_PART_BYTES)) {
+            sink(StoreWrite::Put { key: &keys::extend(MANIFEST_PREFIX, &index.to_be_bytes()), value })?;
+        }
         for table in &self.dropped_tables {
             sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
         }

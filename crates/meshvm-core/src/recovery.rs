@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, ShardId};
 
-use crate::checkpoint::{Checkpointer, MANIFEST_KEY, Manifest, SavedReplica};
+use crate::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica};
 use crate::config::{Config, Identity};
 use crate::context::{Context, SharedLog, Tables};
 use crate::error::{FatalError, decode, decode_next};
@@ -123,9 +123,18 @@ impl Recovery {
 }
 
 fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
-    let Some(bytes) = store.get(MANIFEST_KEY)? else { return Ok(Manifest::default()) };
-    match decode(bytes)? {
-        DISK_FORMAT_VERSION => decode(bytes),
+    let mut bytes = Vec::new();
+    for entry in store.scan(MANIFEST_PREFIX)? {
+        match entry? {
+            (key, part) if key.starts_with(MANIFEST_PREFIX) => bytes.extend_from_slice(part),
+            _ => break,
+        }
+    }
+    if bytes.is_empty() {
+        return Ok(Manifest::default());
+    }
+    match decode(&bytes)? {
+        DISK_FORMAT_VERSION => decode(&bytes),
         // Not `Corrupt`: another release can read the data, so it must stay where it is.
         version => Err(std::io::Error::other(format!(
             "the checkpoint has format version {version}, but this release reads version {DISK_FORMAT_VERSION}"

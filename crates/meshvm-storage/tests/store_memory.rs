@@ -14,7 +14,7 @@ fn read_anonymous_bytes() -> usize {
 fn a_large_transaction_holds_little_anonymous_memory() {
     let directory = TempDir::new().unwrap();
     let store = Store::open(directory.path()).unwrap();
-    for value_bytes in [200, 34_000, 1 << 20] {
+    for value_bytes in [200, 34_000, 70_000, 1 << 20] {
         let value = vec![1; value_bytes];
         let mut transaction = store.begin_transaction().unwrap();
         for index in 0..(150 << 20) / value_bytes {

@@ -14,10 +14,13 @@ use super::entry::{
 use super::snapshot::LEAST_KEY;
 
 const KEY_BYTES_MAX: usize = 1900;
-/// The bytes that a transaction may put before its dirty pages are moved from the heap to the file.
+/// LMDB keeps at most 512 dirty entries on the heap, so values up to this length take at most 32 MiB there.
+const SMALL_VALUE_BYTES_MAX: usize = 64 << 10;
+/// The bytes beyond that length that a transaction may put before its dirty pages are moved to the file. That needs a
+/// run of free pages, so doing it for small values too makes the file grow (journal/memory-budget.md).
 const DIRTY_BYTES_MAX: usize = 16 << 20;
-/// LMDB reserves two dirty-list entries per page of a new value, so a value of this many needs all 2,048 of them.
-const SPILL_PAGE_COUNT: usize = 1024;
+/// LMDB reserves two dirty-list entries per page of a new value, so a value of this many needs all 512 of them.
+const SPILL_PAGE_COUNT: usize = 256;
 const SPILL_KEY: &[u8] = &[0xff; SUMMARY_KEY.len() + 1];
 
 /// A range of keys that has no entry, and the entry that ends it.
@@ -152,7 +155,7 @@ impl<'a> StoreTransaction<'a> {
         }
         let (key_hash, length) = (hash_key(key), value.len() + TRAILER_BYTES);
         let checksum = compute_checksum(key_hash, value);
-        self.dirty_bytes += key.len() + length;
+        self.dirty_bytes += length.saturating_sub(SMALL_VALUE_BYTES_MAX);
         self.store.database.put_reserved(&mut self.transaction, key, length, |space| {
             space.write_all(value)?;
             space.write_all(&Trailer { previous_key_hash, checksum }.encode())
