@@ -29,10 +29,16 @@ class Edit:
 class Bug:
     edits: tuple[Edit, ...] = ()
     simulator_arguments: tuple[str, ...] = ()
+    # Also passed to the run without the bug.
+    mode_arguments: tuple[str, ...] = ()
 
 
 def plant(path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new),))
+
+
+def plant_in_recovery(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(path, old, new),), mode_arguments=("--beyond-promise",))
 
 
 BUGS = {
@@ -79,13 +85,11 @@ BUGS = {
     "voting-after-disk-loss": plant(
         "replication/group.rs", "rejoin: Some(Rejoin::new(context.draw_random())),", "rejoin: None,"
     ),
-    "voting-before-catching-up": plant(
-        "replication/election.rs", "self.floor.is_none_or(|floor| request.position >= floor)", "true"
-    ),
     "import-applied-again": plant(
         "leader/imports.rs", "batch.batch_index == self.read_next_batch_index(batch.import_id, shard)?", "true"
     ),
     "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
+    "voting-before-catching-up": plant("replication/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
         "leader/requests.rs",
         "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
@@ -106,6 +110,22 @@ BUGS = {
         "replica.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
     ),
     "rejoin-ignores-later-configurations": plant("replication/rejoin.rs", "self.learn_configuration(&committed);", ""),
+    "learner-admitted-without-nonce": plant(
+        "replication/rejoin.rs",
+        "committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false })",
+        "matches!(committed.joiner, Some(Joiner { node, is_voter: false, .. }) if node == context.node)",
+    ),
+    "empty-disks-start-a-shard": plant_in_recovery(
+        "replication/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "!has_entries"
+    ),
+    "recovery-accepts-old-transfers": plant_in_recovery(
+        "state/incarnation.rs", "(self.is_abandoned(transfer.program.job) &&", "(false &&"
+    ),
+    "recovery-accepts-old-launches": plant_in_recovery("leader/requests.rs", "shard.ledger.is_abandoned(job)", "false"),
+    "recovery-reuses-sequence-numbers": plant_in_recovery(
+        "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
+    ),
+    "recovery-keeps-locks": plant_in_recovery("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),
     "follower-keeps-old-configuration": plant("replication/group.rs", "if may_change_configuration {", "if false {"),
     "replica-deleted-before-removal": plant(
         "membership/mod.rs",
@@ -151,13 +171,13 @@ BUGS = {
 }
 
 
-def apply_edit(source_directory: Path, edit: Edit) -> None:
-    path = source_directory / edit.path
+def apply_edit(source_directory: Path, edit: Edit) -> str:
+    """Returns the edited text of the file."""
     pattern = r"\s*".join(re.escape(word) for word in edit.old.split())
-    source, match_count = re.subn(pattern, lambda _: edit.new, path.read_text())
+    source, match_count = re.subn(pattern, lambda _: edit.new, (source_directory / edit.path).read_text())
     if match_count != 1:
         sys.exit(f"{edit.path} contains {edit.old!r} {match_count} times; update the planted bug")
-    path.write_text(source)
+    return source
 
 
 def build_simulator(workspace: Path, bug: Bug) -> Path:
@@ -165,7 +185,7 @@ def build_simulator(workspace: Path, bug: Bug) -> Path:
     # Copying without the modification times makes Cargo rebuild the previous bug's files.
     shutil.copytree(workspace / "original", source_directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
     for edit in bug.edits:
-        apply_edit(source_directory, edit)
+        (source_directory / edit.path).write_text(apply_edit(source_directory, edit))
     environment = {**os.environ, **BUILD_ENVIRONMENT, "CARGO_TARGET_DIR": str(workspace / "target")}
     command = ["cargo", "build", "--quiet", "--release", "--package", "meshvm-sim"]
     build = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
@@ -185,9 +205,14 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help=f"default: all of {', '.join(BUGS)}")
     parser.add_argument("--count", default="20000", help="the number of seeds within which each bug must be caught")
     parser.add_argument("--threads", default="4")
+    parser.add_argument("--edits-only", action="store_true", help="only check that every edit matches the source")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - BUGS.keys():
         parser.error(f"there is no planted bug {', '.join(unknown_names)}")
+    for edit in (edit for bug in BUGS.values() for edit in bug.edits):
+        apply_edit(REPOSITORY / "crates/meshvm-core/src", edit)
+    if arguments.edits_only:
+        return 0
     simulator_arguments = ["--count", arguments.count, "--threads", arguments.threads, "--max-failures", "1"]
     missed_count = 0
     with tempfile.TemporaryDirectory() as directory:
@@ -199,8 +224,9 @@ def main() -> int:
         control = Path(shutil.copy(build_simulator(workspace, Bug()), workspace / "control"))
         for name in arguments.names or BUGS:
             bug = BUGS[name]
-            failure = find_failure(build_simulator(workspace, bug), [*simulator_arguments, *bug.simulator_arguments])
-            if failure and find_failure(control, ["--seed", failure[1], "--count", "1"]):
+            bug_arguments = [*simulator_arguments, *bug.mode_arguments, *bug.simulator_arguments]
+            failure = find_failure(build_simulator(workspace, bug), bug_arguments)
+            if failure and find_failure(control, ["--seed", failure[1], "--count", "1", *bug.mode_arguments]):
                 sys.exit(f"seed {failure[1]} fails without a planted bug too")
             missed_count += failure is None
             print(f"{name}: {'caught by ' + failure[0][:200] if failure else 'MISSED'}", flush=True)

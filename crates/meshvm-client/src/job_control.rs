@@ -23,6 +23,8 @@ pub struct JobStatus {
     pub queued_count: u64,
     pub running_count: u64,
     pub finished_count: u64,
+    /// The programs that a recovery has abandoned without a result, as far as their launches are known.
+    pub unknown_count: u64,
     pub status_counts: BTreeMap<Status, u64>,
     /// The attempts of atomic programs that were rolled back and started again.
     pub retry_count: u64,
@@ -47,6 +49,8 @@ impl JobStatus {
         let launched_count = sum(|shard| shard.launched_count);
         let queued_count = sum(|shard| shard.queued_count);
         let finished_count = sum(JobProgress::finished_count);
+        let result_count = sum(JobProgress::get_final_result_count);
+        let unknown_count = count_unknown_outcomes(&job, shards);
         let mut status_counts = BTreeMap::new();
         for (&status, count) in shards.iter().flat_map(|(_, shard)| &shard.finished_counts) {
             *status_counts.entry(status).or_default() += count;
@@ -58,13 +62,24 @@ impl JobStatus {
             is_launch_complete: job.program_count.is_some(),
             launched_count,
             queued_count,
-            running_count: launched_count.saturating_sub(queued_count + finished_count),
+            running_count: result_count.saturating_sub(queued_count + finished_count),
             finished_count,
+            unknown_count,
             status_counts,
             retry_count: sum(|shard| shard.retry_count),
             lock_waits: Vec::new(),
         }
     }
+}
+
+/// The job's record also counts the launches that a home shard has lost.
+pub(crate) fn count_unknown_outcomes(job: &JobRecord, shards: &[(ShardId, JobProgress)]) -> u64 {
+    if !shards.iter().any(|(_, shard)| shard.is_abandoned) {
+        return 0;
+    }
+    let launched_count: u64 = shards.iter().map(|(_, shard)| shard.launched_count).sum();
+    let result_count: u64 = shards.iter().map(|(_, shard)| shard.get_final_result_count()).sum();
+    launched_count.max(job.program_count.unwrap_or(0)) - result_count
 }
 
 impl Client {
@@ -115,7 +130,7 @@ impl Client {
         let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
         loop {
             let mut shards = self.collect_progress(unfinished_shards, ShardRequest::CloseJob { job }).await?;
-            shards.retain(|(_, progress)| progress.finished_count() < progress.launched_count);
+            shards.retain(|(_, progress)| progress.finished_count() < progress.get_final_result_count());
             unfinished_shards = shards.into_iter().map(|(shard, _)| shard).collect();
             if unfinished_shards.is_empty() {
                 break;

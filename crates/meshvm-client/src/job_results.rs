@@ -8,6 +8,7 @@ use meshvm_protocol::JobRecord;
 use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
+use crate::job_control::count_unknown_outcomes;
 use crate::{Client, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// Yields the result of each program that was launched when it was opened, once.
@@ -15,6 +16,8 @@ pub struct JobResults {
     /// False if the launching client stopped before all its launches were acknowledged.
     pub is_launch_complete: bool,
     pub program_count: u64,
+    /// The programs that a recovery has abandoned. They have no result, and `program_count` excludes them.
+    pub unknown_count: u64,
     /// Describes the batches returned so far.
     pub counts: ResultCounts,
     batches: TaskStream<ResultBatch>,
@@ -35,16 +38,17 @@ impl Client {
         let shards = self.get_progress_by_shard(job).await?;
         // A purged shard reports no programs, which must not pass for a complete answer.
         refuse_deleted(self.get_job(job_id).await?)?;
-        let program_count = shards.iter().map(|(_, progress)| progress.launched_count).sum();
+        let program_count = shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum();
+        let unknown_count = count_unknown_outcomes(&record, &shards);
         let unread_count = Arc::new(AtomicU64::new(program_count));
         let (sender, mut batches) = TaskStream::new();
-        for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.launched_count > 0) {
+        for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
             let (client, sender, unread_count) = (self.clone(), sender.clone(), unread_count.clone());
             batches.spawn(async move {
                 let mut next_index = 0;
-                while next_index < progress.launched_count {
+                while next_index < progress.get_final_result_count() {
                     let results = client.read_results_paced(shard, job, next_index, unread_count.load(Relaxed)).await?;
-                    let results = results.into_iter().take((progress.launched_count - next_index) as usize);
+                    let results = results.into_iter().take((progress.get_final_result_count() - next_index) as usize);
                     let mut results: VecDeque<_> = results.map(|result| (result, None)).collect();
                     next_index += results.len() as u64;
                     unread_count.fetch_sub(results.len() as u64, Relaxed);
@@ -58,7 +62,7 @@ impl Client {
             });
         }
         let is_launch_complete = record.program_count.is_some();
-        Ok(JobResults { is_launch_complete, program_count, counts: ResultCounts::default(), batches })
+        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
     }
 
     async fn wait_until_launched(&self, job_id: &str) -> Result<JobRecord> {

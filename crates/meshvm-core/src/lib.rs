@@ -16,6 +16,7 @@
 //! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves. |
 //! | `node` | Dispatches inputs to replicas and schedules their work. |
 
+mod audit;
 mod balancer;
 mod checkpoint;
 mod config;
@@ -41,6 +42,7 @@ mod recovery;
 mod replica;
 mod replication;
 mod routes;
+mod shard_override;
 mod state;
 mod stop;
 mod store;

@@ -6,6 +6,7 @@ use meshvm_vm::State;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Evidence;
 use crate::leader::{CopyVersion, FetchedStop};
 use crate::membership::MembershipMessage;
 use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
@@ -81,18 +82,23 @@ pub(crate) enum Body {
     },
     SnapshotChunk(ShardId, SnapshotChunk),
     Membership(MembershipMessage),
+    /// Any node answers with what its replicas know about the shard.
+    AuditRequest(ShardId),
+    AuditResponse(ShardId, Vec<Evidence>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GroupMessage {
     Raft(RaftMessage),
-    /// Only a leader sends `committed`.
+    /// Only a leader sends `committed`, and only a serving one a `replicated_index` above 0.
     Heartbeat {
         epoch: Epoch,
         committed: Option<EntryId>,
+        replicated_index: u64,
     },
     RejoinQuery {
         nonce: u64,
+        is_voter: bool,
     },
     RejoinAnswer(Box<RejoinAnswer>),
     /// The leader no longer has the entries up to `compacted`, and the follower may need them.
@@ -235,6 +241,7 @@ impl PeerMessage {
             Body::SnapshotRequest { .. } => "snapshot_request",
             Body::SnapshotChunk(..) => "snapshot_chunk",
             Body::Membership(_) => "membership",
+            Body::AuditRequest(_) | Body::AuditResponse(..) => "audit",
         }
     }
 }

@@ -71,6 +71,8 @@ define_counters! {
     leaderships_transferred,
     checkpoints_written,
     snapshots_installed,
+    /// Proofs from other shards that a shard of this node has lost committed entries.
+    regressions_detected,
     configurations_proposed,
     maps_proposed,
     replicas_deleted,

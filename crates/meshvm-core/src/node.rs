@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_protocol::{
-    ClusterMap, Initialization, NodeId, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest,
+    ClusterMap, Configuration, Initialization, NodeId, NodeRecoveryState, NodeStatus, Request, RequestError, Response,
+    ShardId, ShardRequest,
 };
 
+use crate::audit::Evidence;
 use crate::balancer::ShardLoad;
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
@@ -68,7 +70,9 @@ impl Node {
         match input {
             Input::Message { sender, message } if context.map.members.contains_key(&sender) => {
                 // A message that a timer repeats does not show that its sender receives anything.
-                if message.lane() == Lane::Transfer && !matches!(message.0, Body::Membership(_) | Body::FindLeader(_)) {
+                if message.lane() == Lane::Transfer
+                    && !matches!(message.0, Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest(_))
+                {
                     context.routes.record_message(sender, now);
                 }
                 self.handle_message(sender, message.0)?;
@@ -139,6 +143,11 @@ impl Node {
         &self.context.map
     }
 
+    /// The configuration in effect on each replica, which may not be committed yet.
+    pub fn iter_configurations(&self) -> impl Iterator<Item = (ShardId, Configuration)> {
+        self.replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_effective_configuration()))
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         let (context, memory) = (&self.context, &self.context.memory);
         let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
@@ -207,6 +216,18 @@ impl Node {
                 }
                 Response::Initialization(self.get_initialization())
             }
+            Request::GetRecoveryState => {
+                let (replicas, context) = (self.replicas.values(), &self.context);
+                Response::RecoveryState(NodeRecoveryState {
+                    boot_id: context.boot_id,
+                    map_version: context.map.version,
+                    replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
+                })
+            }
+            Request::OverrideShard(request) => match self.replicas.get_mut(&request.shard) {
+                Some(replica) => replica.override_shard(request, &mut self.context)?,
+                None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
+            },
             Request::Checkpoint => {
                 self.checkpointer.request(id);
                 return Ok(());
@@ -251,7 +272,7 @@ impl Node {
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, message, context);
-                    } else if let GroupMessage::RejoinQuery { nonce } = message
+                    } else if let GroupMessage::RejoinQuery { nonce, .. } = message
                         && context.has_shard(shard)
                     {
                         let answer =
@@ -311,6 +332,15 @@ impl Node {
             Body::Finished(serials) => {
                 serials.into_iter().for_each(|(home, serials)| context.finished_programs.update(home, serials))
             }
+            Body::AuditRequest(shard) => {
+                let evidence = replicas.values().map(|replica| Evidence::collect(&replica.shard, shard));
+                context.send(sender, Body::AuditResponse(shard, evidence.collect()));
+            }
+            Body::AuditResponse(shard, evidence) => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.handle_evidence(sender, &evidence, context)?;
+                }
+            }
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
                     context.send(sender, replica.create_redirect(context));
@@ -367,7 +397,7 @@ impl Node {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             if self.idle_detector.is_heartbeat_due(&self.replicas, context) {
-                self.replicas.values_mut().for_each(|replica| replica.group.send_heartbeats(context));
+                self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(context));
             }
             let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
                 shard: shard.id,

@@ -2,6 +2,7 @@
 
 use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
+use crate::audit::Audit;
 use crate::context::Context;
 use crate::elected_leader::ElectedLeader;
 use crate::error::Result;
@@ -11,6 +12,9 @@ use crate::message::{Body, CustodyMessage, GroupMessage, PayloadId};
 use crate::replication::{Group, SnapshotChunk, Snapshots};
 use crate::state::{Applied, Shard};
 use crate::store::{Table, keys};
+
+const REGRESSION_PROBLEM: &str = "other shards prove that it has lost committed writes, because two of its disks are \
+                                  old copies; `meshvm cluster recover` accepts the loss";
 
 /// Where an installed snapshot is. The replica acknowledges nothing until a checkpoint has made it durable.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +32,7 @@ pub(crate) struct Replica {
     elected_leader: Option<ElectedLeader>,
     pub snapshots: Snapshots,
     pub durability: Durability,
+    pub audit: Audit,
 }
 
 impl Replica {
@@ -39,6 +44,7 @@ impl Replica {
             elected_leader: None,
             snapshots: Snapshots::default(),
             durability: Durability::Durable,
+            audit: Audit::default(),
         };
         replica.learn_applied_configuration();
         replica
@@ -51,19 +57,33 @@ impl Replica {
 
     /// Ends the leader's work as soon as its epoch has ended. Call after anything that can change the Raft role.
     pub(crate) fn check_leadership(&mut self, context: &mut Context) {
-        if let Some(leader) =
-            self.leader.take_if(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
+        if self.leader.as_ref().is_some_and(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
+            || self.audit.is_pending()
         {
-            self.shard.table.defer_records();
-            leader.resign(self.group.get_leader(context), context);
+            self.dismiss_leader(context);
         }
-        let (is_elected, epoch) = (self.group.is_leader(), self.group.epoch());
+        let (is_elected, epoch) = (self.group.is_leader() && !self.shard.ledger.has_regressed, self.group.epoch());
         if let Some(elected_leader) = self.elected_leader.take_if(|elected| !is_elected || elected.epoch != epoch) {
             elected_leader.resign(&mut self.shard, context);
         }
         if is_elected && self.leader.is_none() && self.elected_leader.is_none() {
             self.elected_leader = Some(ElectedLeader::announce(&self.shard, epoch, context));
         }
+    }
+
+    /// Discards the leader's volatile state. If the replica still leads, `advance` creates it again.
+    pub(crate) fn dismiss_leader(&mut self, context: &mut Context) {
+        if let Some(leader) = self.leader.take() {
+            self.shard.table.defer_records();
+            leader.resign(self.group.get_leader(context), context);
+        }
+    }
+
+    /// Whether the replica leads in Raft, and has applied its whole log, which has an entry of its epoch.
+    pub(crate) fn is_settled_leader(&self) -> bool {
+        self.group.is_leader()
+            && self.shard.applied == self.group.get_last_entry()
+            && self.shard.applied.epoch == self.group.epoch()
     }
 
     /// Returns the leader if it may start new work.
@@ -75,6 +95,7 @@ impl Replica {
         if self.durability != Durability::Durable {
             return;
         }
+        self.audit.observe_message(sender, &message, self.group.epoch());
         if let Some(source) = self.group.handle_message(sender, message, context) {
             self.snapshots.begin_download(source, self.shard.id, context);
         }
@@ -151,9 +172,16 @@ impl Replica {
     pub(crate) fn handle_request(&mut self, id: RequestId, request: ShardRequest, context: &mut Context) -> Result<()> {
         let shard = self.shard.id;
         if let Some((leader, shard)) = self.get_working_leader() {
-            return leader.handle_request(id, request, shard, context);
+            let ShardRequest::Recover { incarnation, step } = request else {
+                return leader.handle_request(id, request, shard, context);
+            };
+            let response = self.commit_recovery_step(incarnation, step, context)?;
+            context.respond(id, response);
+            return Ok(());
         }
-        let error = if self.group.is_leader() {
+        let error = if self.shard.ledger.has_regressed {
+            create_busy_error(format!("shard {shard}: {REGRESSION_PROBLEM}"))
+        } else if self.group.is_leader() {
             create_busy_error(format!("shard {shard} is changing its leader"))
         } else {
             RequestError::NotLeader { shard, leader: self.group.get_leader(context) }
@@ -177,9 +205,16 @@ impl Replica {
         self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(&self.shard, context))
     }
 
+    pub(crate) fn send_heartbeats(&mut self, context: &mut Context) {
+        if self.group.send_heartbeats(self.leader.is_some(), context) {
+            self.audit.clear();
+        }
+    }
+
     pub(crate) fn needs_tick(&self, context: &Context) -> bool {
         self.group.needs_tick(context)
             || self.snapshots.is_downloading()
+            || (self.audit.is_pending() && self.group.is_leader())
             || self.leader.as_ref().is_some_and(Leader::needs_tick)
     }
 
@@ -197,14 +232,17 @@ impl Replica {
                 // A control entry has no commands, and is not among the leader's proposals.
                 Some(_) if outcomes.is_empty() => {}
                 Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
-                None if self.group.is_leader() && self.shard.applied.epoch == self.group.epoch() => {
-                    self.shard.table.index_records()?;
-                    let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
-                    if let Some(elected_leader) = self.elected_leader.take() {
-                        elected_leader.deliver_messages(leader, &self.shard, context)?;
-                    }
-                }
                 None => {}
+            }
+        }
+        if self.leader.is_none() && self.is_settled_leader() && !self.shard.ledger.has_regressed {
+            self.advance_audit(context);
+            if !self.audit.is_pending() {
+                self.shard.table.index_records()?;
+                let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
+                if let Some(elected_leader) = self.elected_leader.take() {
+                    elected_leader.deliver_messages(leader, &self.shard, context)?;
+                }
             }
         }
         if self.durability == Durability::Durable {
@@ -229,8 +267,11 @@ impl Replica {
             applied_index: self.shard.applied.index,
             stop_count: self.shard.stop_count,
             outbox_length: self.shard.ledger.count_unacknowledged(),
+            incarnation: self.shard.ledger.incarnation,
             problem: if is_copying {
                 Some("copying a snapshot".to_owned())
+            } else if self.shard.ledger.has_regressed {
+                Some(REGRESSION_PROBLEM.to_owned())
             } else {
                 self.group.describe_problem(context)
             },

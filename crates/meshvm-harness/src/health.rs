@@ -57,7 +57,15 @@ pub struct ShardHealth {
 
 impl ClusterHealth {
     pub fn assess(map: &ClusterMap, statuses: BTreeMap<NodeId, anyhow::Result<NodeStatus>>) -> Self {
-        let shards: Vec<_> = map.all_shards().map(|shard| assess_shard(map, shard, &statuses)).collect();
+        let mut shards: Vec<_> = map.all_shards().map(|shard| assess_shard(map, shard, &statuses)).collect();
+        // The metadata shard is the last to enter an incarnation.
+        let leaders = statuses.values().flatten().flat_map(|status| &status.replicas);
+        let leaders = leaders.filter(|replica| replica.role == ReplicaRole::Leader);
+        if leaders.max_by_key(|leader| (leader.incarnation, leader.shard == ShardId::METADATA)).is_some_and(|leader| {
+            leader.shard != ShardId::METADATA && leader.incarnation.0 > 0 && shards[0].leader.is_some()
+        }) {
+            shards[0].problems.push("new jobs are refused until `meshvm cluster recover` has finished".to_owned());
+        }
         let mut replica_counts = BTreeMap::new();
         for shard in map.all_shards() {
             for node in map.get_replica_set(shard).iter_nodes().collect::<BTreeSet<_>>() {
@@ -203,6 +211,7 @@ mod tests {
                     applied_index: 0,
                     stop_count: 0,
                     outbox_length: 0,
+                    incarnation: Default::default(),
                     problem: (role == Recovering).then(|| "waiting for node 3".to_owned()),
                 });
                 NodeStatus { node, replicas: replicas.collect(), counters: [].into(), gauges: [].into() }

@@ -60,6 +60,7 @@ impl From<ClientError> for ApiError {
                 Self::new(StatusCode::NOT_FOUND, "not_found", message)
             }
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
+            ClientError::Refused(RequestError::JobAbandoned) => Self::new(StatusCode::GONE, "job_abandoned", message),
             ClientError::Refused(RequestError::JobConflict(_) | RequestError::LaunchConflict(_)) => {
                 Self::new(StatusCode::CONFLICT, "conflict", message)
             }

@@ -135,6 +135,7 @@ pub(crate) async fn read_results(
     let results = api.get_client().await?.open_results(&id?).await?;
     let headers = [
         ("meshvm-program-count", results.program_count.to_string()),
+        ("meshvm-unknown-count", results.unknown_count.to_string()),
         ("meshvm-launch-complete", results.is_launch_complete.to_string()),
     ];
     let blocks = stream::try_unfold((results, statuses), async |(mut results, statuses)| {

@@ -96,6 +96,8 @@ pub struct JobProgress {
     pub retry_count: u64,
     /// The locks of this shard for which most of the job's programs, of any home, are waiting.
     pub lock_waits: Vec<LockWait>,
+    /// The job is older than the last recovery, so it gets no further launch or result.
+    pub is_abandoned: bool,
 }
 
 /// The number of locks that a report lists.
@@ -116,6 +118,11 @@ pub struct LockWait {
 impl JobProgress {
     pub fn finished_count(&self) -> u64 {
         self.finished_counts.values().sum()
+    }
+
+    /// The number of results once no program is queued or running.
+    pub fn get_final_result_count(&self) -> u64 {
+        if self.is_abandoned { self.finished_count() } else { self.launched_count }
     }
 }
 

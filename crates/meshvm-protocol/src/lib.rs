@@ -5,6 +5,8 @@ mod cut;
 mod ids;
 mod job;
 mod packing;
+mod recovery;
+mod recovery_procedure;
 mod replica_set;
 mod request;
 mod status;
@@ -24,6 +26,10 @@ pub use meshvm_vm::{
     TracebackFrame, Usage,
 };
 pub use packing::{UnpackError, pack, pack_quickly, unpack};
+pub use recovery::{
+    Incarnation, NodeRecoveryState, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, ShardOverride,
+};
+pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
     BATCH_BYTES, MembershipChange, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest,

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, Initialization, JobDefinition, JobEvent, JobNumber,
-    JobProgress, JobRecord, Launch, Member, NodeId, NodeState, NodeStatus, ProgramResult, ShardId, TraceRequest,
-    TraceResponse,
+    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, Incarnation, Initialization, JobDefinition, JobEvent,
+    JobNumber, JobProgress, JobRecord, Launch, Member, NodeId, NodeRecoveryState, NodeState, NodeStatus, ProgramResult,
+    RecoveryProgress, RecoveryStep, ShardId, ShardOverride, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -30,6 +30,10 @@ pub enum Request {
     /// Lets the node start those of its shards that have no entry, if its process is still `boot_id`. Returns
     /// `Initialization`. Send it only if every member has answered `GetInitialization`, and none has data.
     Initialize { boot_id: u64 },
+    /// Any node answers with its `RecoveryState`.
+    GetRecoveryState,
+    /// Returns `Done`. The shard then elects a leader, unless the node stops before its next checkpoint.
+    OverrideShard(ShardOverride),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +108,12 @@ pub enum ShardRequest {
 
     /// Metadata shard. Returns a `ClusterMap` in which the request has taken effect, and `Busy` until then.
     ChangeMembership(MembershipChange),
+
+    /// Returns `RecoveryProgress` once the shard has committed this step or a later one, and `Busy` until then.
+    Recover {
+        incarnation: Incarnation,
+        step: RecoveryStep,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +177,8 @@ pub enum Response {
         next: Option<RecordCursor>,
     },
     Initialization(Initialization),
+    RecoveryState(NodeRecoveryState),
+    RecoveryProgress(RecoveryProgress),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -192,4 +204,9 @@ pub enum RequestError {
          more than {CUT_COPY_BYTES_MAX} bytes of records; the output is incomplete, so repeat the command"
     )]
     CutClosed(ShardId),
+    #[error(
+        "`meshvm cluster recover` has abandoned the job: its programs without a result may have run in part, in full \
+         or not at all, and are never run again; `meshvm job results` lists the others"
+    )]
+    JobAbandoned,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, NodeId, ShardId};
+use crate::{ClusterId, Epoch, Incarnation, NodeId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -27,6 +27,7 @@ pub struct ReplicaStatus {
     pub stop_count: u64,
     /// Transfers in custody that the destination has not acknowledged.
     pub outbox_length: u64,
+    pub incarnation: Incarnation,
     /// Why the replica cannot take part in its shard, in words for an operator.
     pub problem: Option<String>,
 }

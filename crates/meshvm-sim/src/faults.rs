@@ -176,26 +176,30 @@ impl Simulation<'_> {
     /// Within the promise, a disk is lost only once the other nodes have recovered from their last start. (A node that
     /// has just started cannot tell that its own disk is current, so until then the loss counts as a second one.)
     fn may_lose_disk(&mut self, node: NodeId, kind: FaultKind) -> bool {
-        let list_others = || self.machines.iter().filter(|(id, _)| **id != node).map(|(_, machine)| machine);
-        let is_only_loss = list_others().all(Machine::has_recovered);
-        let map = &self.context.map;
-        let is_remembered = |shard| {
-            let mut others = map.get_replicas(shard).iter().filter(|&&other| other != node);
-            others.any(|other| self.machines[other].knows_history_of(shard))
-        };
+        let list_others = || self.list_nodes().filter(|&other| other != node);
+        let is_only_loss = list_others().all(|other| self.has_recovered(other));
         let is_allowed = match self.scenario.mode {
-            Mode::WithinPromise => is_only_loss,
-            Mode::BeyondPromise => kind == FaultKind::WipeDisk && map.iter_shards_of(node).all(is_remembered),
+            // This also meets restarts of new voters, which the map does not list yet.
+            Mode::WithinPromise => list_others().all(|other| self.machines[&other].has_recovered(|_| false)),
+            Mode::BeyondPromise => kind == FaultKind::WipeDisk,
             Mode::Unrestricted => true,
         };
         self.has_exceeded_promise |= is_allowed && !is_only_loss;
         is_allowed
     }
 
+    /// A replica counts from the moment that any log makes it a voter.
+    fn has_recovered(&self, node: NodeId) -> bool {
+        self.machines[&node].has_recovered(|shard| {
+            let mut configurations = self.machines.values().flat_map(Machine::list_configurations);
+            configurations.any(|(other, configuration)| other == shard && configuration.has_voter(node))
+        })
+    }
+
     pub(crate) fn renew_outage(&mut self) {
         let Some((node, kind)) = self.scenario.outage.filter(|_| self.phase != Phase::Finished) else { return };
         if self.phase == Phase::Outage
-            || self.machines.values().all(|machine| machine.is_running() && machine.has_recovered())
+            || self.machines.iter().all(|(&node, machine)| machine.is_running() && self.has_recovered(node))
         {
             (self.phase, self.has_had_outage) = (Phase::Outage, true);
             self.inject_fault(node, kind, 2 * OUTAGE_RENEWAL_INTERVAL);

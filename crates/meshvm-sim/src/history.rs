@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{Outcome, Record};
 
+use crate::JobPlan;
+
 pub(crate) type PartitionRecords = BTreeMap<String, Bytes>;
 
 #[derive(Default)]
@@ -24,11 +26,14 @@ pub(crate) struct History {
     pub(crate) import_duration_max: Duration,
     /// Exports from consistent cuts while programs ran.
     pub(crate) exports: Vec<ExportHistory>,
+    /// The operator has passed `--forget-jobs`, and so repeats no earlier job.
+    pub(crate) has_forgotten_jobs: bool,
+    pub(crate) job_after_recovery: Option<JobPlan>,
     /// By partition: the records after all jobs were deleted.
     pub(crate) final_records: BTreeMap<String, PartitionRecords>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ProgramHistory {
     pub(crate) first_sent_time: Duration,
     pub(crate) is_acknowledged: bool,
@@ -36,6 +41,7 @@ pub(crate) struct ProgramHistory {
     pub(crate) results: Vec<ReceivedResult>,
 }
 
+#[derive(Clone)]
 pub(crate) struct ReceivedResult {
     pub(crate) time: Duration,
     /// The index in the home shard's result list.

@@ -11,6 +11,7 @@ mod faults;
 mod history;
 mod machine;
 mod membership;
+mod move_faults;
 mod network;
 mod scenario;
 mod scheduler;

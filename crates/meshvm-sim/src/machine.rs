@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_core::{Checkpoint, Effects, FatalError, Identity, Input, Log, Node, Recovery, RequestId, Timestamp};
-use meshvm_protocol::{ClusterMap, NodeId, NodeStatus, ReplicaRole, ReplicaStatus, Request, ShardId};
+use meshvm_protocol::{ClusterMap, Configuration, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
 use rand::Rng;
 
 use crate::Scenario;
@@ -30,6 +30,7 @@ pub(crate) struct Machine {
     pub(crate) has_corrupt_log: bool,
     /// The status of the last process when it ended, unless the disk has lost data since.
     pub(crate) last_status: Option<NodeStatus>,
+    last_configurations: Vec<(ShardId, Configuration)>,
     pub(crate) paused_until: Duration,
     pub(crate) disk_stalled_until: Duration,
     pub(crate) clock_offset: Duration,
@@ -73,6 +74,7 @@ impl Machine {
             backups: Vec::new(),
             has_corrupt_log: false,
             last_status: None,
+            last_configurations: Vec::new(),
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             clock_offset: Duration::ZERO,
@@ -88,19 +90,23 @@ impl Machine {
         self.process.as_ref().map(|process| process.node.get_status())
     }
 
-    /// Returns the replicas as they are, or as the last process left them on a disk that is still intact.
-    fn list_replicas(&self) -> Option<Vec<ReplicaStatus>> {
-        self.get_status().or_else(|| self.last_status.clone()).map(|status| status.replicas)
-    }
-
     pub(crate) fn get_map(&self) -> Option<&ClusterMap> {
         self.process.as_ref().map(|process| process.node.map())
     }
 
-    /// A replica that is being added does not count, unless the node may have had it before and lost it.
-    pub(crate) fn has_recovered(&self) -> bool {
+    /// Returns the configurations of the process, or of the last one.
+    pub(crate) fn list_configurations(&self) -> Vec<(ShardId, Configuration)> {
+        let process = self.process.as_ref();
+        process.map_or_else(|| self.last_configurations.clone(), |process| process.node.iter_configurations().collect())
+    }
+
+    /// A replica that is being added does not count, unless the node may have had it before and lost it, or
+    /// `is_promoted` holds for its shard.
+    pub(crate) fn has_recovered(&self, is_promoted: impl Fn(ShardId) -> bool) -> bool {
         let is_new = |shard| {
-            !self.has_lost_data && self.get_map().is_some_and(|map| !map.get_replicas(shard).contains(&self.id))
+            !self.has_lost_data
+                && self.get_map().is_some_and(|map| !map.get_replicas(shard).contains(&self.id))
+                && !is_promoted(shard)
         };
         self.get_status().or_else(|| self.last_status.clone()).is_some_and(|status| {
             status.gauges["map_version"] >= self.map_version_max
@@ -109,16 +115,6 @@ impl Machine {
                     .iter()
                     .all(|replica| replica.role != ReplicaRole::Recovering || is_new(replica.shard))
         })
-    }
-
-    /// Whether the node could tell a peer that `shard` is not new.
-    pub(crate) fn knows_history_of(&self, shard: ShardId) -> bool {
-        self.has_applied_entries(shard)
-            || self.list_replicas().is_some_and(|replicas| replicas.iter().all(|replica| replica.shard != shard))
-    }
-
-    fn has_applied_entries(&self, shard: ShardId) -> bool {
-        self.list_replicas().into_iter().flatten().any(|replica| replica.shard == shard && replica.applied_index > 0)
     }
 
     pub(crate) fn start_process(&mut self, scheduler: &mut Scheduler, scenario: &Scenario) -> Result<(), FatalError> {
@@ -159,6 +155,7 @@ impl Machine {
         let status = self.get_status();
         self.last_status = status.clone().or(self.last_status.take());
         self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
+        self.last_configurations = self.list_configurations();
         self.process = None;
         self.paused_until = Duration::ZERO;
         self.disk.0.borrow_mut().image.lose_power(&mut scheduler.random);

@@ -31,6 +31,9 @@ struct Arguments {
     /// Wipe several disks at once, and require only that nothing runs twice.
     #[arg(long)]
     beyond_promise: bool,
+    /// Also roll back several disks at once. Some seeds must then fail, because not every rollback can be detected.
+    #[arg(long, conflicts_with = "beyond_promise")]
+    unrestricted: bool,
     /// Let disks report syncs that they have not done. Some seeds must then fail.
     #[arg(long)]
     lying_disks: bool,
@@ -58,7 +61,11 @@ impl Totals {
 }
 
 fn run_seed(arguments: &Arguments, seed: u64) -> Option<Report> {
-    let mode = if arguments.beyond_promise { Mode::BeyondPromise } else { Mode::WithinPromise };
+    let mode = match (arguments.unrestricted, arguments.beyond_promise) {
+        (true, _) => Mode::Unrestricted,
+        (_, true) => Mode::BeyondPromise,
+        _ => Mode::WithinPromise,
+    };
     let scenario = Scenario { has_lying_disks: arguments.lying_disks, ..Scenario::from_seed(seed, mode) };
     if arguments.trace {
         println!("{:?}", Scenario { jobs: Vec::new(), faults: Vec::new(), ..scenario.clone() });

@@ -17,11 +17,11 @@ use crate::{Fault, FaultKind, JobEnding, JobPlan, NetworkConditions, Operation, 
 pub enum Mode {
     /// A disk is lost only once the replicas of the previous one have recovered. Every promise is checked.
     WithinPromise,
-    /// Several disks are wiped at once, as long as one replica of each shard keeps an entry. Programs may then stall,
-    /// but nothing may run twice or get a wrong answer.
+    /// Any disks are wiped at once. If the cluster stalls, the operator recovers it. Nothing may run twice or get a
+    /// wrong answer.
     BeyondPromise,
-    /// Every disk loss is injected, and checked as in `BeyondPromise`. It is for scripted scenarios: no protocol can
-    /// tell blank or old disks everywhere from a cluster that is new or lost power earlier.
+    /// Any disks are also rolled back, and the run is checked as in `BeyondPromise`. Some random scenarios fail, because
+    /// no protocol can tell old disks from an earlier power loss when no other disk has seen what they lack.
     Unrestricted,
 }
 
@@ -46,6 +46,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// In the order of their times.
     pub operations: Vec<(Duration, Operation)>,
+    /// If set, a sequence of faults follows the first replica move for this long (see `move_faults.rs`).
+    pub move_fault_duration: Option<Duration>,
     /// No fault begins after this time, and the network becomes reliable.
     pub heal_time: Duration,
     /// A fault that begins once all nodes have recovered from the others, and lasts until the clients have finished.
@@ -83,6 +85,7 @@ impl Scenario {
             heal_time,
             outage,
             operations: Vec::new(),
+            move_fault_duration: None,
         };
         if seed % 4 >= 2 {
             generator.add_operations(&mut scenario, launch_period);
@@ -223,6 +226,7 @@ impl Generator {
         if self.0.random_bool(0.2) {
             scenario.outage = Some((NodeId(self.0.random_range(1..=scenario.node_count)), FaultKind::Crash));
         }
+        scenario.move_fault_duration = self.0.random_bool(0.3).then(|| self.draw_duration(50_000..=1_000_000));
     }
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {
@@ -258,7 +262,11 @@ impl Generator {
     fn draw_faults(&mut self, mode: Mode, node_count: u32, jobs: &[JobPlan], heal_time: Duration) -> Vec<Fault> {
         let launch_times: Vec<_> = jobs.iter().flat_map(|job| &job.batches).map(|&(time, _)| time).collect();
         let mut kinds: Vec<_> = FaultKind::ALL.into_iter().filter(|_| self.0.random_bool(0.4)).collect();
-        kinds.push(if mode == Mode::BeyondPromise { FaultKind::WipeDisk } else { FaultKind::Crash });
+        kinds.push(match mode {
+            Mode::WithinPromise => FaultKind::Crash,
+            Mode::BeyondPromise => FaultKind::WipeDisk,
+            Mode::Unrestricted => FaultKind::RollBackDisk,
+        });
         let mut faults: Vec<Fault> = Vec::new();
         for _ in 0..self.draw_number(3..=60) {
             let kind = kinds[self.0.random_range(0..kinds.len())];

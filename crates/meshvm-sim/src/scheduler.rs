@@ -56,6 +56,7 @@ pub(crate) enum Event {
         duration: Duration,
     },
     Heal,
+    CrashDuringRecovery(NodeId),
     /// Begins or extends the scenario's outage.
     RenewOutage,
 }

@@ -15,6 +15,7 @@ use crate::clients::Context;
 use crate::faults::Phase;
 use crate::machine::Machine;
 use crate::membership::build_member;
+use crate::move_faults::MoveFaultStage;
 use crate::network::Partitions;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
@@ -33,6 +34,8 @@ const RUN_DURATION_MAX: Duration = Duration::from_secs(900);
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
+const RECOVERY_CRASH_PROBABILITY: f64 = 0.2;
+const RECOVERY_CRASH_PERIOD: Duration = Duration::from_millis(1500);
 const LEAK_GAUGES: &[&str] = &[
     "stored_footprints",
     "stored_cuts",
@@ -106,6 +109,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) has_exceeded_promise: bool,
     pub(crate) has_had_outage: bool,
     pub(crate) phase: Phase,
+    pub(crate) move_fault_stage: MoveFaultStage,
     counters: BTreeMap<String, u64>,
     peer_message_bytes: u64,
     trace_hasher: XxHash3_64,
@@ -130,6 +134,7 @@ impl<'a> Simulation<'a> {
             has_exceeded_promise: false,
             has_had_outage: false,
             phase: Phase::Faulty,
+            move_fault_stage: MoveFaultStage::AwaitingPromotion,
             counters: BTreeMap::new(),
             peer_message_bytes: 0,
             trace_hasher: XxHash3_64::new(),
@@ -143,14 +148,41 @@ impl<'a> Simulation<'a> {
         checks::check_no_duplicates(scenario, &context.history.borrow())?;
         if self.has_exceeded_promise && workload.is_none() {
             self.count_event("beyond promise, stalled");
-            self.run_clients(context.export_records(), context.get_time() + COLLECTION_TIMEOUT)?.transpose()?;
-            return checks::check_no_duplicates(scenario, &context.history.borrow());
+            return self.run_recovery();
         }
         workload.unwrap_or_else(|| Err(self.describe_stall()))?;
         self.wait_for_collection()?;
         let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
         export.unwrap_or_else(|| Err(self.describe_stall()))?;
         checks::check_history(scenario, &context.history.borrow())
+    }
+
+    /// The operator's override must bring the cluster back, and run nothing twice.
+    fn run_recovery(&mut self) -> Result<(), Violation> {
+        let (scenario, context) = (self.scenario, self.context);
+        self.has_had_outage = false;
+        for node in self.list_nodes() {
+            let scheduler = &mut *context.get_scheduler();
+            scheduler.schedule_event(Duration::ZERO, Event::Start(node));
+            if scheduler.random.random_bool(RECOVERY_CRASH_PROBABILITY) {
+                let delay = scheduler.draw_duration(RECOVERY_CRASH_PERIOD);
+                scheduler.schedule_event(delay, Event::CrashDuringRecovery(node));
+            }
+        }
+        let recovery = self.run_clients(context.recover_cluster(), context.get_time() + RUN_DURATION_MAX)?;
+        let has_recovered = recovery.ok_or_else(|| violation!(NodesStayHealthy, "the recovery did not finish"))?;
+        require!(has_recovered, NoProgramIsLost, "the cluster stalled, but no shard reports a loss");
+        self.count_event(if context.history.borrow().has_forgotten_jobs {
+            "recovered, forgetting jobs"
+        } else {
+            "recovered"
+        });
+        let clients = self.run_clients(context.run_after_recovery(scenario), context.get_time() + RUN_DURATION_MAX)?;
+        clients.unwrap_or_else(|| Err(self.describe_stall()))?;
+        self.wait_for_collection()?;
+        let export = self.run_clients(context.export_records(), context.get_time() + STALL_TIMEOUT)?;
+        export.unwrap_or_else(|| Err(self.describe_stall()))?;
+        checks::check_after_recovery(scenario, &context.history.borrow())
     }
 
     /// Returns `None` if the cluster stalls or exceeds a completion timeout.
@@ -259,6 +291,7 @@ impl<'a> Simulation<'a> {
                 if self.check_node(node, result)? {
                     self.observe_map(node)?;
                     self.perform_effects(node, effects)?;
+                    self.advance_move_faults(node);
                 }
             }
             Event::Start(node) if self.machines[&node].is_running() => {}
@@ -278,6 +311,7 @@ impl<'a> Simulation<'a> {
             Event::RenewOutage => self.renew_outage(),
             Event::Inject { node, kind, duration } => self.inject_fault(node, kind, duration),
             Event::Heal => self.heal_faults(),
+            Event::CrashDuringRecovery(node) => self.crash_node(node, RESTART_DELAY),
         }
         Ok(())
     }

@@ -137,12 +137,21 @@ impl Client {
 
     /// Asks the member `node` for its status, once. The error says why it did not answer within `time_limit`.
     pub async fn query_member_status(&self, node: NodeId, time_limit: Duration) -> Result<NodeStatus, String> {
-        let topology = self.get_topology();
-        let links = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
-        match links.control.send_within(&Request::GetNodeStatus, time_limit).await? {
+        match self.call_member(node, &Request::GetNodeStatus, time_limit).await? {
             Response::NodeStatus(status) => Ok(status),
             _ => Err(ClientError::unexpected_response("a node status").to_string()),
         }
+    }
+
+    pub(crate) async fn call_member(
+        &self,
+        node: NodeId,
+        request: &Request,
+        time_limit: Duration,
+    ) -> Result<Response, String> {
+        let topology = self.get_topology();
+        let links = topology.nodes.get(&node).ok_or_else(|| format!("there is no node {node}"))?;
+        links.control.send_within(request, time_limit).await
     }
 
     /// The map at the time of `connect`. Its members may be outdated, but its shards are not.

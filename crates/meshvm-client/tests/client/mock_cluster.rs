@@ -111,7 +111,10 @@ impl State {
             _ if self.paused_node == Some(node) => return None,
             Request::GetClusterMap => Response::ClusterMap(map.clone()),
             Request::Checkpoint => Response::Done,
-            Request::GetInitialization | Request::Initialize { .. } => unreachable!("the client sent {request:?}"),
+            Request::GetInitialization
+            | Request::Initialize { .. }
+            | Request::GetRecoveryState
+            | Request::OverrideShard(_) => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status(map, node)),
             Request::Shard(shard, _) if self.leader != Some(node) => {
                 Response::Error(RequestError::NotLeader { shard, leader: self.leader })
@@ -140,6 +143,7 @@ impl State {
             applied_index: 0,
             stop_count: 0,
             outbox_length: 0,
+            incarnation: Default::default(),
             problem: None,
         };
         let replicas = map.all_shards().map(describe_replica).collect();

@@ -7,12 +7,17 @@ use twox_hash::XxHash3_128;
 
 use super::requests::{Failure, check_length, create_invalid_failure};
 use crate::error::{FatalError, decode, encode};
+use crate::state::Shard;
 use crate::store::{Memtable, TableReader, keys};
 
 const PAGE_LENGTH: usize = 1000;
 
 /// Returns the writes that `request` makes, and the response to send once they are committed.
-pub(super) fn decide_request(request: ShardRequest, reader: &TableReader<'_>) -> Result<(Memtable, Response), Failure> {
+pub(super) fn decide_request(
+    request: ShardRequest,
+    shard: &Shard,
+    reader: &TableReader<'_>,
+) -> Result<(Memtable, Response), Failure> {
     let mut writes = Memtable::default();
     let response = match request {
         ShardRequest::CreateJob { name, definition, fingerprint, created_at_ms } => {
@@ -26,7 +31,7 @@ pub(super) fn decide_request(request: ShardRequest, reader: &TableReader<'_>) ->
                 }
                 Some(job) => job,
                 None => {
-                    let number = JobNumber(1 + reader.get_inline(&keys::job_counter())?.map_or(Ok(0), decode::<u64>)?);
+                    let number = JobNumber(1 + read_last_job(shard, reader)?.0);
                     writes.put(keys::job_counter(), encode(&number)[..].into());
                     let job = JobRecord {
                         name,
@@ -60,6 +65,12 @@ pub(super) fn decide_request(request: ShardRequest, reader: &TableReader<'_>) ->
         _ => return Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned())),
     };
     Ok((writes, response))
+}
+
+/// Returns the highest job number that the metadata shard may have assigned.
+pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber, FatalError> {
+    let counter = reader.get_inline(&keys::job_counter())?.map_or(Ok(0), decode)?;
+    Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)))
 }
 
 fn find_job(name: &str, reader: &TableReader<'_>) -> Result<Option<JobRecord>, Failure> {

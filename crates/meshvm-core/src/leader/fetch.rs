@@ -53,7 +53,7 @@ impl Fetches {
 impl Leader {
     /// Whether the transfer is new and its partition has no locks and no other stop.
     fn is_uncontended(&self, token: &FencingToken, shard: &Shard) -> bool {
-        !shard.ledger.is_consumed(token.id)
+        !shard.ledger.is_obsolete(token)
             && !self.inbox.is_admitted(token.id)
             && !self.inbox.is_active(token.transfer.queue)
             && !self.locks.is_in_use(token.transfer.queue)

@@ -36,6 +36,7 @@ use std::time::Duration;
 use meshvm_protocol::{Epoch, JobProgress, NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
+pub(crate) use self::catalog::read_last_job;
 use self::collector::Sweep;
 use self::coordinator::Coordinator;
 use self::cuts::Cuts;
@@ -250,7 +251,7 @@ impl Leader {
         context: &mut Context,
     ) {
         self.advance_cut_clock(token.transfer.clock, context);
-        if shard.ledger.is_consumed(token.id) {
+        if shard.ledger.is_obsolete(&token) {
             context.counters.duplicate_offers += 1;
             self.acknowledge_inbound(Inbound { id: token.id, holder }, context);
         } else if let TransferKind::Decision { commits } = token.transfer.kind {

@@ -38,7 +38,7 @@ impl Leader {
         context: &Context,
     ) -> Result<(), Failure> {
         let progress = shard.ledger.get_progress(job);
-        if !shard.ledger.job_flags.is_closed(job) || progress.finished_count() < progress.launched_count {
+        if !shard.ledger.job_flags.is_closed(job) || progress.finished_count() < progress.get_final_result_count() {
             let message = format!("job number {job} is not closed, or has unfinished programs on shard {}", shard.id);
             return Err(Failure::Confirmed(RequestError::Invalid(message)));
         }

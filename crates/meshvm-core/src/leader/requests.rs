@@ -122,7 +122,7 @@ impl Leader {
         }
         match request {
             request if shard.id == ShardId::METADATA => {
-                let (writes, response) = catalog::decide_request(request, &self.proposals.read(shard))?;
+                let (writes, response) = catalog::decide_request(request, shard, &self.proposals.read(shard))?;
                 self.respond_after(writes, id, response, 0, context);
             }
             ShardRequest::Launch { job, definition, launches } => {
@@ -201,6 +201,10 @@ impl Leader {
             }
         }
         drop(reader);
+        // A launch that the shard lacks may be among those that it has lost.
+        if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || is_atomic.is_some()) {
+            return Err(Failure::Confirmed(RequestError::JobAbandoned));
+        }
         if !new_launches.is_empty() && self.launcher.queued_count() >= context.config.backlog_max {
             let reason = format!("shard {} has {} launches that wait to start", shard.id, self.launcher.queued_count());
             return Err(Failure::Immediate(RequestError::Busy {

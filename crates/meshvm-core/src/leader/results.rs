@@ -59,7 +59,9 @@ impl ResultReaders {
 impl Reader {
     fn is_due(&self, shard: &Shard, now: Timestamp) -> bool {
         let job = shard.ledger.jobs.get(&self.job);
-        now >= self.deadline || job.is_some_and(|job| job.progress.finished_count() > self.first_index)
+        now >= self.deadline
+            || shard.ledger.is_abandoned(self.job)
+            || job.is_some_and(|job| job.progress.finished_count() > self.first_index)
     }
 
     fn answer(self, shard: &Shard, context: &mut Context) -> Result<()> {
@@ -78,7 +80,11 @@ impl Reader {
             results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
             Ok(if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        context.respond(self.request, Response::Results(results));
+        if results.is_empty() && shard.ledger.is_abandoned(self.job) {
+            context.refuse(self.request, RequestError::JobAbandoned);
+        } else {
+            context.respond(self.request, Response::Results(results));
+        }
         Ok(())
     }
 }

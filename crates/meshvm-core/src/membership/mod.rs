@@ -194,7 +194,7 @@ impl Membership {
     }
 }
 
-fn encode_map(map: &ClusterMap) -> EncodedMap {
+pub(crate) fn encode_map(map: &ClusterMap) -> EncodedMap {
     EncodedMap { version: map.version, data: encode(map).into() }
 }
 

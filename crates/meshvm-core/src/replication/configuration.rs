@@ -45,6 +45,10 @@ impl Group {
         &self.configurations.committed
     }
 
+    pub(crate) fn get_effective_configuration(&self) -> &Configuration {
+        self.configurations.get_effective()
+    }
+
     pub(crate) fn is_member(&self, node: NodeId) -> bool {
         self.configurations.get_effective().has_member(node)
     }

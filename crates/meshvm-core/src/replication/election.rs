@@ -87,7 +87,7 @@ impl Group {
     }
 
     pub(super) fn may_campaign(&self, context: &Context) -> bool {
-        let has_complete_log = self.floor.is_none_or(|floor| self.get_last_entry() >= floor);
+        let has_complete_log = self.get_last_entry() >= self.get_floor();
         self.rejoin.is_none()
             && self.is_voter(context.node)
             && has_complete_log
@@ -98,8 +98,7 @@ impl Group {
         // A node that has just been cut off or paused has a long timeout, which must not delay the other follower.
         let silence_min = (context.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout);
         let has_live_leader = self.is_leader() || self.get_leader_silence(context.now) < silence_min;
-        self.floor.is_none_or(|floor| request.position >= floor)
-            && !(request.kind == RaftKind::PreVote && has_live_leader)
+        request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && has_live_leader)
     }
 
     /// Skips the rest of the timeout if the sender of a pre-vote has lost the leader too, but lacks entries.
@@ -156,7 +155,8 @@ impl Group {
     /// Starts the timers of a role that raft-rs has entered since the last tick.
     fn observe_role(&mut self, context: &mut Context) {
         let role = (self.epoch(), self.raw.raft.state);
-        if self.election.observed_role.replace(role) == Some(role) {
+        let previous_role = self.election.observed_role.replace(role);
+        if previous_role == Some(role) {
             return;
         }
         self.election.handover_deadline = None;
@@ -171,6 +171,8 @@ impl Group {
                 self.election.failed_campaign_count += 1;
             }
             StateRole::Leader => {
+                // A whole election can pass between two ticks.
+                context.counters.elections_started += u64::from(previous_role != Some((role.0, StateRole::Candidate)));
                 self.election.failed_campaign_count = 0;
                 self.election.next_handover = context.now + LEADER_DWELL_TIME;
             }

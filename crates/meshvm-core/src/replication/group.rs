@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
@@ -17,12 +18,13 @@ use super::wire::RaftKind;
 use super::{EntryId, LogRecord, RaftLog, RaftMessage, Vote};
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::LogPosition;
+use crate::io::{LogPosition, Timestamp};
 use crate::message::GroupMessage;
 use crate::state::ControlEntry;
 
 const APPEND_BYTES_MAX: u64 = 256 << 10;
 const IN_FLIGHT_APPEND_COUNT_MAX: usize = 32;
+const REPLICATION_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What happens once the log is synced up to `position`.
 struct Unsynced {
@@ -54,6 +56,10 @@ pub(crate) struct Group {
     /// `None` on a blank disk.
     pub(super) saved_vote: Option<Vote>,
     pub(super) floor: Option<EntryId>,
+    /// See [`Vote::replicated_index`].
+    pub(super) replicated_index: u64,
+    /// The value of `replicated_index` that is in the vote, and when it may follow next.
+    logged_replication: (u64, Timestamp),
     /// Present from the start until all peers have answered.
     pub(super) rejoin: Option<Rejoin>,
     pub(super) election: Election,
@@ -80,6 +86,8 @@ impl Group {
             peers: Peer::list(&effective, context.node),
             saved_vote,
             floor: saved_vote.and_then(|vote| vote.floor),
+            replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
+            logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
             rejoin: Some(Rejoin::new(context.draw_random())),
             election: Election::default(),
             written_position: 0,
@@ -122,7 +130,7 @@ impl Group {
         &mut self.raw.mut_store().entries
     }
 
-    pub(super) fn get_last_entry(&self) -> EntryId {
+    pub(crate) fn get_last_entry(&self) -> EntryId {
         let log = &self.raw.raft.raft_log;
         EntryId { epoch: Epoch(log.last_term()), index: log.last_index() }
     }
@@ -135,7 +143,13 @@ impl Group {
 
     fn get_vote(&self) -> Vote {
         let candidate = Some(self.raw.raft.vote).filter(|&id| id != INVALID_ID).map(|id| NodeId(id as u32));
-        Vote { epoch: self.epoch(), candidate, floor: self.floor, configuration: Some(self.configurations.committed) }
+        Vote {
+            epoch: self.epoch(),
+            candidate,
+            floor: self.floor,
+            configuration: Some(self.configurations.committed),
+            replicated_index: self.logged_replication.0,
+        }
     }
 
     /// Follows Raft's rule for any evidence of a later epoch. This is what deposes a zombie leader.
@@ -153,11 +167,17 @@ impl Group {
         context: &mut Context,
     ) -> Option<NodeId> {
         match message {
-            GroupMessage::RejoinQuery { nonce } => self.answer_rejoin_query(sender, nonce, context),
+            GroupMessage::RejoinQuery { nonce, .. } => self.answer_rejoin_query(sender, nonce, context),
             GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, *answer, context),
+            GroupMessage::Heartbeat { epoch, .. } if self.rejoin.is_some() => {
+                self.query_survivor(sender, epoch, context)
+            }
             _ if self.rejoin.is_some() => {}
             GroupMessage::Raft(message) => self.step(sender, message, context),
-            GroupMessage::Heartbeat { epoch, committed } => self.handle_heartbeat(sender, epoch, committed, context),
+            GroupMessage::Heartbeat { epoch, committed, replicated_index } => {
+                self.replicated_index = self.replicated_index.max(replicated_index);
+                self.handle_heartbeat(sender, epoch, committed, context);
+            }
             GroupMessage::SnapshotOffer { epoch, compacted } if self.contains(compacted) => {
                 self.step(sender, RaftMessage::probe(epoch, compacted), context);
             }
@@ -241,20 +261,30 @@ impl Group {
             && (!self.is_leader() || self.peers.iter().all(is_current))
     }
 
-    /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers.
-    pub(crate) fn send_heartbeats(&mut self, context: &mut Context) {
+    /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers. Returns
+    /// whether the replica `is_serving`, and every member has followed it since that member's last start.
+    pub(crate) fn send_heartbeats(&mut self, is_serving: bool, context: &mut Context) -> bool {
         if self.rejoin.is_some() {
-            return self.send_rejoin_queries(context);
+            self.send_rejoin_queries(context);
+            return false;
+        }
+        let configurations = [&self.configurations.committed, self.configurations.get_effective()];
+        let members = configurations.into_iter().flat_map(Configuration::iter_members).filter(|_| is_serving);
+        let replicated_index = members.map(|node| self.get_match_index(node)).min().unwrap_or(0);
+        self.replicated_index = self.replicated_index.max(replicated_index);
+        if self.logged_replication.0 < self.replicated_index && context.now >= self.logged_replication.1 {
+            self.logged_replication = (self.replicated_index, context.now + REPLICATION_LOG_INTERVAL);
         }
         let (committed_index, committed_epoch) = self.raw.raft.raft_log.commit_info();
         let committed = self.is_leader().then_some(EntryId { epoch: Epoch(committed_epoch), index: committed_index });
         for peer_index in 0..self.peers.len() {
-            let heartbeat = GroupMessage::Heartbeat { epoch: self.epoch(), committed };
+            let heartbeat = GroupMessage::Heartbeat { epoch: self.epoch(), committed, replicated_index };
             context.send_to_group(self.peers[peer_index].node, self.shard, heartbeat);
             if self.is_leader() {
                 self.retry_follower(peer_index, context);
             }
         }
+        replicated_index > 0
     }
 
     /// Resumes replication to a follower that has made no progress for a heartbeat interval.
@@ -324,7 +354,7 @@ impl Group {
     }
 
     /// Also flushes the entries that raft-rs holds, so that `get_last_entry` is logged.
-    pub(super) fn log_pending_changes(&mut self, context: &mut Context) {
+    pub(crate) fn log_pending_changes(&mut self, context: &mut Context) {
         self.save_vote(context);
         if self.raw.has_ready() {
             self.process_ready(context);

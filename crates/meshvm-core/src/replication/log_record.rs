@@ -18,6 +18,8 @@ pub(crate) struct Vote {
     pub floor: Option<EntryId>,
     /// The latest committed configuration that the replica has heard of, which its log may lack.
     pub configuration: Option<Configuration>,
+    /// Every voter has had this entry on its disk, so a disk without it is an old copy.
+    pub replicated_index: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -75,7 +75,7 @@ impl RaftLog {
         self.unapplied_data.push_back(data);
     }
 
-    pub(super) fn iter_unapplied(&self) -> impl Iterator<Item = (EntryId, &Bytes)> {
+    pub(crate) fn iter_unapplied(&self) -> impl Iterator<Item = (EntryId, &Bytes)> {
         (self.applied_index() + 1..).map_while(|index| self.get_id(index)).zip(&self.unapplied_data)
     }
 

@@ -10,6 +10,9 @@
 //! again, empty and without its deduplication state. Nothing on the disks tells the two apart, so only
 //! `meshvm cluster init` starts a shard.
 //!
+//! That is safe if one disk has lost entries. Two that are blank, or that lack an entry which all voters are known to
+//! have had, stop the shard until the operator overrides it (`shard_override`).
+//!
 //! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
 //! one, so the answers name the next configuration, and the replica asks its members as well, until nothing new turns
 //! up. A node that has deleted its replica names a later configuration instead. Only a learner need not wait for all:
@@ -17,7 +20,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshvm_protocol::{Configuration, Epoch, Joiner, NodeId};
+use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId};
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +37,7 @@ pub(crate) struct RejoinAnswer {
     position: EntryId,
     /// The disk holds nothing of this shard.
     is_blank: bool,
+    replicated_index: u64,
     committed: Configuration,
     /// The later configurations in the log.
     pending: Vec<Configuration>,
@@ -43,8 +47,21 @@ impl RejoinAnswer {
     /// The answer of a node without a replica, whose map has the configuration `published`.
     pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
         let (epoch, position, pending) = Default::default();
-        Self { nonce, epoch, position, is_blank: true, committed: published, pending }
+        Self { nonce, epoch, position, is_blank: true, replicated_index: 0, committed: published, pending }
     }
+
+    /// Whether the operator has restarted the shard from a replica, and no election has followed as far as the sender
+    /// knows. Such a shard has committed nothing that the other two replicas could have lost.
+    fn shows_override(&self) -> bool {
+        let entry = get_override_entry(self.epoch);
+        entry.index > 0 && (self.epoch, self.position) == (entry.epoch, entry)
+    }
+}
+
+/// The snapshot from which the shard restarted in the incarnation of `epoch`.
+fn get_override_entry(epoch: Epoch) -> EntryId {
+    let number = Incarnation::from_number(epoch.0).get_first_number();
+    EntryId { epoch: Epoch(number), index: number }
 }
 
 /// Why a complete set of answers did not end the rejoin.
@@ -52,7 +69,7 @@ impl RejoinAnswer {
 enum Obstacle {
     /// Two disks are blank, and the third has no entry.
     NoEntries,
-    /// Two disks are blank, so committed entries may be lost.
+    /// Two disks are blank or known to be old copies, so committed entries may be lost.
     LostQuorum,
 }
 
@@ -91,10 +108,20 @@ impl Group {
         let Some(rejoin) = &self.rejoin else { return };
         // A repeated answer may name a configuration without the node that is still missing.
         let is_repeated = self.has_moved() || context.map.get_replica_set(self.shard).is_moving();
+        let is_voter = self.is_voter(context.node);
         for node in self.list_witnesses(context) {
             if is_repeated || !rejoin.answers.contains_key(&node) {
-                context.send_to_group(node, self.shard, GroupMessage::RejoinQuery { nonce: rejoin.nonce });
+                context.send_to_group(node, self.shard, GroupMessage::RejoinQuery { nonce: rejoin.nonce, is_voter });
             }
+        }
+    }
+
+    /// After an override, the node that has the new configuration may be in none that this replica knows.
+    pub(super) fn query_survivor(&self, sender: NodeId, epoch: Epoch, context: &mut Context) {
+        if let Some(Rejoin { nonce, .. }) = self.rejoin
+            && get_override_entry(epoch).index > self.configurations.committed.version
+        {
+            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce, is_voter: false });
         }
     }
 
@@ -106,8 +133,9 @@ impl Group {
         RejoinAnswer {
             nonce,
             epoch: self.epoch(),
-            position: self.get_last_entry().max(self.floor.unwrap_or_default()),
+            position: self.get_last_entry().max(self.get_floor()),
             is_blank: self.saved_vote.is_none(),
+            replicated_index: self.replicated_index,
             committed: self.configurations.committed,
             pending: self.configurations.pending.clone(),
         }
@@ -134,13 +162,20 @@ impl Group {
         let (own_disk, witnesses, has_moved) =
             (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
         let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
+        let is_lasting = |node| self.iter_possible_configurations().all(|configuration| configuration.has_voter(node));
+        let lasting_voters: Vec<_> = voters.iter().copied().filter(|&node| is_lasting(node)).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
         if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
             return;
         }
         let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
         let has_entries = has_moved || disks().any(|disk| disk.position.index > 0);
-        if disks().filter(|disk| disk.is_blank).count() < 2 || (rejoin.may_initialize && !has_entries) {
+        let replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
+        // A voter that is joining or leaving may lack that entry without having lost it.
+        let is_old =
+            |node, disk: &RejoinAnswer| lasting_voters.contains(node) && disk.position.index < replicated_index;
+        let lost_count = voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(*node, disk)).count();
+        if lost_count < 2 || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
             return self.finish_rejoin(context);
         }
         // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
@@ -151,6 +186,23 @@ impl Group {
 
     pub(crate) fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()
+    }
+
+    /// An epoch of a later incarnation shows that an override has replaced all earlier logs.
+    pub(crate) fn get_floor(&self) -> EntryId {
+        self.floor.unwrap_or_default().max(get_override_entry(self.epoch()))
+    }
+
+    pub(crate) fn has_seen_loss(&self, context: &Context) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.obstacle.is_some())
+            && self.configurations.committed.has_member(context.node)
+    }
+
+    /// Gives up the log and all promises for the snapshot at `applied`, whose epoch is later than any that was used.
+    pub(crate) fn restart_from_snapshot(&mut self, applied: EntryId, configuration: &Configuration, context: &Context) {
+        (self.rejoin, self.floor) = (None, None);
+        self.reset_to_snapshot(applied, context);
+        self.learn_configuration(configuration);
     }
 
     /// Lets the shard start empty if no replica has an entry.
@@ -171,6 +223,7 @@ impl Group {
         let positions = voter_answers.map(|(_, answer)| answer.position).chain([own_disk.position]);
         let floor = positions.fold(EntryId { epoch, index }, EntryId::max);
         let epoch = disks().map(|disk| disk.epoch).fold(epoch, Epoch::max);
+        self.replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
         self.floor = (floor.index > 0).then_some(floor);
         self.observe_epoch(epoch);
         if self.raw.raft.vote == INVALID_ID && epoch > Epoch(0) {
@@ -208,13 +261,13 @@ impl Group {
                 .to_owned(),
             ),
             Some(Rejoin { obstacle: Some(Obstacle::LostQuorum), .. }) => Some(
-                "two of the three replicas have lost their disks, and the third may lack committed writes; \
-                 put one of the lost data directories back"
+                "two of the three replicas have empty or old disks, and the third may lack committed writes; put one \
+                 of the lost data directories back, or accept the loss with `meshvm cluster recover`"
                     .to_owned(),
             ),
             Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
-                "no replica has any data; if the cluster is new, run `meshvm cluster init`, and otherwise put the \
-                 lost data directories back"
+                "no replica has any data; if the cluster is new, run `meshvm cluster init`; otherwise put the lost data \
+                 directories back, or accept the loss with `meshvm cluster recover`"
                     .to_owned(),
             ),
             Some(Rejoin { answers, .. }) => Some(format!(
@@ -225,8 +278,13 @@ impl Group {
                 self.floor.map(|floor| format!("catching up to log index {}", floor.index))
             }
             None => Some(match list_peers(&|node| !context.liveness.is_alive(node, context.now)) {
-                silent_peers if silent_peers.is_empty() => "no leader: an election is in progress".to_owned(),
-                silent_peers => format!("no leader: no heartbeat from {silent_peers}"),
+                silent_peers if !silent_peers.is_empty() => format!("no leader: no heartbeat from {silent_peers}"),
+                _ if self.get_last_entry() < self.get_floor() => format!(
+                    "no leader: waits for a candidate with log index {}; if this lasts, the replica that had it has \
+                     lost it, and `meshvm cluster recover` accepts the loss",
+                    self.get_floor().index
+                ),
+                _ => "no leader: an election is in progress".to_owned(),
             }),
         }
     }

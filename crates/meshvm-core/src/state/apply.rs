@@ -42,6 +42,8 @@ impl Shard {
             match entry? {
                 ControlEntry::Configuration(configuration) => self.ledger.configuration = Some(configuration),
                 ControlEntry::Map(map) => self.ledger.map = Some(map),
+                ControlEntry::Recovery(incarnation, step) => self.apply_recovery_step(incarnation, step)?,
+                ControlEntry::Regression => self.ledger.has_regressed = true,
             }
             return Ok(outcomes);
         }
@@ -111,6 +113,7 @@ impl Shard {
             return Ok(Applied::Fenced);
         }
         self.last_stop_job = Some(program.job);
+        self.ledger.last_job = self.ledger.last_job.max(program.job);
         self.stop_count += u64::from(stop.inbound.is_some());
         self.table.apply_writes(stop.writes)?;
 
@@ -181,6 +184,7 @@ impl Shard {
         launches: Vec<LaunchRecord<'_>>,
         block: &BlockReader<'_>,
     ) -> Result<Applied> {
+        self.ledger.last_job = self.ledger.last_job.max(job);
         let first_serial = self.ledger.next_serial;
         let home_job = self.ledger.jobs.entry(job).or_default();
         for launch in launches {

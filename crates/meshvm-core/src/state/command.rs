@@ -9,6 +9,7 @@ use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack_quickly};
 use serde::{Deserialize, Serialize};
 
+use super::ControlEntry;
 use crate::error::{FatalError, Result, decode_next, encode_into};
 use crate::io::LogPosition;
 use crate::store::{LinkId, LogSlice, LoggedValue, Slice, Value, unpack_commands};
@@ -168,6 +169,22 @@ impl EntryBuilder {
         self.attachments.iter().for_each(|attachment| entry.extend_from_slice(attachment));
         entry
     }
+}
+
+/// Whether the entry `data` runs or ends a program. Another leader could have done that with another outcome.
+pub(crate) fn has_program_effects(data: &[u8]) -> Result<bool> {
+    if data.is_empty() || ControlEntry::is_control_entry(data) {
+        return Ok(false);
+    }
+    for block in BlockReader::open_entry(data, 0)? {
+        let mut commands = &block?.commands[..];
+        while !commands.is_empty() {
+            if let Command::Stop(_) | Command::Result { .. } | Command::Decide { .. } = decode_next(&mut commands)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// One block of an entry.

@@ -1,7 +1,7 @@
-//! Raft entries that change the membership instead of carrying commands.
+//! Raft entries that change the membership or the incarnation instead of carrying commands.
 
 use bytes::Bytes;
-use meshvm_protocol::Configuration;
+use meshvm_protocol::{Configuration, Incarnation, RecoveryStep};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, decode, encode};
@@ -14,6 +14,9 @@ pub(crate) enum ControlEntry {
     Configuration(Configuration),
     /// Only in the metadata shard.
     Map(EncodedMap),
+    Recovery(Incarnation, RecoveryStep),
+    /// See `audit`.
+    Regression,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,17 +6,18 @@
 mod apply;
 mod command;
 mod control;
+mod incarnation;
 pub(crate) mod link;
 
 use std::collections::BTreeMap;
 
-use meshvm_protocol::{Configuration, JobNumber, JobProgress, ShardId};
+use meshvm_protocol::{Configuration, Incarnation, JobNumber, JobProgress, RecoveryStep, ShardId};
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::Applied;
-pub(crate) use command::{Command, Decision, EntryBuilder, LaunchRecord, StopRecord};
+pub(crate) use command::{Command, Decision, EntryBuilder, LaunchRecord, StopRecord, has_program_effects};
 pub(crate) use control::{ControlEntry, EncodedMap};
 
 use crate::replication::EntryId;
@@ -66,6 +67,12 @@ pub(crate) struct Ledger {
     pub configuration: Option<Configuration>,
     /// In the metadata shard, the cluster map from its first change on.
     pub map: Option<EncodedMap>,
+    pub incarnation: Incarnation,
+    recovery_step: RecoveryStep,
+    /// The highest job number that has had a launch or a stop here.
+    pub last_job: JobNumber,
+    /// Other shards have proved that this one has lost committed entries, so it serves nothing.
+    pub has_regressed: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -121,13 +128,15 @@ impl Ledger {
     /// Returns the sequence number.
     fn add_to_outbox(&mut self, destination: ShardId, transfer: Transfer) -> u64 {
         let queue = self.outbox.entry(destination).or_default();
+        queue.next_sequence = queue.next_sequence.max(self.incarnation.get_first_number());
         queue.unacknowledged.insert(queue.next_sequence, transfer);
         queue.next_sequence += 1;
         queue.next_sequence - 1
     }
 
     pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
-        self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default()
+        let progress = self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default();
+        JobProgress { is_abandoned: self.is_abandoned(job), ..progress }
     }
 
     pub(crate) fn has_data(&self) -> bool {

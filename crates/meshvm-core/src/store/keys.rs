@@ -153,6 +153,11 @@ pub(crate) fn launch_input(serial: u64) -> Key {
     join(Space::LaunchInput, &[&serial.to_be_bytes()])
 }
 
+/// The prefixes of the keys that a home deletes when a program ends.
+pub(crate) fn list_unfinished_program_prefixes() -> [Key; 3] {
+    [Space::LaunchInput, Space::ProgramId, Space::Attempt].map(|space| join(space, &[]))
+}
+
 pub(crate) fn all_program_ids() -> Key {
     join(Space::ProgramId, &[])
 }

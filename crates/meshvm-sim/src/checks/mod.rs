@@ -11,6 +11,7 @@ use meshvm_protocol::Status;
 
 use crate::history::{History, ProgramHistory};
 use crate::violation::require;
+use crate::workload::{list_initial_records, list_partitions};
 use crate::{JobPlan, Scenario, Violation};
 
 /// Checks a run in which every client finished.
@@ -21,6 +22,24 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<()
     let trails = trail::read_final_trails(history)?;
     freshness::check_freshness(history, &trails)?;
     replay::check_against_replay(scenario, history, &trails)
+}
+
+/// Checks a run in which the operator has accepted a loss.
+pub(crate) fn check_after_recovery(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    check_no_duplicates(scenario, history)?;
+    let Some(plan) = &history.job_after_recovery else { return Ok(()) };
+    // The new job must be as correct as any. It has the second half of the partitions to itself.
+    let mut final_records = history.final_records.clone();
+    for name in list_partitions(scenario.partition_count) {
+        let records = list_initial_records(&name).into_iter().map(|record| (record.key, record.value));
+        final_records.insert(name, records.collect());
+    }
+    let programs = plan.list_programs().map(|input| (input.id.clone(), history.programs[&input.id].clone()));
+    let history = History { programs: programs.collect(), final_records, ..History::default() };
+    let scenario =
+        Scenario { jobs: vec![plan.clone()], partition_count: 2 * scenario.partition_count, ..scenario.clone() };
+    check_no_program_is_lost(&scenario, &history)?;
+    replay::check_against_replay(&scenario, &history, &trail::read_final_trails(&history)?)
 }
 
 /// Checks what must hold even in a run that stalled or lost data.

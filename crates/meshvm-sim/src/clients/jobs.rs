@@ -51,6 +51,40 @@ impl Context {
         self.delete_job(job).await
     }
 
+    /// Launches all programs again, which must start none, reads the results that exist, and deletes the job.
+    pub(super) async fn retry_abandoned_job(&self, plan: &JobPlan) -> Result<(), Violation> {
+        let Response::Job(record) =
+            self.call_shard(ShardId::METADATA, ShardRequest::GetJob { name: plan.name.clone() }).await
+        else {
+            // The job is new, or is lost with all its effects. It runs now, and the records must show it once.
+            let plan = JobPlan { client_crash_times: Vec::new(), ending: None, ..plan.clone() };
+            for program in plan.list_programs() {
+                let history = &mut *self.history.borrow_mut();
+                if history.programs.remove(&program.id).is_some() {
+                    history.reads.clear();
+                }
+            }
+            self.run_job(&plan).await?;
+            return self.retire_job(&plan).await;
+        };
+        let job = Job { plan, number: record.number };
+        self.history.borrow_mut().deleted_jobs.insert(plan.name.clone());
+        for shard in self.map.data_shards() {
+            for (_, programs) in &plan.batches {
+                let programs: Vec<_> = self.select_programs(job, shard, programs).collect();
+                let response = self.send_launches(job, shard, &programs).await;
+                let has_started_none = matches!(
+                    response,
+                    Response::Launched { new_count: 0 }
+                        | Response::Error(RequestError::JobAbandoned | RequestError::JobDeleted)
+                );
+                require!(has_started_none, WritesApplyOnce, "a launch after the recovery got {response:?}");
+            }
+            self.read_results(job, shard).await?;
+        }
+        self.delete_job(job).await
+    }
+
     async fn attempt_job(&self, plan: &JobPlan) -> Result<(), Violation> {
         let Some(job) = self.create_job(plan).await? else { return Ok(()) };
         let shards = self.map.data_shards().map(async |shard| {
@@ -142,6 +176,7 @@ impl Context {
                 match self.call_shard(shard, ShardRequest::ReadResults { job: job.number, first_index: index }).await {
                     Response::Results(results) => results,
                     response if self.confirms_deletion(job.plan, &response) => break,
+                    Response::Error(RequestError::JobAbandoned) => break,
                     response => return Err(reject_response("ReadResults", &response)),
                 };
             if results.is_empty() && self.history.borrow().deleted_jobs.contains(&job.plan.name) {
@@ -165,7 +200,7 @@ impl Context {
         self.advance_job(job, JobPhase::Deleting).await?;
         let closings = self.map.data_shards().map(async |shard| {
             let mut progress = self.get_progress(shard, ShardRequest::CloseJob { job: job.number }).await?;
-            while progress.finished_count() < progress.launched_count {
+            while progress.finished_count() < progress.get_final_result_count() {
                 self.sleep_randomly(POLL_INTERVAL_MAX).await;
                 progress = self.get_progress(shard, ShardRequest::CloseJob { job: job.number }).await?;
             }

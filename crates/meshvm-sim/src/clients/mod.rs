@@ -4,6 +4,7 @@ mod exports;
 mod jobs;
 mod operator;
 mod records;
+mod recovery;
 mod transactions;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -18,6 +19,7 @@ use rand::seq::IndexedRandom;
 use crate::history::History;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::violation;
+use crate::workload::list_partitions;
 use crate::{NetworkConditions, Scenario, Violation};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(700);
@@ -59,7 +61,7 @@ impl Context {
 
     /// Imports the records, runs every job beside the readers and importers, and deletes the jobs.
     pub(crate) async fn run_workload(&self, scenario: &Scenario) -> Result<(), Violation> {
-        self.import_initial_records(scenario).await?;
+        self.import_partitions(list_partitions(scenario.partition_count)).await?;
         self.import_transaction_records(scenario).await?;
         let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
         try_join5(

@@ -16,8 +16,8 @@ const READ_INTERVAL_MAX: Duration = Duration::from_millis(800);
 
 impl Context {
     /// A duplicate of one of these batches that was applied would reset a ticket counter.
-    pub(super) async fn import_initial_records(&self, scenario: &Scenario) -> Result<(), Violation> {
-        let imports = list_partitions(scenario.partition_count).map(async |partition| {
+    pub(super) async fn import_partitions(&self, partitions: impl Iterator<Item = String>) -> Result<(), Violation> {
+        let imports = partitions.map(async |partition| {
             let import_id = self.get_scheduler().random.random();
             self.import_batch(import_id, 0, list_initial_records(&partition)).await
         });

@@ -3,6 +3,7 @@
 
 mod balancing;
 mod contention;
+mod disk_loss;
 mod placement;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         has_lying_disks: false,
         outage: None,
         operations: Vec::new(),
+        move_fault_duration: None,
         transactions: Default::default(),
         jobs: vec![JobPlan {
             kind: ProgramKind::Walk,
@@ -206,21 +208,6 @@ fn node_with_an_empty_or_old_disk_rejoins() {
         })
     });
     check_scenarios(scenarios, &["snapshots_installed", "fault WipeDisk", "fault RollBackDisk", "fault CorruptLog"]);
-}
-
-/// A shard that started again, empty, would accept the client's retry as new launches.
-#[test]
-fn shard_that_lost_all_three_disks_stalls() {
-    let scenarios = (0..5).map(|first_node| {
-        let nodes = (first_node..first_node + 3).map(|index| NodeId(index % 5 + 1));
-        let faults = nodes.map(|node| build_fault(500, Target::Node(node), FaultKind::WipeDisk, 10));
-        let mut scenario =
-            Scenario { mode: Mode::Unrestricted, node_count: 5, data_shard_count: 5, ..build_scenario(40, faults) };
-        scenario.jobs[0].client_crash_times.push(get_time(600));
-        scenario
-    });
-    let totals = check_scenarios(scenarios, &[]);
-    assert_eq!((totals["beyond promise, stalled"], totals["programs_launched"]), (5, 5 * 40));
 }
 
 /// Among these, a node that sends but does not receive keeps its heartbeats and pre-votes coming.

@@ -59,6 +59,8 @@ enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = 600)]
         timeout: u32,
     },
+    /// Restarts the shards that have lost two or three disks, and abandons all unfinished programs
+    Recover(super::recover::Arguments),
     /// Stops the nodes of DIR and keeps their data
     Down {
         #[arg(long = "data-dir", value_name = "DIR")]
@@ -109,6 +111,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             let deadline = Instant::now() + Duration::from_secs(timeout.into());
             return wait_until_settled(&create_monitor(options)?, deadline, options);
         }
+        Command::Recover(arguments) => super::recover::execute(arguments, options)?,
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
         }

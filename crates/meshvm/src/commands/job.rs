@@ -106,7 +106,15 @@ async fn write_results(
     if !results.is_launch_complete {
         eprintln!("warning: launching was interrupted, so programs may be missing; repeat `meshvm run` to resume it");
     }
-    Ok(exit_code::from_success(results.is_launch_complete && results.counts.is_all_completed()))
+    if results.unknown_count > 0 {
+        eprintln!(
+            "warning: `meshvm cluster recover` has abandoned {} programs without a result",
+            results.unknown_count
+        );
+    }
+    Ok(exit_code::from_success(
+        results.is_launch_complete && results.unknown_count == 0 && results.counts.is_all_completed(),
+    ))
 }
 
 fn confirm_deletion(job_id: &str) -> Result<()> {
@@ -175,6 +183,9 @@ impl fmt::Display for StatusReport {
         writeln!(formatter, "queued    {}", status.queued_count)?;
         writeln!(formatter, "running   {}", status.running_count)?;
         writeln!(formatter, "finished  {} ({})", status.finished_count, describe_statuses(&status.status_counts))?;
+        if status.unknown_count > 0 {
+            writeln!(formatter, "unknown   {} (abandoned by `meshvm cluster recover`)", status.unknown_count)?;
+        }
         if status.retry_count > 0 {
             writeln!(formatter, "retries   {}", status.retry_count)?;
         }

@@ -19,6 +19,8 @@ use crate::options::GlobalOptions;
 use crate::plural::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After this, a node that replaces a member starts with the map of a seed node.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 #[command(next_help_heading = "Joining a running cluster")]
@@ -53,7 +55,12 @@ impl JoinArguments {
             }
             let listen_address = node_options.resolve_listen_address(address)?;
             TcpListener::bind(listen_address).with_context(|| format!("cannot listen on {listen_address}"))?;
-            Ok(client.change_membership(MembershipChange::Join(member)).await?)
+            let join = client.change_membership(MembershipChange::Join(member));
+            if client.map().find_node(address).is_none() {
+                return Ok(join.await?);
+            }
+            // The metadata shard may be waiting for this very node.
+            Ok(tokio::time::timeout(REPLACEMENT_TIMEOUT, join).await.unwrap_or_else(|_| Ok(client.map().clone()))?)
         })
     }
 }

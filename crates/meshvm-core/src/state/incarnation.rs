@@ -1,0 +1,91 @@
+//! The evidence that a shard has lost entries (see `audit`), and the effect of a recovery on a shard (see
+//! `meshvm_protocol::RecoveryPlan`).
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{Incarnation, JobNumber, RecoveryStep, ShardId};
+
+use super::{Ledger, Shard};
+use crate::error::Result;
+use crate::store::{Key, keys};
+use crate::token::{FencingToken, TransferId, TransferKind};
+
+impl Ledger {
+    pub(crate) fn is_abandoned(&self, job: JobNumber) -> bool {
+        job.0 < self.incarnation.get_first_number()
+    }
+
+    /// Whether the transfer is consumed, or may have been by an entry that is lost. A repeated decision does no harm.
+    pub(crate) fn is_obsolete(&self, FencingToken { id, transfer, .. }: &FencingToken) -> bool {
+        self.is_consumed(*id)
+            || (self.is_abandoned(transfer.program.job) && !matches!(transfer.kind, TransferKind::Decision { .. }))
+    }
+
+    pub(crate) fn get_last_consumed(&self, source: ShardId) -> Option<u64> {
+        Some(self.consumed.get(&source)?.last()?.end - 1)
+    }
+
+    /// A recovery empties the outbox without acknowledgements, so only the current incarnation counts.
+    pub(crate) fn get_last_acknowledged(&self, destination: ShardId) -> Option<u64> {
+        let queue = self.outbox.get(&destination)?;
+        let mut sequences = (self.incarnation.get_first_number()..queue.next_sequence).rev();
+        sequences.find(|sequence| !queue.unacknowledged.contains_key(sequence))
+    }
+
+    /// Whether the shard knows nothing of a transfer that `destination` has consumed.
+    pub(crate) fn has_lost_outbound(&self, destination: ShardId, sequence: u64) -> bool {
+        let next_sequence = self.outbox.get(&destination).map_or(0, |queue| queue.next_sequence);
+        sequence >= next_sequence.max(self.incarnation.get_first_number())
+    }
+
+    /// Whether the shard knows nothing of a transfer that it has acknowledged to `source`.
+    pub(crate) fn has_lost_inbound(&self, source: ShardId, sequence: u64) -> bool {
+        sequence >= self.incarnation.get_first_number() && !self.is_consumed(TransferId { source, sequence })
+    }
+
+    pub(crate) fn has_committed(&self, incarnation: Incarnation, step: RecoveryStep) -> bool {
+        (self.incarnation, self.recovery_step) >= (incarnation, step)
+    }
+}
+
+impl Shard {
+    pub(crate) fn apply_recovery_step(&mut self, incarnation: Incarnation, step: RecoveryStep) -> Result<()> {
+        if self.ledger.has_committed(incarnation, step) {
+            return Ok(());
+        }
+        if incarnation > self.ledger.incarnation {
+            self.abandon_programs(incarnation)?;
+        }
+        (self.ledger.incarnation, self.ledger.recovery_step) = (incarnation, step);
+        if step == RecoveryStep::DropLocks {
+            self.ledger.footprint_count = 0;
+            self.delete_prefix(&keys::all_footprints())?;
+        }
+        Ok(())
+    }
+
+    fn abandon_programs(&mut self, incarnation: Incarnation) -> Result<()> {
+        let ledger = &mut self.ledger;
+        for queue in ledger.outbox.values_mut() {
+            queue.unacknowledged.retain(|_, transfer| matches!(transfer.kind, TransferKind::Decision { .. }));
+        }
+        for job in ledger.jobs.values_mut() {
+            (job.progress.queued_count, job.queued_serials) = Default::default();
+        }
+        ledger.next_serial = incarnation.get_first_number();
+        // This lets all shards collect the links.
+        ledger.finished_serials.insert(0..ledger.next_serial);
+        keys::list_unfinished_program_prefixes().iter().try_for_each(|prefix| self.delete_prefix(prefix))
+    }
+
+    /// The limits on locks and on queued launches bound the number of keys.
+    fn delete_prefix(&mut self, prefix: &[u8]) -> Result<()> {
+        let mut keys = Vec::new();
+        self.table.read().scan(prefix, prefix, |key, _| {
+            keys.push(Key::from_slice(key));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        keys.into_iter().for_each(|key| self.table.active.delete(key));
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! The messages of `meshvm cluster recover`, which restarts shards that have lost committed entries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Configuration, Epoch, JobNumber, NodeId, REPLICA_COUNT, ShardId};
+
+/// The number of recoveries that a cluster has begun.
+///
+/// A shard that has lost entries cannot know which numbers it has used. So the epochs and log indexes of such a shard,
+/// and all job numbers, serials and sequence numbers, continue at [`Incarnation::get_first_number`]. Every number thus
+/// names its incarnation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation(pub u16);
+
+impl Incarnation {
+    const NUMBER_BIT_COUNT: u32 = 44;
+
+    pub fn from_number(number: u64) -> Self {
+        Self((number >> Self::NUMBER_BIT_COUNT).try_into().unwrap_or(u16::MAX))
+    }
+
+    pub fn get_first_number(self) -> u64 {
+        u64::from(self.0) << Self::NUMBER_BIT_COUNT
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecoveryState {
+    pub boot_id: u64,
+    pub map_version: u64,
+    pub replicas: Vec<ReplicaRecoveryState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaRecoveryState {
+    pub shard: ShardId,
+    pub is_leader: bool,
+    /// The latest one that the replica knows to be committed.
+    pub configuration: Configuration,
+    /// The replica has evidence that the shard has lost committed entries.
+    pub has_seen_loss: bool,
+    /// The epoch and the index of the last log entry.
+    pub last_entry: (Epoch, u64),
+    /// The replica votes for no log that ends before this entry.
+    pub floor: (Epoch, u64),
+    /// The latest one that the replica has heard of.
+    pub incarnation: Incarnation,
+    /// The highest job number in the applied entries.
+    pub last_job: JobNumber,
+}
+
+/// Makes the recipient's replica the only source of a shard's data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardOverride {
+    /// The process that has described the replica.
+    pub boot_id: u64,
+    pub shard: ShardId,
+    pub incarnation: Incarnation,
+    pub voters: [NodeId; REPLICA_COUNT],
+    /// The recipient must know at least this version of the cluster map.
+    pub map_version: u64,
+}
+
+/// What every shard commits during a recovery, in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// The shard drops the programs of all earlier jobs, and refuses their launches and transfers. Only the decisions
+    /// of atomic programs are still delivered.
+    AbandonPrograms,
+    /// All decisions are delivered, so the remaining locks belong to attempts that will never commit.
+    #[default]
+    DropLocks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryProgress {
+    pub applied_index: u64,
+    /// The decisions that their participants have not acknowledged.
+    pub outbox_length: u64,
+    pub last_job: JobNumber,
+}

@@ -1,0 +1,230 @@
+//! The client's side of `meshvm cluster recover`. The command line and the simulator both run this code.
+//!
+//! A lost entry may have started a program, consumed a transfer or sent one, and nothing records which. So the
+//! procedure abandons every unfinished program of the cluster. The metadata shard enters the new incarnation last,
+//! so no job of that incarnation exists before every data shard is ready for it. After an interruption the procedure
+//! starts again, with a later incarnation.
+
+use std::cmp::max_by_key;
+use std::collections::BTreeMap;
+
+use crate::{
+    ClusterMap, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryProgress, RecoveryStep,
+    ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error("no shard has lost committed writes, so nothing was changed; `meshvm cluster status` shows the health")]
+    NothingToRecover,
+    #[error(
+        "shard {shard} has no leader, and {reason}, so nothing was changed; start all its nodes, those that lost \
+         their disks on empty directories, and try again"
+    )]
+    ShardNotReady { shard: ShardId, reason: String },
+    #[error(
+        "the metadata shard may have lost the ids of jobs, and a `run` with such an id would run its programs again; \
+         stop all clients that could repeat one, then add --forget-jobs"
+    )]
+    ForgottenJobs,
+    #[error("the recovery is unfinished, so run it again: {0}")]
+    Interrupted(String),
+}
+
+pub trait RecoveryTransport {
+    /// Sends each request to its member of `map`. An error says why the node did not answer.
+    fn call_nodes(
+        &self,
+        map: &ClusterMap,
+        requests: Vec<(NodeId, Request)>,
+    ) -> impl Future<Output = BTreeMap<NodeId, Result<Response, String>>>;
+
+    /// Repeats `request` until the leaders of `shards` have answered, or fails after a timeout.
+    fn call_shards(
+        &self,
+        shards: Vec<ShardId>,
+        request: ShardRequest,
+    ) -> impl Future<Output = Result<Vec<(ShardId, Response)>, String>>;
+
+    /// Waits before a request is repeated, or fails after a timeout.
+    fn wait_before_retry(&self) -> impl Future<Output = Result<(), String>>;
+}
+
+/// The replica from which a shard restarts.
+#[derive(Clone, Debug)]
+pub struct Survivor {
+    pub node: NodeId,
+    pub state: ReplicaRecoveryState,
+    request: ShardOverride,
+}
+
+#[derive(Clone, Debug)]
+pub struct RecoveryPlan {
+    /// One for each shard that has lost entries. Empty if only an interrupted recovery remains to be finished.
+    pub survivors: Vec<Survivor>,
+    incarnation: Incarnation,
+    map: ClusterMap,
+}
+
+impl RecoveryPlan {
+    /// Asks all members of `map`, or of the latest map that one of them has, and changes nothing.
+    pub async fn create(transport: &impl RecoveryTransport, map: ClusterMap) -> Result<Self, RecoveryError> {
+        let (map, states) = fetch_states(transport, map).await;
+        let replicas = || states.values().flat_map(|state| &state.replicas);
+        let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();
+        let incarnation = Incarnation(latest.0.saturating_add(1));
+        let survivors =
+            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, incarnation).transpose());
+        let survivors = survivors.collect::<Result<Vec<_>, _>>()?;
+        let is_finished = replicas().any(|replica| (replica.shard, replica.incarnation) == (ShardId::METADATA, latest));
+        if survivors.is_empty() && is_finished {
+            return Err(RecoveryError::NothingToRecover);
+        }
+        Ok(Self { survivors, incarnation, map })
+    }
+
+    /// Returns whether the metadata shard may have forgotten jobs, which only `may_forget_jobs` permits.
+    pub async fn execute(
+        &self,
+        transport: &impl RecoveryTransport,
+        may_forget_jobs: bool,
+    ) -> Result<bool, RecoveryError> {
+        let is_metadata = |survivor: &&Survivor| survivor.state.shard == ShardId::METADATA;
+        let data_shards: Vec<_> = self.map.data_shards().collect();
+        self.override_shards(transport, self.survivors.iter().filter(|survivor| !is_metadata(survivor))).await?;
+        let last_job = self.commit_step(transport, data_shards.clone(), RecoveryStep::AbandonPrograms).await?;
+        self.commit_step(transport, data_shards, RecoveryStep::DropLocks).await?;
+
+        // No data shard runs anything now, so `last_job` is final.
+        let catalog = self.survivors.iter().find(is_metadata);
+        let has_forgotten_jobs =
+            catalog.is_some_and(|Survivor { state, .. }| state.last_entry.1 == 0 || state.last_job < last_job);
+        if has_forgotten_jobs && !may_forget_jobs {
+            return Err(RecoveryError::ForgottenJobs);
+        }
+        self.override_shards(transport, catalog).await?;
+        self.commit_step(transport, vec![ShardId::METADATA], RecoveryStep::DropLocks).await?;
+        Ok(has_forgotten_jobs)
+    }
+
+    async fn override_shards(
+        &self,
+        transport: &impl RecoveryTransport,
+        survivors: impl IntoIterator<Item = &Survivor>,
+    ) -> Result<(), RecoveryError> {
+        for Survivor { node, request, .. } in survivors {
+            loop {
+                let requests = vec![(*node, Request::OverrideShard(request.clone()))];
+                let cause = match transport.call_nodes(&self.map, requests).await.into_values().next() {
+                    Some(Ok(Response::Done)) => break,
+                    Some(Ok(Response::Error(error @ RequestError::Invalid(_)))) => {
+                        return Err(RecoveryError::Interrupted(error.to_string()));
+                    }
+                    response => format!("node {node}: {response:?}"),
+                };
+                wait_before_retry(transport, &cause).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until `shards` have committed `step` and delivered their decisions. Returns the last job that they know.
+    async fn commit_step(
+        &self,
+        transport: &impl RecoveryTransport,
+        mut shards: Vec<ShardId>,
+        step: RecoveryStep,
+    ) -> Result<JobNumber, RecoveryError> {
+        let mut last_job = JobNumber::default();
+        loop {
+            let request = ShardRequest::Recover { incarnation: self.incarnation, step };
+            let responses = transport.call_shards(std::mem::take(&mut shards), request).await;
+            for (shard, response) in responses.map_err(RecoveryError::Interrupted)? {
+                let Response::RecoveryProgress(progress) = response else {
+                    return Err(RecoveryError::Interrupted(format!("shard {shard} sent {response:?}")));
+                };
+                last_job = last_job.max(progress.last_job);
+                shards.extend((!self.is_step_complete(shard, progress)).then_some(shard));
+            }
+            let Some(shard) = shards.first() else { return Ok(last_job) };
+            wait_before_retry(transport, &format!("shard {shard} has not finished {step:?}")).await?;
+        }
+    }
+
+    fn is_step_complete(&self, shard: ShardId, progress: RecoveryProgress) -> bool {
+        // An answer from the log that the override replaces does not count.
+        let is_overridden = self.survivors.iter().any(|survivor| survivor.state.shard == shard);
+        progress.outbox_length == 0 && (!is_overridden || progress.applied_index >= self.incarnation.get_first_number())
+    }
+}
+
+async fn wait_before_retry(transport: &impl RecoveryTransport, cause: &str) -> Result<(), RecoveryError> {
+    transport.wait_before_retry().await.map_err(|error| RecoveryError::Interrupted(format!("{error}: {cause}")))
+}
+
+async fn fetch_states(
+    transport: &impl RecoveryTransport,
+    mut map: ClusterMap,
+) -> (ClusterMap, BTreeMap<NodeId, NodeRecoveryState>) {
+    loop {
+        let requests = map.members.keys().map(|&node| (node, Request::GetRecoveryState)).collect();
+        let mut states = BTreeMap::new();
+        for (node, response) in transport.call_nodes(&map, requests).await {
+            if let Ok(Response::RecoveryState(state)) = response {
+                states.insert(node, state);
+            }
+        }
+        let versions = states.iter().map(|(&node, state)| (state.map_version, node));
+        let Some((_, node)) = versions.filter(|(version, _)| *version > map.version).max() else {
+            return (map, states);
+        };
+        let response = transport.call_nodes(&map, vec![(node, Request::GetClusterMap)]).await.remove(&node);
+        if let Some(Ok(Response::ClusterMap(later_map))) = response {
+            map = later_map;
+        }
+    }
+}
+
+/// Returns `None` if `shard` works.
+fn find_survivor(
+    map: &ClusterMap,
+    shard: ShardId,
+    states: &BTreeMap<NodeId, NodeRecoveryState>,
+    incarnation: Incarnation,
+) -> Result<Option<Survivor>, RecoveryError> {
+    let find_replica = |node| Some((node, states.get(&node)?.replicas.iter().find(|state| state.shard == shard)?));
+    let replica_set = map.get_replica_set(shard);
+    // The map is outdated while the metadata shard is stalled.
+    let configurations = replica_set.iter_nodes().filter_map(find_replica).map(|(_, state)| state.configuration);
+    let configuration = configurations.fold(replica_set.configuration, |latest, next| {
+        max_by_key(latest, next, |configuration| configuration.version)
+    });
+    let members: Vec<_> = configuration.iter_members().filter_map(find_replica).collect();
+    let best = members.iter().max_by_key(|(node, state)| (state.last_entry, configuration.voters.contains(node)));
+    // Without any two members there is no quorum, of three voters or of four.
+    let can_win = |candidate: &ReplicaRecoveryState| {
+        let refuses = |state: &ReplicaRecoveryState| {
+            state.has_seen_loss || candidate.last_entry < state.floor.max(state.last_entry)
+        };
+        let refusal_count = members.iter().filter(|(_, state)| refuses(state)).count();
+        !candidate.has_seen_loss && candidate.last_entry >= candidate.floor && refusal_count < 2
+    };
+    let is_lost = !members.iter().any(|(_, state)| can_win(state));
+    if !is_lost && members.len() >= 2 && members.iter().any(|(_, state)| state.is_leader) {
+        return Ok(None);
+    }
+    let create_error = |reason: String| RecoveryError::ShardNotReady { shard, reason };
+    if let Some(node) = configuration.iter_voters().find(|node| !states.contains_key(node)) {
+        return Err(create_error(format!("node {node} does not answer")));
+    }
+    let &(node, state) = best.filter(|_| is_lost).ok_or_else(|| create_error("its replicas report no loss".into()))?;
+    // A voter has no replica if the map that added it is lost.
+    let mut voters = vec![node];
+    for (other, _) in configuration.iter_members().chain(replica_set.iter_nodes()).filter_map(find_replica) {
+        voters.extend(Some(other).filter(|other| !voters.contains(other)));
+    }
+    let voters = *voters.first_chunk().ok_or_else(|| create_error("fewer than three replicas answer".into()))?;
+    let request =
+        ShardOverride { boot_id: states[&node].boot_id, shard, incarnation, voters, map_version: map.version };
+    Ok(Some(Survivor { node, state: state.clone(), request }))
+}

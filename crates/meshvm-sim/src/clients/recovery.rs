@@ -1,0 +1,92 @@
+//! The operator's recovery of lost shards, and the clients that come after it.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, join_all, select, try_join_all};
+use meshvm_protocol::{
+    ClusterMap, NodeId, RecoveryError, RecoveryPlan, RecoveryTransport, Request, Response, ShardId, ShardRequest,
+};
+
+use super::Context;
+use crate::workload::list_partitions;
+use crate::{JobPlan, ProgramKind, Scenario, Violation};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// After this, the operator interrupts the command and starts it again.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl RecoveryTransport for Context {
+    async fn call_nodes(
+        &self,
+        _: &ClusterMap,
+        requests: Vec<(NodeId, Request)>,
+    ) -> BTreeMap<NodeId, Result<Response, String>> {
+        let calls = requests.into_iter().map(async |(node, request)| {
+            let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
+            (node, self.call_node(node, &encoded).await.ok_or_else(|| "no response".to_owned()))
+        });
+        join_all(calls).await.into_iter().collect()
+    }
+
+    async fn call_shards(
+        &self,
+        shards: Vec<ShardId>,
+        request: ShardRequest,
+    ) -> Result<Vec<(ShardId, Response)>, String> {
+        Ok(join_all(shards.into_iter().map(async |shard| (shard, self.call_shard(shard, request.clone()).await))).await)
+    }
+
+    async fn wait_before_retry(&self) -> Result<(), String> {
+        self.sleep_randomly(RETRY_INTERVAL).await;
+        Ok(())
+    }
+}
+
+impl Context {
+    /// Repeats `cluster recover` until it has nothing left to do. Returns whether it has done anything.
+    pub(crate) async fn recover_cluster(&self) -> bool {
+        let mut has_recovered = false;
+        loop {
+            let attempt = pin!(async {
+                let plan = RecoveryPlan::create(self, self.map.clone()).await?;
+                has_recovered = true;
+                let may_forget_jobs = self.history.borrow().has_forgotten_jobs;
+                plan.execute(self, may_forget_jobs).await
+            });
+            let timeout = pin!(self.sleep_until(self.get_time() + ATTEMPT_TIMEOUT));
+            let result = match select(attempt, timeout).await {
+                Either::Left((result, _)) => Some(result),
+                Either::Right(_) => None,
+            };
+            self.get_scheduler().trace_event(format_args!("RECOVER {result:?}"));
+            match result {
+                Some(Err(RecoveryError::NothingToRecover)) => break,
+                Some(Err(RecoveryError::ForgottenJobs)) => self.history.borrow_mut().has_forgotten_jobs = true,
+                _ => self.sleep_until(self.get_time() + RETRY_INTERVAL).await,
+            }
+        }
+        has_recovered
+    }
+
+    /// Retries every launch of the earlier jobs, runs a new job on new partitions, and deletes all jobs.
+    pub(crate) async fn run_after_recovery(&self, scenario: &Scenario) -> Result<(), Violation> {
+        if !self.history.borrow().has_forgotten_jobs {
+            try_join_all(scenario.jobs.iter().map(|plan| self.retry_abandoned_job(plan))).await?;
+        }
+        let Some(template) = scenario.jobs.iter().find(|plan| plan.kind == ProgramKind::Walk) else { return Ok(()) };
+        let mut plan =
+            JobPlan { name: "after".to_owned(), client_crash_times: Vec::new(), ending: None, ..template.clone() };
+        for program in plan.batches.iter_mut().flat_map(|(_, programs)| programs) {
+            program.id.insert_str(0, "after-");
+            program.first_partition += scenario.partition_count;
+        }
+        self.import_partitions(list_partitions(2 * scenario.partition_count).skip(scenario.partition_count as usize))
+            .await?;
+        self.run_job(&plan).await?;
+        self.retire_job(&plan).await?;
+        self.history.borrow_mut().job_after_recovery = Some(plan);
+        Ok(())
+    }
+}

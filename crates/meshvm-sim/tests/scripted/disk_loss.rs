@@ -1,0 +1,129 @@
+//! Losses that a shard cannot repair by itself. A run that stalls goes on with the operator's recovery.
+
+use meshvm_sim::Operation;
+
+use super::*;
+
+fn build_node_fault(time_ms: u32, node: u32, kind: FaultKind, duration_ms: u64) -> Fault {
+    build_fault(time_ms, Target::Node(NodeId(node)), kind, duration_ms)
+}
+
+/// Five nodes. The job's client crashes after the faults, and launches all programs again.
+fn build_loss_scenario(faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let mut scenario =
+        Scenario { mode: Mode::Unrestricted, node_count: 5, data_shard_count: 5, ..build_scenario(40, faults) };
+    scenario.jobs[0].client_crash_times.push(get_time(600));
+    scenario
+}
+
+fn list_neighbors(first_index: u32) -> [u32; 3] {
+    [0, 1, 2].map(|offset| (first_index + offset) % 5 + 1)
+}
+
+fn count_recoveries(totals: &BTreeMap<String, u64>) -> u64 {
+    totals.iter().filter(|(name, _)| name.starts_with("recovered")).map(|(_, count)| count).sum()
+}
+
+/// A shard that started again, empty, would accept the client's retry as new launches.
+#[test]
+fn shard_that_lost_all_three_disks_stalls_until_it_is_recovered() {
+    let wipe = |node| build_node_fault(500, node, FaultKind::WipeDisk, 10);
+    let totals = check_scenarios((0..5).map(|index| build_loss_scenario(list_neighbors(index).map(wipe))), &[]);
+    // Each run launches the job once, and one more job after the recovery.
+    assert_eq!((count_recoveries(&totals), totals["programs_launched"]), (5, 5 * 2 * 40));
+}
+
+#[test]
+fn cluster_that_lost_every_disk_stalls_until_it_is_recovered() {
+    let scenario = build_loss_scenario((1..=5).map(|node| build_node_fault(500, node, FaultKind::WipeDisk, 10)));
+    assert_eq!(check_scenarios([scenario], &["recovered, forgetting jobs"])["programs_launched"], 2 * 40);
+}
+
+#[test]
+fn recovery_from_a_lagging_replica_repeats_no_stop() {
+    let scenarios = (0..5).flat_map(|index| (0..6).map(move |step| (list_neighbors(index), 10 * step)));
+    let scenarios = scenarios.map(|([first, second, survivor], time_ms)| {
+        let wipes = [first, second].map(|node| build_node_fault(time_ms + 450, node, FaultKind::WipeDisk, 10));
+        build_loss_scenario([build_node_fault(time_ms, survivor, FaultKind::Isolate, 500)].into_iter().chain(wipes))
+    });
+    assert_eq!(count_recoveries(&check_scenarios(scenarios, &["recovered"])), 30);
+}
+
+/// The third replica lacks the last commits, but knows that the other two once had more than they have now.
+#[test]
+fn two_old_copies_are_detected_by_the_third_replica() {
+    let scenarios = (0..5).map(list_neighbors).map(|[first, second, survivor]| {
+        let faults = [first, second].into_iter().flat_map(|node| {
+            let take_backup =
+                Fault { time: Duration::from_millis(500), ..build_node_fault(0, node, FaultKind::Pause, 1) };
+            [take_backup, build_node_fault(500, node, FaultKind::RollBackDisk, 10)]
+        });
+        let mut scenario =
+            build_loss_scenario(faults.chain([build_node_fault(250, survivor, FaultKind::Isolate, 250)]));
+        scenario.jobs[0].batches[0].1 = build_programs(40, ProgramInput { stop_count: 100, ..Default::default() });
+        scenario
+    });
+    let totals = check_scenarios(scenarios, &[]);
+    assert_eq!((count_recoveries(&totals), totals["regressions_detected"]), (5, 0));
+}
+
+/// The three copies agree with one another, so only other shards can tell.
+#[test]
+fn three_old_copies_are_detected_by_other_shards() {
+    let scenarios = (0..5).map(|index| {
+        let faults = list_neighbors(index).into_iter().flat_map(|node| {
+            [build_node_fault(5, node, FaultKind::Pause, 1), build_node_fault(120, node, FaultKind::RollBackDisk, 10)]
+        });
+        build_loss_scenario(faults)
+    });
+    assert_eq!(count_recoveries(&check_scenarios(scenarios, &["regressions_detected"])), 5);
+}
+
+/// Node 2 restarts, and hears of entries that only node 1 has. For all that it knows it has acknowledged them itself,
+/// so after node 1 has lost them, no candidate is good enough.
+#[test]
+fn entry_that_is_lost_during_a_restart_stalls_the_shard_until_it_is_recovered() {
+    let faults = [
+        build_node_fault(0, 1, FaultKind::CutOutbound, 60),
+        build_node_fault(50, 2, FaultKind::Crash, 20),
+        build_node_fault(50, 3, FaultKind::Crash, 1000),
+        build_node_fault(400, 1, FaultKind::WipeDisk, 1500),
+    ];
+    let scenario = Scenario { node_count: 3, ..build_loss_scenario(faults) };
+    assert_eq!(count_recoveries(&check_scenarios([scenario], &[])), 1);
+}
+
+fn build_move_scenario(seed: u64, faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let mut scenario = Scenario { seed, node_count: 3, ..build_scenario(0, faults) };
+    scenario.jobs[0].batches[0].1 = build_programs(8, ProgramInput { stop_count: 60, ..Default::default() });
+    scenario.operations.push((LAUNCH_TIME, Operation::Join));
+    scenario
+}
+
+/// A new voter that restarts needs answers from all members, although the map does not list it yet. So its restart
+/// and a death are two failures, and the outage must wait until it has recovered.
+#[test]
+fn restart_of_a_new_voter_counts_as_a_failure() {
+    let scenarios = (1..=3).flat_map(|node| (0..12).map(move |step| (node, 200 + 50 * step))).map(|(node, time_ms)| {
+        let faults = [
+            build_node_fault(time_ms, 4, FaultKind::Crash, 10),
+            build_node_fault(time_ms, node, FaultKind::CutInbound, 500),
+        ];
+        let mut scenario = build_move_scenario(1, faults);
+        (scenario.heal_time, scenario.outage) = (get_time(time_ms + 20), Some((NodeId(node), FaultKind::Crash)));
+        scenario.config.rebuild_timeout = Duration::from_secs(2);
+        scenario
+    });
+    check_scenarios(scenarios, &["outage Crash"]);
+}
+
+/// It must not believe a replica that still takes it for a learner.
+#[test]
+fn new_voter_that_loses_its_disk_waits_for_all_members() {
+    let scenarios = (0..10).map(|seed| Scenario {
+        move_fault_duration: Some(Duration::from_millis(300)),
+        heal_time: get_time(6000),
+        ..build_move_scenario(seed, [])
+    });
+    check_scenarios(scenarios, &["move faults", "fault WipeDisk"]);
+}

@@ -1,0 +1,111 @@
+//! `meshvm cluster recover`.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use meshvm_client::{Client, RecoveryClient};
+use meshvm_protocol::{JobPhase, NodeId, RecoveryPlan, ShardId};
+use serde::Serialize;
+
+use crate::commands::block_on;
+use crate::options::GlobalOptions;
+
+#[derive(Args)]
+pub(super) struct Arguments {
+    /// Go ahead. Without this, the command only says what it would do
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Go on even if the ids of jobs are lost, so that a `run` with such an id would start a new job
+    #[arg(long, requires = "accept_data_loss")]
+    forget_jobs: bool,
+    /// How long to wait for the shards
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout: u32,
+}
+
+#[derive(Serialize)]
+struct ShardReport {
+    id: ShardId,
+    /// `None` if no replica has any data.
+    source_node: Option<NodeId>,
+}
+
+#[derive(Serialize)]
+struct JobReport {
+    id: String,
+    finished_count: u64,
+    unknown_count: u64,
+    /// If not, further programs may have been launched.
+    is_launch_complete: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    shards: Vec<ShardReport>,
+    /// The jobs that have programs without a result.
+    jobs: Vec<JobReport>,
+    has_forgotten_jobs: bool,
+}
+
+impl fmt::Display for ShardReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.source_node {
+            Some(node) => {
+                write!(formatter, "shard {} restarts from node {node}, and may lack its last writes", self.id)
+            }
+            None => write!(formatter, "shard {} restarts empty", self.id),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.shards.iter().try_for_each(|shard| writeln!(formatter, "{shard}"))?;
+        for JobReport { id, finished_count, unknown_count, is_launch_complete } in &self.jobs {
+            let (id, bound) = (id.escape_debug(), if *is_launch_complete { "" } else { "at least " });
+            writeln!(
+                formatter,
+                "job {id}: {finished_count} results; the outcome of {bound}{unknown_count} programs is unknown"
+            )?;
+        }
+        if self.has_forgotten_jobs {
+            writeln!(formatter, "The ids of jobs may be lost. A `run` with such an id would run its programs again.")?;
+        }
+        write!(formatter, "The cluster is recovered. No program of an earlier job will run.")
+    }
+}
+
+pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
+    block_on(async {
+        let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
+        let transport = RecoveryClient { client: options.connect().await?, deadline };
+        let plan = RecoveryPlan::create(&transport, transport.client.map().clone()).await?;
+        let shards = plan.survivors.iter().map(|survivor| ShardReport {
+            id: survivor.state.shard,
+            source_node: (survivor.state.last_entry.1 > 0).then_some(survivor.node),
+        });
+        let shards: Vec<_> = shards.collect();
+        ensure!(
+            arguments.accept_data_loss,
+            "nothing was changed; with --accept-data-loss, every unfinished program of the cluster is abandoned{}",
+            shards.iter().map(|shard| format!("\n  {shard}")).collect::<String>()
+        );
+        let has_forgotten_jobs = plan.execute(&transport, arguments.forget_jobs).await?;
+        options.print_report(&Report { shards, jobs: list_affected_jobs(&transport.client).await?, has_forgotten_jobs })
+    })
+}
+
+async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {
+    let mut reports = Vec::new();
+    for job in client.list_jobs().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting) {
+        let status = client.get_job_status(&job.id).await?;
+        let (finished_count, unknown_count, is_launch_complete) =
+            (status.finished_count, status.unknown_count, status.is_launch_complete);
+        if unknown_count > 0 || !is_launch_complete {
+            reports.push(JobReport { id: job.id, finished_count, unknown_count, is_launch_complete });
+        }
+    }
+    Ok(reports)
+}

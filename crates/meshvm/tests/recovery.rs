@@ -1,0 +1,107 @@
+//! `meshvm cluster recover` with real processes.
+
+mod support;
+
+use std::collections::BTreeMap;
+
+use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_protocol::NodeId;
+
+use self::support::{Finished, TIMEOUT, TestCluster};
+
+const PROGRAM_COUNT: usize = 100;
+const STOP_COUNT: usize = 20;
+const RECOVER: [&str; 3] = ["cluster", "recover", "--accept-data-loss"];
+
+fn start_cluster(node_count: usize) -> TestCluster {
+    let test = TestCluster::start(ClusterOptions { shard_count: Some(5), ..ClusterOptions::new(node_count) });
+    let program = format!(
+        "from meshvm import add, hop\n\
+         def main(name):\n    for index in range({STOP_COUNT}):\n        hop(str(index))\n        add(name, \"count\", 1)\n"
+    );
+    test.sandbox.write_file("count.py", program);
+    test
+}
+
+/// Each program increments one record of its own in every partition.
+fn run_job(test: &TestCluster, job_id: &str) -> Finished {
+    let inputs = (0..PROGRAM_COUNT).map(|index| format!(r#"{{"id": "{index}", "input": "{job_id}/{index}"}}"#));
+    test.sandbox.write_file("inputs.jsonl", inputs.collect::<Vec<_>>().join("\n"));
+    test.run_client(&["run", "count.py", "--inputs=inputs.jsonl", "--job-id", job_id])
+}
+
+/// Returns the number of records of each job, after checking that none was incremented twice.
+fn count_records(test: &TestCluster) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for record in test.run_client(&["export"]).assert_success().parse_json_lines() {
+        assert_eq!(record["value"]["count"], 1, "{record}");
+        let (job_id, _) = record["key"].as_str().unwrap().split_once('/').unwrap();
+        *counts.entry(job_id.to_owned()).or_default() += 1;
+    }
+    counts
+}
+
+/// Starts all nodes, and waits until `shard_count` shards name the command and all others have a leader.
+fn wait_for_lost_shards(test: &TestCluster, shard_count: usize) {
+    for node in test.cluster.nodes() {
+        test.cluster.start_node(node.id).unwrap();
+    }
+    let result = wait_until("the lost shards are known", TIMEOUT, || {
+        let shards = test.cluster.get_health().shards;
+        let count_reports =
+            |problems: &[String]| problems.iter().filter(|text| text.contains("cluster recover")).count();
+        let lost_count = shards.iter().filter(|shard| count_reports(&shard.problems) >= 2).count();
+        Ok(lost_count == shard_count
+            && shards.iter().filter(|shard| shard.is_healthy()).count() + lost_count == shards.len())
+    });
+    result.unwrap_or_else(|error| panic!("{error}: {}", test.cluster.get_health()));
+}
+
+#[test]
+fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
+    let test = &start_cluster(5);
+    let get_node = |id| test.cluster.get_node(NodeId(id));
+    run_job(test, "before").assert_success();
+    test.run_client(&RECOVER).assert_error("nothing was changed");
+    // Shard 1 is on nodes 2, 3 and 4, so it loses all of the second job.
+    get_node(4).kill().unwrap();
+    run_job(test, "lost").assert_success();
+    [2, 3].into_iter().for_each(|id| get_node(id).wipe().unwrap());
+    wait_for_lost_shards(test, 3);
+
+    test.run_client(&["cluster", "recover"]).assert_error("shard 1 restarts from node 4");
+    let report = test.run_client(&[&RECOVER[..], &["--json"]].concat()).assert_success().parse_json();
+    let job = report["jobs"].as_array().unwrap().iter().find(|job| job["id"] == "lost").unwrap();
+    let [finished_count, unknown_count] = ["finished_count", "unknown_count"].map(|name| job[name].as_u64().unwrap());
+    assert!(unknown_count > 0 && finished_count + unknown_count == PROGRAM_COUNT as u64, "{report}");
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+
+    let counts = count_records(test);
+    assert!((1..PROGRAM_COUNT * STOP_COUNT).contains(&counts["lost"]), "{counts:?}");
+    run_job(test, "lost").assert_error("has abandoned the job");
+    let results = test.run_client(&["job", "results", "lost"]);
+    assert_eq!((results.code, results.parse_json_lines().len() as u64), (Some(1), finished_count));
+    assert_eq!(count_records(test), counts);
+
+    run_job(test, "after").assert_success();
+    test.run_client(&["job", "delete", "lost", "--yes"]).assert_success();
+    test.cluster.kill().unwrap();
+    test.cluster.start(TIMEOUT).unwrap();
+    let expected = counts.into_iter().chain([("after".to_owned(), PROGRAM_COUNT * STOP_COUNT)]).collect();
+    assert_eq!(count_records(test), expected);
+}
+
+#[test]
+fn lost_job_ids_need_a_second_confirmation() {
+    let test = &start_cluster(4);
+    run_job(test, "before").assert_success();
+    (1..=3).for_each(|id| test.cluster.get_node(NodeId(id)).wipe().unwrap());
+    wait_for_lost_shards(test, 6);
+    test.run_client(&RECOVER).assert_error("--forget-jobs");
+    assert!(!test.cluster.get_health().is_available);
+    wait_for_lost_shards(test, 1);
+    let report = test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
+    assert!(report.stdout.contains("The ids of jobs may be lost"), "{report:?}");
+    run_job(test, "after").assert_success();
+    assert_eq!(count_records(test)["after"], PROGRAM_COUNT * STOP_COUNT);
+}
