@@ -200,8 +200,8 @@ impl Holding {
         let Some(job) = context.modules.get(program.job).filter(|_| records.is_valid()) else {
             return Ok(false);
         };
-        let state = State { image: strip_trace(&self.state.image), input: self.state.input.clone() };
-        let Ok(mut running) = RunningStop::resume(&job, &state, &[], context) else { return Ok(false) };
+        let state = State { image: strip_trace(&self.state.image), ..self.state.clone() };
+        let Ok(mut running) = RunningStop::resume(&job, &state, context) else { return Ok(false) };
         let Some(ending) = running.run_slice(TableReader::from_copy(records), None, context)? else {
             return Ok(false);
         };

@@ -111,6 +111,12 @@ pub(crate) enum GroupMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CustodyMessage {
     Offer(FencingToken, State),
+    /// Asks for the records of a congested partition, from which the leader of `reply_to` predicts the parts of inputs that stops will read.
+    SampleRequest {
+        partition: String,
+        reply_to: ShardId,
+    },
+    Sample(QueueKey, Box<PartitionCopy>),
     /// Offers without state, all from one source shard and epoch.
     Probe(Vec<FencingToken>),
     /// Asks for a copy of `partition`, unless it is larger than `bytes_max`.
@@ -190,6 +196,7 @@ impl CustodyMessage {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
             Self::Offer(_, state) => measure_state(state),
+            Self::Sample(_, records) => records.len(),
             Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
             Self::PayloadResponse { data, .. } => data.len(),
             Self::FetchedStop(fetched) => fetched.stop.link.len() + fetched.writes.len(),
@@ -223,6 +230,8 @@ impl PeerMessage {
         match &self.0 {
             Body::Consensus { .. } => "consensus",
             Body::Custody(_, CustodyMessage::Offer(..)) => "offer",
+            Body::Custody(_, CustodyMessage::SampleRequest { .. }) => "sample_request",
+            Body::Custody(_, CustodyMessage::Sample(..)) => "sample",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
             Body::StateRequest { .. } => "state_request",
             Body::Custody(_, CustodyMessage::FetchRequest { .. }) => "fetch_request",

@@ -34,6 +34,8 @@ define_counters! {
     ghosts_evicted,
     /// Parts of inputs that stops requested from the home shard.
     input_parts_requested,
+    /// Parts that were requested for a stop while it waited for a congested partition.
+    input_parts_prefetched,
     /// Inputs that were left at the home shard and then requested whole.
     inputs_requested,
     fetches_started,

@@ -135,5 +135,5 @@ pub(crate) fn hash_state(state: &State) -> u64 {
 }
 
 pub(crate) fn measure_state(state: &State) -> usize {
-    state.image.len() + state.input.len()
+    state.image.len() + state.input.len() + state.input_parts.iter().map(|part| part.bytes.len()).sum::<usize>()
 }

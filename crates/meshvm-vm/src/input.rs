@@ -4,9 +4,16 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+
+/// A stop passes on at most this many of the parts that it has read, because the next stop often reads them too.
+const RETAINED_PART_COUNT_MAX: usize = 16;
+const RETAINED_PART_BYTES_MAX: usize = 1024;
 
 /// The bytes of the input from `offset` on.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputPart {
     pub offset: usize,
     pub bytes: Bytes,
@@ -24,7 +31,8 @@ pub(crate) struct Input {
     length: usize,
     /// Empty if there are only `parts`.
     whole: Bytes,
-    parts: Vec<InputPart>,
+    /// Each with whether it has been read.
+    parts: Vec<(InputPart, Cell<bool>)>,
     missing_bounds: Cell<Option<(usize, usize)>>,
 }
 
@@ -36,7 +44,7 @@ impl From<Bytes> for Input {
 
 impl Input {
     pub(crate) fn from_parts(length: usize, parts: &[InputPart]) -> Self {
-        Self { length, parts: parts.to_vec(), ..Self::default() }
+        Self { length, parts: parts.iter().map(|part| (part.clone(), Cell::new(false))).collect(), ..Self::default() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -53,10 +61,11 @@ impl Input {
         if range.end > self.length || range.is_empty() {
             return (range.end <= self.length).then_some(&[]);
         }
-        let found = self
-            .parts
-            .iter()
-            .find_map(|part| part.bytes.get(range.start.checked_sub(part.offset)?..range.end - part.offset));
+        let found = self.parts.iter().find_map(|(part, was_read)| {
+            let bytes = part.bytes.get(range.start.checked_sub(part.offset)?..range.end - part.offset)?;
+            was_read.set(true);
+            Some(bytes)
+        });
         if found.is_none() && self.missing_bounds.get().is_none() {
             self.missing_bounds.set(Some((range.start, range.end)));
         }
@@ -67,9 +76,12 @@ impl Input {
         self.missing_bounds.get().map(|(start, end)| MissingInput { range: start..end, input_length: self.length })
     }
 
-    /// Returns the input if it is whole, and otherwise nothing.
-    pub(crate) fn to_bytes(&self) -> Bytes {
-        self.whole.clone()
+    /// Returns the state of `image`, with the input if it is whole, and otherwise with the parts that were read.
+    pub(crate) fn build_state(&self, image: Bytes) -> State {
+        let read_parts =
+            self.parts.iter().filter(|(part, was_read)| was_read.get() && part.bytes.len() <= RETAINED_PART_BYTES_MAX);
+        let input_parts = read_parts.map(|(part, _)| part.clone()).take(RETAINED_PART_COUNT_MAX).collect();
+        State { image, input: self.whole.clone(), input_parts }
     }
 
     /// The image no longer refers to the input. A read that was missing before stays recorded.

@@ -25,12 +25,14 @@ pub struct Usage {
 }
 
 /// A program that is suspended in `hop()`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// Counters, call stack and heap, position-independent.
     pub image: Bytes,
     /// The launch input, unchanged, while `image` refers to it; empty from then on.
     pub input: Bytes,
+    /// Only for [`crate::Machine::resume_with_parts`]: what is available of an input that was left out.
+    pub input_parts: Vec<crate::InputPart>,
 }
 
 /// Why `Machine::run` returned.

@@ -73,19 +73,19 @@ fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome,
     machine.start(module, BUDGET, input.clone()).unwrap();
     let mut step = machine.run(records.entry(String::new()).or_default(), u64::MAX);
     loop {
-        let state = match step {
+        let mut state = match step {
             Step::Hopped(state) => State { input: Bytes::new(), ..state },
             Step::Finished(outcome) => return (outcome, records),
             Step::Yielded => unreachable!("the slice is unlimited"),
         };
         let partition = meshvm_vm::read_summary(&state.image).unwrap().partition;
-        let (original, mut parts) = (records.entry(partition.to_owned()).or_default(), Vec::new());
+        let original = records.entry(partition.to_owned()).or_default();
         (step, *original) = loop {
             let mut copy = original.clone();
-            machine.resume_with_parts(module, BUDGET, &state, &parts).unwrap();
+            machine.resume_with_parts(module, BUDGET, &state).unwrap();
             let step = machine.run(&mut copy, u64::MAX);
             let Some(MissingInput { range, .. }) = machine.get_missing_input() else { break (step, copy) };
-            parts.push(InputPart { offset: range.start, bytes: input.slice(range) });
+            state.input_parts.push(InputPart { offset: range.start, bytes: input.slice(range) });
         };
     }
 }

@@ -3,9 +3,7 @@
 //! A stop has no effect until its record is proposed, and it keeps its arrival state, so it can be abandoned at
 //! any point and run again.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::time::Duration;
 
 use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, StopWait};
@@ -28,14 +26,14 @@ use crate::store::keys;
 use crate::token::{QueueKey, TransferId, TransferKind};
 
 /// The work of a stop outside the interpreter, in gas.
-const STOP_OVERHEAD_GAS: u64 = 4000;
+pub(super) const STOP_OVERHEAD_GAS: u64 = 4000;
 const MODULE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MODULE_RETRY_COUNT_MAX: u32 = 10;
 
 struct Execution {
     arrival: Arrival,
     stop: RunningStop,
-    job_scanned_bytes: Rc<Cell<usize>>,
+    job: LoadedJob,
     attempt: Option<Attempt>,
     /// Absent for a plain stop on a partition without locks.
     tracker: Option<AccessTracker>,
@@ -90,7 +88,7 @@ fn create_ending(status: Status, error: Option<ProgramError>, state: &State) -> 
 impl Leader {
     /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let Some(arrival) = self.inbox.take_next() else { return Ok(0) };
+        let Some(arrival) = self.inbox.take_next() else { return self.prefetch_next_input(context) };
         let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
         if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind
@@ -114,19 +112,12 @@ impl Leader {
         } else if let Some(job) = self.find_job(program.job, shard, context)? {
             let stop = match arrival.origin {
                 Origin::Launch(_) => RunningStop::start(&job, &state.input, context),
-                Origin::Transfer { .. } => RunningStop::resume(&job, state, &arrival.input_parts, context),
+                Origin::Transfer { .. } => RunningStop::resume(&job, state, context),
             };
             match stop {
                 Ok(stop) => {
                     let tracker = self.create_tracker(&arrival, attempt.as_ref());
-                    let execution = Execution {
-                        arrival,
-                        stop,
-                        attempt,
-                        tracker,
-                        job_scanned_bytes: job.scanned_bytes,
-                        reservation: None,
-                    };
+                    let execution = Execution { arrival, stop, attempt, tracker, job, reservation: None };
                     return self.run_slice(execution, shard, context);
                 }
                 Err(message) => {
@@ -148,16 +139,16 @@ impl Leader {
 
     /// Returns the state without its trailers and, for an atomic program, the attempt.
     fn open_state(&self, arrival: &Arrival, shard: &Shard, context: &mut Context) -> Result<(State, Option<Attempt>)> {
-        let (image, input) = (strip_trace(&arrival.state.image), arrival.state.input.clone());
+        let image = strip_trace(&arrival.state.image);
         let (image, attempt) = match arrival.origin {
             Origin::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
                 (image, self.begin_attempt(program, shard, context)?)
             }
             Origin::Transfer { .. } if arrival.get_attempt_id().is_atomic() => Attempt::split(&image)?,
-            _ => return Ok((State { image, input }, None)),
+            _ => return Ok((State { image, ..arrival.state.clone() }, None)),
         };
         context.observe_priority(attempt.priority);
-        Ok((State { image, input }, Some(attempt)))
+        Ok((State { image, ..arrival.state.clone() }, Some(attempt)))
     }
 
     fn create_tracker(&self, arrival: &Arrival, attempt: Option<&Attempt>) -> Option<AccessTracker> {
@@ -184,11 +175,11 @@ impl Leader {
     fn run_slice(&mut self, mut execution: Execution, shard: &Shard, context: &mut Context) -> Result<u64> {
         let locking = execution.tracker.as_mut().map(|tracker| (&self.locks, tracker));
         let is_at_partition = matches!(execution.arrival.origin, Origin::Transfer { .. });
-        let scanned_bytes = if is_at_partition { execution.job_scanned_bytes.get() } else { 0 };
+        let scanned_bytes = if is_at_partition { execution.job.scanned_bytes.get() } else { 0 };
         let reader = self.proposals.read_partition(&execution.stop.partition_prefix, scanned_bytes, shard, context)?;
         let ending = execution.stop.run_slice(reader, locking, context)?;
         if is_at_partition {
-            execution.job_scanned_bytes.set(execution.stop.scanned_bytes);
+            execution.job.scanned_bytes.set(execution.stop.scanned_bytes);
         }
         let gas = execution.stop.slice_gas_used;
         if execution.stop.has_overrun {
@@ -214,7 +205,10 @@ impl Leader {
             self.suspend(execution, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         };
-        let Execution { arrival, stop, attempt, tracker, .. } = execution;
+        let Execution { arrival, stop, attempt, tracker, job, .. } = execution;
+        if is_at_partition && arrival.state.input.is_empty() {
+            job.has_requested_input.set(arrival.input_request_count > 0);
+        }
         let mut footprint = tracker.map(|tracker| tracker.footprint).unwrap_or_default();
         footprint.writes = stop.into_writes(context);
         if attempt.is_none() && !footprint.adds.is_empty() {

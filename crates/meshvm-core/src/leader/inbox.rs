@@ -7,6 +7,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use meshvm_protocol::{Epoch, NodeId, ShardId, StopWait};
 use meshvm_vm::{InputPart, State};
 use rustc_hash::FxHashMap;
@@ -40,8 +41,8 @@ pub(super) enum Origin {
 pub(super) struct Arrival {
     pub origin: Origin,
     pub state: State,
-    /// What the stop has needed of an input that `state` does not carry.
-    pub input_parts: Vec<InputPart>,
+    /// How often the stop has missed a part of an input that `state` does not carry.
+    pub input_request_count: usize,
     reservation: Reservation,
 }
 
@@ -51,12 +52,19 @@ impl Arrival {
             origin,
             reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)),
             state,
-            input_parts: Vec::new(),
+            input_request_count: 0,
         }
     }
 
-    pub(super) fn grow(&mut self, bytes: usize) {
-        self.reservation.grow(bytes);
+    pub(super) fn add_input_part(&mut self, part: InputPart) {
+        self.reservation.grow(part.bytes.len());
+        self.state.input_parts.push(part);
+        self.input_request_count += 1;
+    }
+
+    pub(super) fn set_input(&mut self, input: Bytes) {
+        self.reservation.grow(input.len());
+        (self.state.input, self.state.input_parts) = (input, Vec::new());
     }
 
     pub(super) fn get_program(&self) -> ProgramKey {

@@ -121,7 +121,7 @@ impl Launcher {
                 && (has_room || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.has_room()))
             {
                 let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
-                let state = State { image: Bytes::new(), input: self.take_input(program, shard, context)? };
+                let state = State { input: self.take_input(program, shard, context)?, ..State::default() };
                 inbox.enqueue(Arrival::new(Origin::Launch(program), state, context));
             } else if self.backlogs.len() == 1 {
                 break;

@@ -16,6 +16,7 @@ mod executor;
 mod fetch;
 mod imports;
 mod inbox;
+mod input_prefetch;
 mod launcher;
 mod outbox;
 mod participant;
@@ -45,6 +46,7 @@ use self::fetch::Fetches;
 pub(crate) use self::fetch::{CopyVersion, FetchedStop};
 use self::imports::Imports;
 use self::inbox::Inbox;
+use self::input_prefetch::InputPrefetcher;
 use self::launcher::Launcher;
 use self::outbox::Outbox;
 use self::participant::{Participant, Release, load_locks};
@@ -79,6 +81,7 @@ pub(crate) struct Leader {
     rebuilder: Rebuilder,
     launcher: Launcher,
     remote_inputs: RemoteInputs,
+    prefetcher: InputPrefetcher,
     result_readers: ResultReaders,
     locks: LockTable,
     waiters: Waiters,
@@ -110,6 +113,7 @@ impl Leader {
             outbox: Outbox::revive(shard, epoch, context),
             rebuilder: Rebuilder::new(shard.id),
             remote_inputs: RemoteInputs::default(),
+            prefetcher: InputPrefetcher::default(),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
             locks: load_locks(shard, context)?,
@@ -203,6 +207,10 @@ impl Leader {
                     self.handle_offer(token, Some(state), sender, shard, context);
                 }
             }
+            CustodyMessage::SampleRequest { partition, reply_to } => {
+                self.serve_sample(&partition, sender, reply_to, shard, context)?;
+            }
+            CustodyMessage::Sample(queue, records) => self.prefetcher.store_sample(queue, *records),
             CustodyMessage::Probe(tokens) => {
                 if check_epoch(&tokens, sender, context) {
                     tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
@@ -281,11 +289,13 @@ impl Leader {
             self.outbox.acknowledge((acknowledgement.destination, acknowledgement.id.sequence), context)
         {
             self.rebuilder.cancel(&transfer);
+            self.prefetcher.cancel(transfer.program);
         }
     }
 
     pub(crate) fn handle_route_changes(&mut self, destinations: &[ShardId], context: &mut Context) {
         self.outbox.probe_destinations(destinations, context);
+        self.remote_inputs.repeat_requests(destinations, self.shard, context);
         self.outbox.tick(context);
     }
 
@@ -365,6 +375,7 @@ impl Leader {
         self.outbox.tick(context);
         self.rebuilder.tick(context);
         self.tick_remote_inputs(shard, context);
+        self.prefetcher.expire_samples(context.now);
         self.sweep_links(shard, context)?;
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
         if context.memory.must_await_checkpoint() && self.proposals.is_empty() && context.now >= self.next_disk_probe {

@@ -7,7 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId, ShardId};
-use meshvm_vm::State;
+use meshvm_vm::{InputPart, State};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -34,7 +34,7 @@ pub(super) type OutboxKey = (ShardId, u64);
 struct Ghost {
     state: State,
     is_waiting: bool,
-    _reservation: Reservation,
+    reservation: Reservation,
 }
 
 impl Ghost {
@@ -44,7 +44,7 @@ impl Ghost {
         let is_waiting = moving.is_none();
         let reservation = moving.or_else(|| memory.waiting_ghosts.try_reserve(bytes));
         context.counters.ghosts_evicted += u64::from(reservation.is_none());
-        Some(Self { state, is_waiting, _reservation: reservation? })
+        Some(Self { state, is_waiting, reservation: reservation? })
     }
 }
 
@@ -114,6 +114,18 @@ impl Outbox {
 
     pub(super) fn get_transfer(&self, key: OutboxKey) -> Option<Transfer> {
         self.unacknowledged.get(&key).map(|outbound| outbound.transfer)
+    }
+
+    pub(super) fn get_ghost(&self, key: OutboxKey) -> Option<(&Transfer, &State)> {
+        self.unacknowledged.get(&key).and_then(|outbound| Some((&outbound.transfer, &outbound.ghost.as_ref()?.state)))
+    }
+
+    /// Keeps `part` until the state is requested.
+    pub(super) fn attach_input_part(&mut self, key: OutboxKey, part: InputPart) {
+        if let Some(ghost) = self.unacknowledged.get_mut(&key).and_then(|outbound| outbound.ghost.as_mut()) {
+            ghost.reservation.grow(part.bytes.len());
+            ghost.state.input_parts.push(part);
+        }
     }
 
     fn create_token(&self, sequence: u64, transfer: Transfer) -> FencingToken {

@@ -49,7 +49,7 @@ impl Rebuild {
     fn assemble(self) -> Option<State> {
         let mut image = Vec::new();
         self.links.iter().rev().try_for_each(|link| apply_link(link, &mut image))?;
-        let state = State { image: image.into(), input: self.input? };
+        let state = State { image: image.into(), input: self.input?, input_parts: Vec::new() };
         (hash_state(&state) == self.transfer.state_hash).then_some(state)
     }
 }

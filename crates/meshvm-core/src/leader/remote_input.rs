@@ -7,6 +7,7 @@
 //! The input is immutable and committed, so any replica of the home can serve it, at any time. The constants are
 //! explained in journal/remote-input.md.
 
+use std::collections::hash_map::Entry;
 use std::mem;
 use std::time::Duration;
 
@@ -83,6 +84,14 @@ impl RemoteInputs {
         }
     }
 
+    /// Repeats the requests to `homes`, whose leaders have changed.
+    pub(super) fn repeat_requests(&mut self, homes: &[ShardId], reply_to: ShardId, context: &mut Context) {
+        for (_, wait) in self.waits.iter_mut().filter(|((home, _), _)| homes.contains(home)) {
+            wait.request_count = 0;
+            wait.send_request(reply_to, context);
+        }
+    }
+
     pub(super) fn release(&mut self, serial: u64) {
         self.resident.remove(&serial);
     }
@@ -97,6 +106,17 @@ fn estimate_request_cost(program: ProgramKey, shard: &Shard, context: &Context) 
     let unbatched_bytes = context.config.input_request_cost_bytes;
     let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_pair).min(1.0);
     (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
+}
+
+/// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of work.
+pub(super) fn choose_range(missing: MissingInput, part_count: usize, gas: u64, context: &Context) -> InputRange {
+    let MissingInput { range, input_length } = missing;
+    let request_bytes = context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * BYTES_PER_GAS;
+    let pays = part_count < PART_COUNT_MAX
+        && range.len() <= input_length / 4
+        && (part_count + 1) * request_bytes <= input_length;
+    let end = (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT).min(input_length);
+    pays.then_some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
 }
 
 /// Answers a request at any replica of the home. Only its leader has `inputs`, and so a cache.
@@ -134,20 +154,9 @@ impl Leader {
 
     /// Sets `arrival` aside until it has what it was `missing` after `gas` units of work.
     pub(super) fn request_input(&mut self, arrival: Arrival, missing: MissingInput, gas: u64, context: &mut Context) {
-        let MissingInput { range, input_length } = missing;
-        let request_bytes =
-            context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * BYTES_PER_GAS;
-        let takes_whole = arrival.input_parts.len() == PART_COUNT_MAX
-            || range.len() > input_length / 4
-            || (arrival.input_parts.len() + 1) * request_bytes > input_length;
-        let range = if takes_whole {
-            context.counters.inputs_requested += 1;
-            None
-        } else {
-            context.counters.input_parts_requested += 1;
-            let end = (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT).min(input_length);
-            Some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
-        };
+        let range = choose_range(missing, arrival.input_request_count, gas, context);
+        context.counters.inputs_requested += u64::from(range.is_none());
+        context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
         let mut wait = Wait { arrival, range, next_request: context.now, request_count: 0 };
         wait.send_request(self.shard, context);
@@ -155,17 +164,23 @@ impl Leader {
     }
 
     pub(super) fn handle_input_part(&mut self, home: ShardId, serial: u64, range: InputRange, bytes: Bytes) {
-        let waits = &mut self.remote_inputs.waits;
-        let is_expected = waits.get(&(home, serial)).is_some_and(|wait| wait.range == range);
-        let Some(Wait { mut arrival, .. }) = is_expected.then(|| waits.remove(&(home, serial))).flatten() else {
-            return;
+        let arrival = match self.remote_inputs.waits.entry((home, serial)) {
+            Entry::Occupied(entry) if entry.get().range == range => Some(entry.remove().arrival),
+            _ => None,
         };
-        arrival.grow(bytes.len());
-        match range {
-            Some((start, _)) => arrival.input_parts.push(InputPart { offset: start as usize, bytes }),
-            None => arrival.state.input = bytes,
+        match (arrival, range) {
+            (Some(mut arrival), range) => {
+                match range {
+                    Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
+                    None => arrival.set_input(bytes),
+                }
+                self.inbox.enqueue_first(arrival);
+            }
+            (None, Some((start, _))) => {
+                self.handle_prefetched_part(home, serial, InputPart { offset: start as usize, bytes })
+            }
+            (None, None) => {}
         }
-        self.inbox.enqueue_first(arrival);
     }
 
     pub(super) fn tick_remote_inputs(&mut self, shard: &Shard, context: &mut Context) {

@@ -12,7 +12,7 @@ use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage};
 use crate::state::{Command, StopRecord};
 use crate::stop::{Attempt, Ending, PreparedStop, Tracer};
 use crate::store::{LinkId, Memtable, encode_writes};
-use crate::token::{LinkLocation, ProgramKey, measure_state};
+use crate::token::{LinkLocation, ProgramKey, TransferKind, measure_state};
 
 impl Leader {
     /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only writes.
@@ -90,7 +90,15 @@ impl Leader {
         stop.outbound.link_index = link_index;
         let key = (stop.destination, sequence);
         match stop.successor {
-            Successor::Local(state) => self.outbox.offer(key, stop.outbound, state, context),
+            Successor::Local(state) => {
+                if stop.outbound.kind == (TransferKind::Hop { has_input: false })
+                    && context.congested_queues.contains_key(&stop.outbound.queue)
+                    && context.routes.get(stop.destination, &context.map).leader != context.node
+                {
+                    self.prefetcher.enqueue(key);
+                }
+                self.outbox.offer(key, stop.outbound, state, context)
+            }
             Successor::Delegate(Inbound { id, holder }) => {
                 context.counters.fetched_stops_committed += 1;
                 let next_token = self.outbox.delegate(key, stop.outbound, context);

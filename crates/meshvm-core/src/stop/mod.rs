@@ -8,7 +8,7 @@ mod prepared;
 mod trace;
 
 use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
-use meshvm_vm::{InputPart, Machine, MissingInput, State, Step, read_summary};
+use meshvm_vm::{Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
 use self::host::StopHost;
@@ -54,17 +54,10 @@ impl RunningStop {
     }
 
     /// Begins the stop that `state`, without its trailers, has hopped to. The error says why the state is unusable.
-    pub(crate) fn resume(
-        job: &LoadedJob,
-        state: &State,
-        input_parts: &[InputPart],
-        context: &mut Context,
-    ) -> Result<Self, String> {
+    pub(crate) fn resume(job: &LoadedJob, state: &State, context: &mut Context) -> Result<Self, String> {
         let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
         let mut stop = Self::new(summary.partition, summary.usage.gas_used, context);
-        stop.machine
-            .resume_with_parts(&job.module, job.budget, state, input_parts)
-            .map_err(|error| error.to_string())?;
+        stop.machine.resume_with_parts(&job.module, job.budget, state).map_err(|error| error.to_string())?;
         Ok(stop)
     }
 

@@ -67,7 +67,7 @@ impl PreparedStop {
                     outcome.attempts =
                         Some(AttemptSummary { attempt_count: attempt.number, total_gas_used: attempt.total_gas });
                 }
-                let state = State { image: ProgramResult::pack_outcome(&outcome), input: Bytes::new() };
+                let state = State { image: ProgramResult::pack_outcome(&outcome), ..State::default() };
                 // A result continues a chain of small links, so that it need not log the trace again.
                 let inbound = inbound.filter(|(_, image)| image.len() < EARLY_COLLECTION_BYTES_MIN);
                 (state, program.home, program.get_queue_key(), TransferKind::Result(outcome.status), inbound)

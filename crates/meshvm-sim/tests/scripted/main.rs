@@ -5,6 +5,7 @@ mod balancing;
 mod contention;
 mod disk_loss;
 mod placement;
+mod remote_input;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

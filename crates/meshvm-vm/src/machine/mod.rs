@@ -20,7 +20,7 @@ use crate::builtins::Stop;
 use crate::collector::Collector;
 use crate::fault::{Fault, Result, new_fatal};
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
-use crate::input::{Input, InputPart, MissingInput};
+use crate::input::{Input, MissingInput};
 use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
 use crate::value::{Span, Value};
@@ -120,17 +120,13 @@ impl Machine {
         self.interpreter.load_image(module, state, None).inspect_err(|_| self.interpreter.frames.clear())
     }
 
-    /// Like [`Machine::resume`], but `state.input` may be left out, with `parts` of it instead. The caller must check
+    /// Like [`Machine::resume`], but `state.input` may be left out, with `state.input_parts` instead. The caller must check
     /// [`Machine::get_missing_input`] after each call of `run`.
-    pub fn resume_with_parts(
-        &mut self,
-        module: &Arc<Module>,
-        budget: Budget,
-        state: &State,
-        parts: &[InputPart],
-    ) -> Result<(), StateError> {
+    pub fn resume_with_parts(&mut self, module: &Arc<Module>, budget: Budget, state: &State) -> Result<(), StateError> {
         self.prepare(module, budget);
-        self.interpreter.load_image(module, state, Some(parts)).inspect_err(|_| self.interpreter.frames.clear())
+        self.interpreter
+            .load_image(module, state, Some(&state.input_parts))
+            .inspect_err(|_| self.interpreter.frames.clear())
     }
 
     /// If the last call of `run` needed input that it did not have, its step and writes are meaningless, and the stop

@@ -65,7 +65,8 @@ impl Interpreter {
         }
         self.heap.charge(image_bytes / IMAGE_BYTES_PER_GAS)?;
         self.stop.hop_count = hop_count;
-        Ok(State { image: self.write_image(module, partition), input: self.heap.input.to_bytes() })
+        let image = self.write_image(module, partition);
+        Ok(self.heap.input.build_state(image))
     }
 
     fn save_output(&mut self) -> Result<()> {

@@ -94,10 +94,10 @@ fn check_state_mutations(source: &str, request: &str) {
     assert_eq!(runner.run(request).error, None);
     let states = runner.states.clone();
     check_mutations(|random| {
-        let State { image, input } = states[random.random_range(0..states.len())].clone();
+        let State { image, input, input_parts } = states[random.random_range(0..states.len())].clone();
         let state = match input.is_empty() || random.random_bool(0.9) {
-            true => State { image: mutate(&image, random).into(), input },
-            false => State { image, input: mutate(&input, random).into() },
+            true => State { image: mutate(&image, random).into(), input, input_parts },
+            false => State { image, input: mutate(&input, random).into(), input_parts },
         };
         let is_accepted = runner.machine.resume(&runner.module, BUDGET, &state).is_ok();
         is_accepted.then(|| finish_within_budget(&mut runner)).is_some()

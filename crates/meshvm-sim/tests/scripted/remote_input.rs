@@ -1,0 +1,44 @@
+//! Programs that leave their input at the home shard.
+
+use meshvm_protocol::NodeId;
+use meshvm_sim::{Fault, FaultKind, ProgramInput, Scenario, Target};
+
+use crate::{build_fault, build_programs, build_scenario, check_scenarios};
+
+const PROGRAM_COUNT: u32 = 150;
+
+/// All programs queue for two partitions, and read two bytes of their 40 KB at each stop. The offset depends on
+/// the records, so a stop that runs again often misses again.
+fn build_congested_scenario(faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let mut scenario = build_scenario(0, faults);
+    let template = ProgramInput { stop_count: 8, padding: "0123456".repeat(6000), ..Default::default() };
+    let programs = build_programs(PROGRAM_COUNT, template).into_iter();
+    scenario.jobs[0].batches[0].1 = programs.map(|program| ProgramInput { partition_count: 2, ..program }).collect();
+    scenario.config.memory_budget_bytes = 2 << 20;
+    scenario
+}
+
+#[test]
+fn state_travels_without_its_input_and_keeps_the_parts_that_every_stop_reads() {
+    const STOP_COUNT: u32 = 40;
+    let mut scenario = build_scenario(0, []);
+    let template = ProgramInput { stop_count: STOP_COUNT, padding: "0123456".repeat(30_000), ..Default::default() };
+    scenario.jobs[0].batches[0].1 = build_programs(1, template);
+    let counters = check_scenarios([scenario], &["input_parts_requested"]);
+    assert!(counters["state_bytes_sent"] / counters["states_sent"] < 10_000, "{counters:?}");
+    // Each stop reads the request's keys, and a new part of the padding. The result reads all of it.
+    assert!(counters["input_parts_requested"] < u64::from(STOP_COUNT) + 10, "{counters:?}");
+    assert_eq!(counters["inputs_requested"], 1);
+}
+
+#[test]
+fn parts_are_right_whichever_node_fails() {
+    let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound];
+    let faults = (1..=4).flat_map(|node| kinds.map(|kind| build_fault(30, Target::Node(NodeId(node)), kind, 700)));
+    let scenarios = faults.map(|fault| build_congested_scenario([fault]));
+    let counters = check_scenarios(
+        scenarios,
+        &["input_parts_requested", "input_parts_prefetched", "inputs_requested", "states_rebuilt"],
+    );
+    assert_eq!(counters["result Completed"], 12 * u64::from(PROGRAM_COUNT));
+}
