@@ -18,6 +18,8 @@ use crate::store::{Key, Memtable, keys};
 
 /// The tombstones of one request take about this part of the memtables' limit.
 const MEMTABLE_SHARE_DIVISOR: usize = 32;
+/// With a tiny memory budget, a round trip per key would make a purge very slow.
+const KEY_COUNT_MIN: usize = 8;
 
 /// A purge that this leader has begun.
 #[derive(Default)]
@@ -51,7 +53,7 @@ impl Leader {
         // In key order.
         for prefix in [keys::input_hash(job, ""), keys::results_of_job(job), keys::job_definition(job)] {
             self.proposals.read(shard).scan(&prefix, &purge.next_key, |key, _| {
-                if deletions.memory_bytes() > bytes_max {
+                if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
                     next_key.get_or_insert_with(|| Key::from_slice(key));
                     return Ok(ControlFlow::Break(()));
                 }
