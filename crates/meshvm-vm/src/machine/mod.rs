@@ -145,7 +145,7 @@ impl Machine {
         let module = module.expect("Machine::run needs a successful call of start or resume for each stop");
         let step = self.interpreter.run(module, host, slice_gas);
         self.missing_input = self.interpreter.heap.input.get_missing();
-        if !matches!(step, Step::Yielded) {
+        if !matches!(step, Step::Yielded) || self.missing_input.is_some() {
             self.interpreter.frames.clear();
             self.interpreter.heap.input = Input::default();
             if self.memory_bytes() > IDLE_BYTES_MAX {
@@ -213,6 +213,8 @@ impl Interpreter {
             match step.map_err(|fault| self.handle_fault(module, *fault)) {
                 Ok(step) => return step,
                 Err(Ok(())) => {}
+                // The stop is void, so it needs no traceback.
+                Err(Err(_)) if self.heap.input.get_missing().is_some() => return Step::Yielded,
                 Err(Err(fault)) => return Step::Finished(self.fail(module, *fault)),
             }
         }
