@@ -138,7 +138,7 @@ BUGS = {
     "atomic-scan-lock-ends-early": plant("locks/access.rs", "|last| key <= last", "|last| key < last"),
     "atomic-adds-overtake-readers": plant("locks/access.rs", "&[Access::Read, Access::Write],", "&[Access::Write],"),
     "atomic-own-writes-unseen": plant(
-        "stop/mod.rs", "holder.map(|holder| &holder.footprint);", "None::<&crate::locks::Footprint>;"
+        "stop/mod.rs", "holder.and_then(Holder::get_modifications);", "None::<&crate::locks::Footprint>;"
     ),
     "atomic-doomed-attempt-commits": plant(
         "leader/coordinator.rs", "if is_doomed {", "if status == Status::Conflict {"
@@ -159,7 +159,7 @@ BUGS = {
     "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
     "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| batch.batch_index == next_index", "|_| false"),
     "atomic-scan-command-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
-    "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner);", "true;"),
+    "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner)", "true"),
     "cut-no-before-images": plant("leader/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"),
     "cut-transfers-carry-no-clock": plant("leader/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
     "cut-omits-late-decisions": plant("leader/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),

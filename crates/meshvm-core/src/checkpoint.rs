@@ -232,6 +232,7 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
     let mut keep_count = context.memory.memtable_limit / MEMTABLE_BYTES_PER_KEPT_VALUE;
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
+        shard.table.index_footprints();
         let (kept, logged_values) = shard.table.active.split_logged(keys::short_lived(), keep_position, keep_count);
         keep_count -= logged_values.len();
         tables.push(shard.table.begin_checkpoint(kept));

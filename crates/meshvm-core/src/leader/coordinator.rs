@@ -3,9 +3,11 @@
 //! Only one attempt of a program travels at a time. A wound only marks it as doomed; it still comes home as a result,
 //! which names its participants. The home then commits or aborts it, and sends each participant the decision.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use meshvm_protocol::{AttemptSummary, Outcome, ProgramError, ProgramResult, ShardId, Status};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -33,14 +35,30 @@ fn read_record(reader: &TableReader<'_>, serial: u64) -> Result<Option<AttemptRe
     reader.get_inline(&keys::attempt(serial))?.map(decode).transpose()
 }
 
-fn is_doomed(reader: &TableReader<'_>, attempt: AttemptId) -> Result<bool> {
-    Ok(read_record(reader, attempt.serial)?.is_some_and(|record| record.doomed_number >= attempt.number))
+fn is_doomed(record: Option<AttemptRecord>, attempt: AttemptId) -> bool {
+    record.is_some_and(|record| record.doomed_number >= attempt.number)
 }
 
 #[derive(Default)]
 pub(super) struct Coordinator {
     /// The shards that are told if a travelling attempt is doomed.
     watchers: FxHashMap<AttemptId, SmallVec<[ShardId; 4]>>,
+    /// The serials that have an `AttemptRecord`, committed or not. It saves the other programs two reads.
+    wounded_serials: FxHashSet<u64>,
+    /// The serials whose result is proposed and not committed. No wound may be logged after it.
+    finishing_serials: FxHashSet<u64>,
+}
+
+impl Coordinator {
+    pub(super) fn load(shard: &Shard) -> Result<Self> {
+        let mut coordinator = Self::default();
+        shard.table.read().scan(&keys::all_attempts(), &[], |key, _| {
+            let serial = keys::split_attempt(key).ok_or_else(|| FatalError::Corrupt(format!("attempt key {key:?}")))?;
+            coordinator.wounded_serials.insert(serial);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(coordinator)
+    }
 }
 
 pub(super) struct DecisionCompletion {
@@ -66,9 +84,17 @@ fn create_final_outcome(status: Status, attempt: &Attempt, packed_outcome: Bytes
 }
 
 impl Leader {
+    /// Includes the uncommitted tail.
+    fn read_attempt_record(&self, serial: u64, shard: &Shard) -> Result<Option<AttemptRecord>> {
+        if !self.coordinator.wounded_serials.contains(&serial) {
+            return Ok(None);
+        }
+        read_record(&self.proposals.read(shard), serial)
+    }
+
     /// Returns the next attempt of a queued atomic program.
     pub(super) fn begin_attempt(&self, program: ProgramKey, shard: &Shard, context: &mut Context) -> Result<Attempt> {
-        Ok(match read_record(&self.proposals.read(shard), program.serial)? {
+        Ok(match self.read_attempt_record(program.serial, shard)? {
             Some(AttemptRecord { doomed_number, priority, total_gas }) => {
                 Attempt { number: doomed_number.saturating_add(1), priority, total_gas, ..Attempt::default() }
             }
@@ -85,23 +111,23 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        if is_doomed(&shard.table.read(), attempt)? {
+        if is_doomed(read_record(&shard.table.read(), attempt.serial)?, attempt) {
             context.send_to_leader(reply_to, CustodyMessage::AttemptDoomed(attempt));
             return Ok(());
         }
-        let tail = self.proposals.read(shard);
-        let (is_finished, is_wounded) =
-            (tail.get(&keys::program_id(attempt.serial))?.is_none(), is_doomed(&tail, attempt)?);
-        drop(tail);
-        if is_finished {
+        if self.coordinator.finishing_serials.contains(&attempt.serial)
+            || shard.table.read().get(&keys::program_id(attempt.serial))?.is_none()
+        {
             return Ok(());
         }
+        let is_wounded = is_doomed(self.read_attempt_record(attempt.serial, shard)?, attempt);
         let watchers = self.coordinator.watchers.entry(attempt).or_default();
         if !watchers.contains(&reply_to) {
             watchers.push(reply_to);
         }
         if wounds && !is_wounded {
             context.counters.attempts_wounded += 1;
+            self.coordinator.wounded_serials.insert(attempt.serial);
             let mut writes = Memtable::default();
             let record = AttemptRecord { doomed_number: attempt.number, priority: 0, total_gas: 0 };
             writes.put(keys::attempt(attempt.serial), encode(&record)[..].into());
@@ -130,7 +156,7 @@ impl Leader {
         let (mut packed_outcome, attempt) = Attempt::split(&strip_trace(image))?;
         context.observe_priority(attempt.priority);
         let (id, mut writes) = (program.get_attempt_id(attempt.number), Memtable::default());
-        let is_doomed = is_doomed(&self.proposals.read(shard), id)?;
+        let is_doomed = is_doomed(self.read_attempt_record(program.serial, shard)?, id);
         let mut is_final = true;
         if is_doomed {
             let is_cancelled = status == Status::Cancelled || self.job_flags.is_cancelled(program.job);
@@ -164,8 +190,7 @@ impl Leader {
         let completion = DecisionCompletion { inbound, decision, is_final, has_waited: attempt.has_waited };
         batch.add(&command, Completion::Decision(completion));
         if is_final {
-            // So that no later wound is logged.
-            writes.delete(keys::program_id(program.serial));
+            self.coordinator.finishing_serials.insert(program.serial);
         }
         self.proposals.expose_writes(writes, context);
         Ok(())
@@ -175,7 +200,7 @@ impl Leader {
     pub(super) fn complete_decision(
         &mut self,
         completion: DecisionCompletion,
-        sequences: Vec<u64>,
+        sequences: SmallVec<[u64; 4]>,
         shard: &Shard,
         context: &mut Context,
     ) {
@@ -188,7 +213,10 @@ impl Leader {
         }
         context.counters.results_committed += u64::from(is_final);
         context.counters.attempts_repeated += u64::from(!is_final);
-        if !is_final {
+        if is_final {
+            self.coordinator.finishing_serials.remove(&program.serial);
+            self.coordinator.wounded_serials.remove(&program.serial);
+        } else {
             self.launcher.enqueue_serial(program.job, program.serial);
         }
         self.launcher.adjust_window(program.job, has_waited || !is_final, shard);

@@ -116,7 +116,7 @@ impl Leader {
             };
             match stop {
                 Ok(stop) => {
-                    let tracker = self.create_tracker(&arrival, attempt.as_ref());
+                    let tracker = self.create_tracker(&arrival, attempt.as_ref())?;
                     let execution = Execution { arrival, stop, attempt, tracker, job, reservation: None };
                     return self.run_slice(execution, shard, context);
                 }
@@ -151,13 +151,14 @@ impl Leader {
         Ok((State { image, ..arrival.state.clone() }, Some(attempt)))
     }
 
-    fn create_tracker(&self, arrival: &Arrival, attempt: Option<&Attempt>) -> Option<AccessTracker> {
-        let (id, is_contended) = (arrival.get_attempt_id(), self.locks.is_in_use(arrival.get_queue_key()));
+    fn create_tracker(&mut self, arrival: &Arrival, attempt: Option<&Attempt>) -> Result<Option<AccessTracker>> {
+        let (id, is_contended) = (arrival.get_attempt_id(), self.locks.index_partition(arrival.get_queue_key())?);
         if matches!(arrival.origin, Origin::Launch(_)) || !(is_contended || id.is_atomic()) {
-            return None;
+            return Ok(None);
         }
         // A plain stop gets its priority when it first waits.
-        Some(AccessTracker::new(Owner { priority: attempt.map_or(0, |attempt| attempt.priority), id }, is_contended))
+        let priority = attempt.map_or(0, |attempt| attempt.priority);
+        Ok(Some(AccessTracker::new(Owner { priority, id }, is_contended)))
     }
 
     /// Gives one slice to the long stop whose turn it is, and returns whether there was one.

@@ -88,7 +88,7 @@ impl Leader {
             return Err(Failure::Immediate(create_busy_error(reason)));
         }
         check_records(&batch.records, shard.id, context)?;
-        let conflict = self.find_youngest_holder(&batch.records).filter(|_| batch.batch_index == next_index);
+        let conflict = self.find_youngest_holder(&batch.records)?.filter(|_| batch.batch_index == next_index);
         let Some((holder, record_index)) = conflict else { return Ok(self.propose_import(batch, shard, context)?) };
 
         context.counters.imports_blocked += 1;
@@ -116,9 +116,15 @@ impl Leader {
     }
 
     /// Returns the youngest holder of a lock on any of `records`, and the index of that record.
-    fn find_youngest_holder(&self, records: &[Record]) -> Option<(Owner, usize)> {
-        let records = records.iter().enumerate().filter(|(_, record)| self.locks.is_in_use(get_queue_key(record)));
-        records.filter_map(|(index, record)| Some((self.locks.find_youngest_holder(&get_access(record))?, index))).max()
+    fn find_youngest_holder(&mut self, records: &[Record]) -> Result<Option<(Owner, usize)>> {
+        let mut youngest = None;
+        for (index, record) in records.iter().enumerate() {
+            if self.locks.index_partition(get_queue_key(record))? {
+                youngest =
+                    youngest.max(self.locks.find_youngest_holder(&get_access(record)).map(|holder| (holder, index)));
+            }
+        }
+        Ok(youngest)
     }
 
     /// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
@@ -141,7 +147,7 @@ impl Leader {
         for mut import in std::mem::take(&mut self.imports.blocked) {
             let mut blocker = Some(import.blocker);
             if self.locks.get_holder(import.blocker.0).is_none() {
-                blocker = self.find_youngest_holder(&import.batch.records).map(|(holder, index)| (holder.id, index));
+                blocker = self.find_youngest_holder(&import.batch.records)?.map(|(holder, index)| (holder.id, index));
             }
             if let Some(blocker) = blocker.filter(|_| context.now < import.deadline) {
                 import.blocker = blocker;

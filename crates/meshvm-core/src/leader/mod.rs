@@ -119,7 +119,7 @@ impl Leader {
             locks: load_locks(shard, context)?,
             waiters: Waiters::default(),
             participant: Participant::default(),
-            coordinator: Coordinator::default(),
+            coordinator: Coordinator::load(shard)?,
             imports: Imports::default(),
             cuts: Cuts::load(shard, context.now)?,
             job_flags: shard.ledger.job_flags.clone(),

@@ -7,13 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{Outcome, ProgramError, RecordQuery, Status};
 
+use smallvec::SmallVec;
+
 use super::inbox::{Arrival, Origin};
 use super::proposals::{Completion, Inbound};
 use super::{Leader, create_busy_error};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{RequestId, Timestamp};
-use crate::locks::{Access, Footprint, FootprintRecord, Holder, LockTable, Owner};
+use crate::locks::{Access, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
 use crate::memory::Reservation;
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
@@ -73,10 +75,12 @@ pub(super) fn load_locks(shard: &Shard, context: &mut Context) -> Result<LockTab
     let (mut locks, mut cache) = (LockTable::default(), UnpackedCommands::default());
     if shard.ledger.footprint_count > 0 {
         shard.table.read().scan(&keys::all_footprints(), &[], |_, value| {
-            let record = FootprintRecord::decode(&value.read_cached(&context.log, &mut cache)?)?;
+            let encoded = value.read_cached(&context.log, &mut cache)?;
+            let record = FootprintRecord::decode(&encoded)?;
             context.observe_priority(record.owner.priority);
             let footprint_bytes = record.footprint.memory_bytes();
-            locks.grant(record, footprint_bytes, &context.memory.locks);
+            locks.index_partition(record.partition)?;
+            locks.grant(record, &encoded, footprint_bytes, &context.memory.locks);
             Ok(ControlFlow::Continue(()))
         })?;
     }
@@ -131,7 +135,7 @@ impl Leader {
         };
         let encoded = record.encode(&mut self.write_buffer);
         self.fetches.invalidate(record.partition);
-        self.locks.grant(record, footprint_bytes, &context.memory.locks);
+        self.locks.grant(record, &encoded, footprint_bytes, &context.memory.locks);
         Some(encoded)
     }
 
@@ -154,11 +158,11 @@ impl Leader {
     /// A long stop on the partition may go on: what it has accessed so far does not conflict with the released locks.
     fn propose_release(&mut self, release: Release, shard: &Shard, context: &mut Context) -> Result<()> {
         let Release { attempt, commit_clock, inbound } = release;
-        let (mut writes, mut stop_indexes) = (Memtable::default(), Vec::new());
-        if let Some(Holder { stops, footprint, .. }) = self.locks.release(attempt) {
-            stop_indexes.extend(stops.iter().map(|&(stop_index, _)| stop_index));
+        let (mut writes, mut stop_indexes) = (Memtable::default(), SmallVec::new());
+        if let Some(ReleasedLocks { stop_indexes: indexes, modifications }) = self.locks.release(attempt)? {
+            stop_indexes = indexes;
             if let Some(clock) = commit_clock {
-                writes = self.commit_footprint(footprint, clock, shard, context)?;
+                writes = self.commit_footprint(modifications, clock, shard, context)?;
             }
         } else if inbound.is_none() {
             return Ok(());
@@ -184,17 +188,22 @@ impl Leader {
         request: RequestId,
         query: RecordQuery,
         context: &Context,
-    ) -> Option<RecordQuery> {
+    ) -> Result<Option<RecordQuery>> {
         let partition = query.partition.as_ref().map(|partition| QueueKey::hash(partition.as_bytes()));
-        if partition.is_some_and(|partition| !self.locks.is_in_use(partition)) {
-            return Some(query);
+        match partition {
+            Some(partition) if !self.locks.index_partition(partition)? => return Ok(Some(query)),
+            Some(_) => {}
+            None => self.locks.index_all_partitions()?,
         }
         let prefix =
             query.partition.as_ref().map_or_else(keys::all_records, |name| keys::record(name, &query.key_prefix));
-        let modifiers = self.locks.iter_holders().filter(|holder| holder.footprint.modifies_prefix(&prefix));
+        let modifiers = self
+            .locks
+            .iter_holders()
+            .filter(|holder| holder.get_modifications().is_some_and(|footprint| footprint.modifies_prefix(&prefix)));
         let attempts: Vec<_> = modifiers.map(|holder| holder.owner.id).collect();
         if attempts.is_empty() {
-            return Some(query);
+            return Ok(Some(query));
         }
         let bytes = size_of::<BlockedRead>() + prefix.len() + size_of_val(&attempts[..]);
         let reservation = context.memory.uncommitted_requests.reserve(bytes);
@@ -205,7 +214,7 @@ impl Leader {
             deadline: context.now + READ_TIMEOUT,
             _reservation: reservation,
         });
-        None
+        Ok(None)
     }
 }
 

@@ -147,7 +147,7 @@ impl Leader {
             }
             ShardRequest::ReadRecords(query) => {
                 check_query(&query)?;
-                if let Some(query) = self.defer_read(id, query, context) {
+                if let Some(query) = self.defer_read(id, query, context)? {
                     self.answer_read(id, &query, shard, context)?;
                 }
             }

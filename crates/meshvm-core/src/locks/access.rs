@@ -10,6 +10,9 @@ use smallvec::SmallVec;
 use crate::store::Key;
 use crate::token::AttemptId;
 
+/// The tree nodes of an index entry and of its set of owners.
+pub(super) const INDEX_ENTRY_BYTES: usize = 128;
+
 /// Who holds or requests a lock. The lesser owner is the older one, and wins a conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Owner {
@@ -65,9 +68,7 @@ impl Access {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        /// The tree nodes of an index entry and of its set of owners.
-        const ENTRY_BYTES: usize = 128;
-        ENTRY_BYTES + self.get_key().len() * if let Self::Scan(_) = self { 3 } else { 1 }
+        INDEX_ENTRY_BYTES + self.get_key().len() * if let Self::Scan(_) = self { 3 } else { 1 }
     }
 }
 

@@ -7,8 +7,9 @@ use meshvm_document::{find_field, read_int, write_int};
 use meshvm_protocol::JobNumber;
 use serde::{Deserialize, Serialize};
 
+use super::access::INDEX_ENTRY_BYTES;
 use super::{Access, Owner};
-use crate::error::{FatalError, Result, decode, encode};
+use crate::error::{FatalError, Result, decode, encode_into};
 use crate::store::{Key, Memtable, TableReader, decode_writes, encode_writes};
 use crate::token::QueueKey;
 
@@ -67,9 +68,12 @@ impl Footprint {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        let added_bytes: usize = self.adds.values().map(|adds| adds.record_bytes).sum();
-        let written_bytes = self.writes.iter_from(&[]).map(|(_, value)| value.map_or(0, |v| v.expect_inline().len()));
-        self.iter_accesses().map(|access| access.memory_bytes()).chain(written_bytes).sum::<usize>() + added_bytes
+        let added_bytes = self.adds.iter().map(|(key, adds)| INDEX_ENTRY_BYTES + key.len() + adds.record_bytes);
+        let written_bytes = self
+            .writes
+            .iter_from(&[])
+            .map(|(key, value)| INDEX_ENTRY_BYTES + key.len() + value.map_or(0, |value| value.expect_inline().len()));
+        self.reads.iter().map(Access::memory_bytes).chain(added_bytes).chain(written_bytes).sum()
     }
 
     /// Adds the modifications of a later stop, and returns the pending adds that its writes supersede.
@@ -112,7 +116,12 @@ pub(crate) struct FootprintRecord {
 impl FootprintRecord {
     pub(crate) fn encode(&self, buffer: &mut Vec<u8>) -> Bytes {
         let Self { owner, job, stop_index, partition, footprint: Footprint { reads, writes, adds } } = self;
-        encode(&(owner, job, stop_index, partition, reads, encode_writes(writes, buffer), adds)).into()
+        /// Above the length of the other fields if there are no reads or adds.
+        const HEADER_CAPACITY: usize = 48;
+        let writes = encode_writes(writes, buffer);
+        let mut encoded = Vec::with_capacity(HEADER_CAPACITY + writes.0.len());
+        encode_into(&(owner, job, stop_index, partition, reads, writes, adds), &mut encoded);
+        encoded.into()
     }
 
     pub(crate) fn decode(encoded: &[u8]) -> Result<Self> {

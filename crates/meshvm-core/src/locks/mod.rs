@@ -9,4 +9,4 @@ mod table;
 
 pub(crate) use access::{Access, AccessIndex, KeyRange, Owner, draw_next_priority};
 pub(crate) use footprint::{Footprint, FootprintRecord};
-pub(crate) use table::{Holder, LockTable};
+pub(crate) use table::{Holder, LockTable, ReleasedLocks};

@@ -1,14 +1,17 @@
 //! The leader's view of the locks that are held, including its uncommitted tail, and of those that are waited for.
+//!
+//! Most locks never meet another stop. So the only footprint of a partition stays encoded, and enters the index when
+//! something else comes to that partition (`journal/atomic.md`).
 
 use std::collections::hash_map::Entry;
-use std::hash::Hash;
-use std::ops::{AddAssign, SubAssign};
 
+use bytes::Bytes;
 use meshvm_protocol::JobNumber;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::{Access, AccessIndex, Footprint, FootprintRecord, Owner};
+use crate::error::Result;
 use crate::memory::{Pool, Reservation};
 use crate::store::Key;
 use crate::token::{AttemptId, QueueKey};
@@ -18,11 +21,35 @@ pub(crate) struct Holder {
     pub owner: Owner,
     pub job: JobNumber,
     /// The index and partition of each stop that has a footprint.
-    pub stops: SmallVec<[(u32, QueueKey); 2]>,
-    /// The modifications of all those stops.
-    pub footprint: Footprint,
-    accesses: Vec<Access>,
+    stops: SmallVec<[(u32, QueueKey); 2]>,
+    indexed: Option<Box<IndexedLocks>>,
     reservation: Reservation,
+}
+
+/// What a holder has on the partitions that are indexed.
+#[derive(Default)]
+struct IndexedLocks {
+    modifications: Footprint,
+    accesses: Vec<Access>,
+}
+
+impl Holder {
+    /// Returns the writes and adds on the partitions that are indexed.
+    pub(crate) fn get_modifications(&self) -> Option<&Footprint> {
+        self.indexed.as_ref().map(|indexed| &indexed.modifications)
+    }
+}
+
+pub(crate) struct ReleasedLocks {
+    pub stop_indexes: SmallVec<[u32; 4]>,
+    pub modifications: Footprint,
+}
+
+struct PartitionUse {
+    /// The number of footprints and claims.
+    count: u64,
+    /// The encoded `FootprintRecord`, if it is the only use and is not indexed.
+    unindexed: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -33,29 +60,29 @@ pub(crate) struct LockTable {
     atomic_claims: AccessIndex,
     /// The same for plain stops and imports. They take no locks, so they overtake any claim, and a release wakes them all.
     plain_claims: AccessIndex,
-    /// By partition, the number of footprints and waiting stops.
-    use_counts: FxHashMap<QueueKey, u64>,
+    partitions: FxHashMap<QueueKey, PartitionUse>,
     /// By key, the sum of the magnitudes of all pending adds.
     added_magnitudes: FxHashMap<Key, u64>,
-}
-
-fn increase<K: Eq + Hash, V: Default + AddAssign>(counts: &mut FxHashMap<K, V>, key: K, amount: V) {
-    *counts.entry(key).or_default() += amount;
-}
-
-fn decrease<K: Eq + Hash, V: Default + SubAssign + PartialEq>(counts: &mut FxHashMap<K, V>, key: K, amount: V) {
-    if let Entry::Occupied(mut entry) = counts.entry(key) {
-        *entry.get_mut() -= amount;
-        if *entry.get() == V::default() {
-            entry.remove();
-        }
-    }
 }
 
 impl LockTable {
     /// Whether `partition` has locks or waiting stops.
     pub(crate) fn is_in_use(&self, partition: QueueKey) -> bool {
-        self.use_counts.contains_key(&partition)
+        self.partitions.contains_key(&partition)
+    }
+
+    /// Must precede every query about the keys of `partition`. Returns whether the partition is in use.
+    pub(crate) fn index_partition(&mut self, partition: QueueKey) -> Result<bool> {
+        let Some(usage) = self.partitions.get_mut(&partition) else { return Ok(false) };
+        if let Some(encoded) = usage.unindexed.take() {
+            self.index_footprint(FootprintRecord::decode(&encoded)?);
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn index_all_partitions(&mut self) -> Result<()> {
+        let partitions: Vec<_> = self.partitions.keys().copied().collect();
+        partitions.into_iter().try_for_each(|partition| self.index_partition(partition).map(drop))
     }
 
     pub(crate) fn get_holder(&self, id: AttemptId) -> Option<&Holder> {
@@ -106,50 +133,90 @@ impl LockTable {
             || self.find_older_claimant(access, owner).is_some()
     }
 
-    /// Grants the locks of a stop that has met no conflict.
-    pub(crate) fn grant(&mut self, record: FootprintRecord, footprint_bytes: usize, pool: &Pool) {
-        let FootprintRecord { owner, job, stop_index, partition, footprint } = record;
+    /// Grants the locks of a stop that has met no conflict. The partition must be indexed. `encoded` is `record`.
+    pub(crate) fn grant(&mut self, record: FootprintRecord, encoded: &Bytes, footprint_bytes: usize, pool: &Pool) {
+        let FootprintRecord { owner, job, stop_index, partition, .. } = record;
         let holder = self.holders.entry(owner.id).or_insert_with(|| Holder {
             owner,
             job,
             stops: SmallVec::new(),
-            footprint: Footprint::default(),
-            accesses: Vec::new(),
-            reservation: pool.reserve(size_of::<Holder>()),
+            indexed: None,
+            reservation: pool.reserve(size_of::<Holder>() + size_of::<IndexedLocks>()),
         });
         holder.stops.push((stop_index, partition));
         holder.reservation.grow(footprint_bytes);
-        holder.accesses.extend(footprint.iter_accesses().filter(|access| self.held.insert(access.clone(), owner)));
-        increase(&mut self.use_counts, partition, 1);
+        if let Entry::Vacant(entry) = self.partitions.entry(partition) {
+            entry.insert(PartitionUse { count: 1, unindexed: Some(encoded.clone()) });
+        } else {
+            self.add_use(partition);
+            self.index_footprint(record);
+        }
+    }
+
+    fn index_footprint(&mut self, FootprintRecord { owner, footprint, .. }: FootprintRecord) {
+        let indexed =
+            self.holders.get_mut(&owner.id).expect("a footprint has a holder").indexed.get_or_insert_default();
+        indexed.accesses.extend(footprint.iter_accesses().filter(|access| self.held.insert(access.clone(), owner)));
         for (key, adds) in &footprint.adds {
-            increase(&mut self.added_magnitudes, key.clone(), adds.magnitude);
+            *self.added_magnitudes.entry(key.clone()).or_default() += adds.magnitude;
         }
-        for (key, adds) in holder.footprint.absorb_modifications(footprint) {
-            decrease(&mut self.added_magnitudes, key, adds.magnitude);
+        for (key, adds) in indexed.modifications.absorb_modifications(footprint) {
+            self.subtract_magnitude(&key, adds.magnitude);
         }
     }
 
-    pub(crate) fn release(&mut self, id: AttemptId) -> Option<Holder> {
-        let mut holder = self.holders.remove(&id)?;
-        for access in holder.accesses.drain(..) {
-            self.held.remove(access, holder.owner);
+    fn subtract_magnitude(&mut self, key: &Key, magnitude: u64) {
+        if let Some(total) = self.added_magnitudes.get_mut(key) {
+            *total -= magnitude;
+            if *total == 0 {
+                self.added_magnitudes.remove(key);
+            }
         }
-        holder.stops.iter().for_each(|&(_, partition)| decrease(&mut self.use_counts, partition, 1));
-        for (key, adds) in &holder.footprint.adds {
-            decrease(&mut self.added_magnitudes, key.clone(), adds.magnitude);
-        }
-        Some(holder)
     }
 
-    /// Returns whether the claim is new.
+    fn add_use(&mut self, partition: QueueKey) {
+        let usage = self.partitions.entry(partition).or_insert(PartitionUse { count: 0, unindexed: None });
+        assert!(usage.unindexed.is_none(), "{partition:?} gets a second use before it is indexed");
+        usage.count += 1;
+    }
+
+    /// Returns the partition's footprint if it was not indexed.
+    fn remove_use(&mut self, partition: QueueKey) -> Option<Bytes> {
+        let Entry::Occupied(mut entry) = self.partitions.entry(partition) else { return None };
+        entry.get_mut().count -= 1;
+        if entry.get().count == 0 { entry.remove().unindexed } else { None }
+    }
+
+    pub(crate) fn release(&mut self, id: AttemptId) -> Result<Option<ReleasedLocks>> {
+        let Some(Holder { owner, stops, indexed, .. }) = self.holders.remove(&id) else { return Ok(None) };
+        let IndexedLocks { mut modifications, accesses } = indexed.map(|indexed| *indexed).unwrap_or_default();
+        for access in accesses {
+            self.held.remove(access, owner);
+        }
+        modifications.adds.iter().for_each(|(key, adds)| self.subtract_magnitude(key, adds.magnitude));
+        for &(_, partition) in &stops {
+            if let Some(encoded) = self.remove_use(partition) {
+                modifications.absorb_modifications(FootprintRecord::decode(&encoded)?.footprint);
+            }
+        }
+        Ok(Some(ReleasedLocks {
+            stop_indexes: stops.iter().map(|&(stop_index, _)| stop_index).collect(),
+            modifications,
+        }))
+    }
+
+    /// Returns whether the claim is new. The partition must be indexed.
     pub(crate) fn add_claim(&mut self, access: Access, owner: Owner, partition: QueueKey) -> bool {
         let is_new = self.get_claims(owner).insert(access, owner);
-        increase(&mut self.use_counts, partition, is_new.into());
+        if is_new {
+            self.add_use(partition);
+        }
         is_new
     }
 
     pub(crate) fn remove_claim(&mut self, access: Access, owner: Owner, partition: QueueKey) {
-        let was_present = self.get_claims(owner).remove(access, owner);
-        decrease(&mut self.use_counts, partition, was_present.into());
+        if self.get_claims(owner).remove(access, owner) {
+            self.remove_use(partition);
+        }
     }
 }

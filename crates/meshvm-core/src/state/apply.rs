@@ -2,6 +2,8 @@
 
 use meshvm_protocol::{JobNumber, ShardId, Status};
 
+use smallvec::SmallVec;
+
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, StopRecord};
 use super::{ControlEntry, Shard};
 use crate::error::{FatalError, Result, decode_next};
@@ -23,7 +25,7 @@ pub(crate) enum Applied {
     },
     /// The sequence numbers of the transfers to the participants.
     Decision {
-        sequences: Vec<u64>,
+        sequences: SmallVec<[u64; 4]>,
     },
     Other,
 }
@@ -83,7 +85,7 @@ impl Shard {
                     return Ok(Applied::Fenced);
                 }
                 self.ledger.footprint_count -= stop_indexes.len() as u64;
-                stop_indexes.into_iter().for_each(|index| self.table.active.delete(keys::footprint(attempt, index)));
+                stop_indexes.into_iter().for_each(|index| self.table.delete_footprint(attempt, index));
                 self.table.apply_writes(writes)?;
             }
             Command::Launch { job, is_atomic, launches, writes } => {
@@ -118,8 +120,8 @@ impl Shard {
         self.table.apply_writes(stop.writes)?;
 
         if let Some(footprint) = stop.footprint {
-            let key = keys::footprint(stop.outbound.get_attempt_id(), stop.outbound.stop_index);
-            self.table.active.insert_new(key, block.resolve_payload(footprint)?);
+            let (attempt, stop_index) = (stop.outbound.get_attempt_id(), stop.outbound.stop_index);
+            self.table.insert_footprint(attempt, stop_index, block.resolve_payload(footprint)?);
             self.ledger.footprint_count += 1;
         }
 

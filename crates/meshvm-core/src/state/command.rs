@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, ShardId, Status, pack_quickly};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::ControlEntry;
 use crate::error::{FatalError, Result, decode_next, encode_into};
@@ -66,7 +67,7 @@ pub(crate) enum Command<'a> {
     Release {
         inbound: Option<TransferId>,
         attempt: AttemptId,
-        stop_indexes: Vec<u32>,
+        stop_indexes: SmallVec<[u32; 4]>,
         writes: Slice<'a>,
     },
 }
@@ -77,7 +78,7 @@ pub(crate) struct Decision {
     pub program: ProgramKey,
     pub attempt: u32,
     pub commits: bool,
-    pub participants: Vec<ShardId>,
+    pub participants: SmallVec<[ShardId; 4]>,
     /// See [`Transfer::clock`].
     pub clock: u32,
 }

@@ -5,13 +5,14 @@
 use bytes::Bytes;
 use meshvm_protocol::ShardId;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::error::{FatalError, Result, decode, encode_into};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     /// The shards on which the attempt has a footprint. It comes first, because it changes only at its end.
-    pub participants: Vec<ShardId>,
+    pub participants: SmallVec<[ShardId; 4]>,
     /// Counts from 1.
     pub number: u32,
     /// The same for all attempts of the program, so it becomes the oldest eventually.
@@ -23,12 +24,12 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
-    pub(crate) fn append_to(&self, image: &[u8]) -> Bytes {
+    pub(crate) fn append_to(&self, image: &[u8]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(image.len() + size_of::<Self>() + size_of_val(&self.participants[..]));
         bytes.extend_from_slice(image);
         encode_into(self, &mut bytes);
         bytes.extend_from_slice(&(image.len() as u32).to_le_bytes());
-        bytes.into()
+        bytes
     }
 
     /// Inverts [`Attempt::append_to`].

@@ -19,7 +19,7 @@ pub(crate) use self::prepared::{Ending, PreparedStop};
 pub(crate) use self::trace::{Tracer, close_trace, split_trace, strip_trace};
 use crate::context::Context;
 use crate::error::Result;
-use crate::locks::LockTable;
+use crate::locks::{Holder, LockTable};
 use crate::modules::LoadedJob;
 use crate::store::{GapCache, Key, Memtable, TableReader, keys};
 
@@ -84,7 +84,7 @@ impl RunningStop {
         context: &mut Context,
     ) -> Result<Option<Ending>> {
         let holder = locking.as_ref().and_then(|(locks, tracker)| locks.get_holder(tracker.owner.id));
-        let earlier = holder.map(|holder| &holder.footprint);
+        let earlier = holder.and_then(Holder::get_modifications);
         let reader = reader.overlay(earlier.map(|footprint| &footprint.writes));
         let mut host = StopHost {
             reader,

@@ -76,7 +76,7 @@ impl PreparedStop {
         let is_hop = matches!(kind, TransferKind::Hop { .. });
         let exit = if is_hop { StopExit::Hop(summarize(&state).partition) } else { StopExit::Finish };
         let atomic_image = attempt.as_ref().map(|attempt| attempt.append_to(&state.image));
-        state.image = tracer.append_to(atomic_image.as_ref().unwrap_or(&state.image), usage, exit);
+        state.image = tracer.append_to(atomic_image.as_deref().unwrap_or(&state.image), usage, exit);
         let state_bytes = measure_state(&state);
         let predecessor =
             inbound.map(|(token, image)| Predecessor { link: token.get_link(), image, chain: token.transfer.chain });

@@ -149,6 +149,15 @@ pub(crate) fn attempt(serial: u64) -> Key {
     join(Space::Attempt, &[&serial.to_be_bytes()])
 }
 
+pub(crate) fn all_attempts() -> Key {
+    join(Space::Attempt, &[])
+}
+
+/// Inverts [`attempt`].
+pub(crate) fn split_attempt(key: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(key.get(1..)?.try_into().ok()?))
+}
+
 pub(crate) fn launch_input(serial: u64) -> Key {
     join(Space::LaunchInput, &[&serial.to_be_bytes()])
 }

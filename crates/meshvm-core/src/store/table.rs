@@ -4,13 +4,15 @@ use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::writes::{encode_write, sort_writes, visit_writes};
-use super::{GapCache, Memtable, Slice, TableReader, ValueRef, keys};
+use super::{GapCache, Memtable, Slice, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LogPosition, StoreView};
+use crate::token::AttemptId;
 
 /// Prefixes a table's keys in the node's store. A snapshot is installed under a new id, next to the old table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,9 @@ pub(crate) struct Table {
     /// Only a leader reads records. Other replicas just append their writes here, which is several times cheaper,
     /// and sort them in the checkpoint's thread, or in `index_records`.
     deferred_writes: Option<Vec<u8>>,
+    /// By attempt and stop index. Most footprints are deleted before anything reads them, so they enter `active` only
+    /// in `index_footprints`.
+    deferred_footprints: FxHashMap<(AttemptId, u32), Value>,
     /// What the checkpoint in progress is writing.
     frozen: Option<Arc<FrozenTable>>,
     /// The deferred writes of `frozen` are in `active` too.
@@ -66,6 +71,7 @@ impl Table {
             id,
             active: Memtable::default(),
             deferred_writes: Some(Vec::new()),
+            deferred_footprints: FxHashMap::default(),
             frozen: None,
             is_frozen_indexed: false,
             store,
@@ -85,8 +91,26 @@ impl Table {
         })
     }
 
-    /// Makes the records readable until `defer_records`.
+    pub(crate) fn insert_footprint(&mut self, attempt: AttemptId, stop_index: u32, value: Value) {
+        self.deferred_footprints.insert((attempt, stop_index), value);
+    }
+
+    pub(crate) fn delete_footprint(&mut self, attempt: AttemptId, stop_index: u32) {
+        if self.deferred_footprints.remove(&(attempt, stop_index)).is_none() {
+            self.active.delete(keys::footprint(attempt, stop_index));
+        }
+    }
+
+    /// Makes the footprints so far readable. Must precede a checkpoint.
+    pub(crate) fn index_footprints(&mut self) {
+        for ((attempt, stop_index), value) in mem::take(&mut self.deferred_footprints) {
+            self.active.insert_new(keys::footprint(attempt, stop_index), value);
+        }
+    }
+
+    /// Makes the footprints so far readable, and the records until `defer_records`.
     pub(crate) fn index_records(&mut self) -> Result<()> {
+        self.index_footprints();
         let was_indexed = mem::replace(&mut self.is_frozen_indexed, true);
         if let Some(frozen) = self.frozen.as_ref().filter(|_| !was_indexed) {
             visit_writes(&frozen.deferred_writes, |key, value| self.active.write(key, value))?;
@@ -100,7 +124,8 @@ impl Table {
 
     /// The memory that the next checkpoint would free.
     pub(crate) fn active_bytes(&self) -> usize {
-        self.active.memory_bytes() + self.deferred_writes.as_ref().map_or(0, Vec::len)
+        let footprint_bytes = self.deferred_footprints.len() * 2 * size_of::<((AttemptId, u32), Value)>();
+        self.active.memory_bytes() + footprint_bytes + self.deferred_writes.as_ref().map_or(0, Vec::len)
     }
 
     /// Freezes the writes so far, except for `kept`, which was split from `active` and stays in the log.
@@ -119,7 +144,11 @@ impl Table {
     }
 
     pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
-        self.iter_memtables().filter_map(Memtable::first_log_position).min()
+        let footprint_positions = self.deferred_footprints.values().filter_map(|value| match value {
+            Value::Logged(value) => Some(value.slice.position),
+            Value::Inline(_) => None,
+        });
+        self.iter_memtables().filter_map(Memtable::first_log_position).chain(footprint_positions).min()
     }
 
     pub(crate) fn read(&self) -> TableReader<'_> {
