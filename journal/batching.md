@@ -32,3 +32,10 @@ The job was thought to be bound by memory bandwidth. It was also bound by latenc
 about 4,500 programs in all, each of which waits for a commit. Raising that limit to 51 MiB took `main` with carried inputs
 from 7.53 to 6.18 s, and halved the entries and syncs, for 90 MiB more per node. Leaving the inputs at the home puts ten
 times as many programs in motion within the old limit, so it stayed.
+
+## One program at a time
+
+Each program of `bench lone` is a new job, so most of its hops reach a node that must first fetch and verify the module.
+A node now sends a definition of up to 16 KiB ahead of its first two states of a job, and reuses the last verified module
+if the bytes are equal. On a busy machine with 28 nodes, alternating runs took 1.66 and 1.76 ms per hop before, and 1.49
+and 1.64 ms after.

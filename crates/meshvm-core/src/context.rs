@@ -26,7 +26,7 @@ use crate::modules::ModuleCache;
 use crate::pacing::Pacer;
 use crate::routes::Routes;
 use crate::store::{Table, TableId};
-use crate::token::{FencingToken, QueueKey, measure_state};
+use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
 
 /// The size at which a batch of consensus messages is closed.
 const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
@@ -213,6 +213,15 @@ impl Context {
     }
 
     pub(crate) fn send_state(&mut self, destination: ShardId, token: FencingToken, state: State) {
+        let job = token.transfer.program.job;
+        if matches!(token.transfer.kind, TransferKind::Hop { .. })
+            && let Some(data) = self.modules.take_forwarded_definition(job)
+        {
+            self.send_to_leader(
+                destination,
+                CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data },
+            );
+        }
         self.counters.states_sent += 1;
         self.counters.state_bytes_sent += measure_state(&state) as u64;
         self.send_to_leader(destination, CustodyMessage::Offer(token, state));

@@ -5,15 +5,20 @@ use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
+use crate::error::encode;
 use crate::memory::Pool;
 use crate::planner::Planner;
 
 const JOB_COUNT_MAX: usize = 1024;
 const ENCODED_BYTES_MAX: usize = 4 << 20;
+/// A node sends a small definition ahead of its first states of a job, which saves their receivers a round trip.
+const FORWARD_COUNT: u8 = 2;
+const FORWARDED_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone)]
 pub(crate) struct LoadedJob {
@@ -34,6 +39,8 @@ struct CachedJob {
     delayed_states: Pool,
     /// The inputs that the job's running programs have left on this node.
     resident_inputs: Pool,
+    /// The encoded definition, while it is still to be forwarded this many times.
+    forwarding: Option<(Bytes, u8)>,
     encoded_bytes: usize,
     last_use: u64,
 }
@@ -43,6 +50,8 @@ pub(crate) struct ModuleCache {
     jobs: FxHashMap<JobNumber, CachedJob>,
     encoded_bytes: usize,
     use_count: u64,
+    /// Consecutive jobs often run the same program, which need not be verified again.
+    last_module: Option<(Bytes, Arc<Module>)>,
 }
 
 impl ModuleCache {
@@ -65,9 +74,22 @@ impl ModuleCache {
         self.jobs.get_mut(&number).map(|cached| &mut cached.planner)
     }
 
+    /// Returns the encoded definition if it should precede the job's next state.
+    pub(crate) fn take_forwarded_definition(&mut self, number: JobNumber) -> Option<Bytes> {
+        let forwarding = &mut self.jobs.get_mut(&number)?.forwarding;
+        let (definition, count) = forwarding.take()?;
+        *forwarding = (count > 1).then(|| (definition.clone(), count - 1));
+        Some(definition)
+    }
+
     pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
+        let module = match &self.last_module {
+            Some((encoded, module)) if *encoded == definition.module => module.clone(),
+            _ => Arc::new(Module::load(&definition.module)?),
+        };
+        self.last_module = Some((definition.module.clone(), module.clone()));
         let job = LoadedJob {
-            module: Arc::new(Module::load(&definition.module)?),
+            module,
             budget: definition.budget,
             placement: definition.placement,
             scanned_bytes: Rc::default(),
@@ -89,6 +111,7 @@ impl ModuleCache {
                 planner: Planner::new(definition.placement),
                 delayed_states: Pool::new(0),
                 resident_inputs: Pool::new(0),
+                forwarding: (encoded_bytes <= FORWARDED_BYTES_MAX).then(|| (encode(definition).into(), FORWARD_COUNT)),
                 encoded_bytes,
                 last_use: self.use_count,
             },

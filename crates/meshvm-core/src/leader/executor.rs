@@ -293,8 +293,7 @@ impl Leader {
     }
 
     pub(super) fn handle_job_definition(&mut self, job: JobNumber, definition: &[u8], context: &mut Context) {
-        if self.executor.module_waits.contains_key(&job)
-            && load_job(job, definition, context).is_some()
+        if (context.modules.get(job).is_some() || load_job(job, definition, context).is_some())
             && let Some(wait) = self.executor.module_waits.remove(&job)
         {
             wait.arrivals.into_iter().for_each(|arrival| self.inbox.enqueue(arrival));
