@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
-use crate::message::{InputRange, PayloadId};
+use crate::message::{Body, InputRange, PayloadId};
 use crate::state::Shard;
 use crate::token::{ProgramKey, TransferId};
 
@@ -206,7 +206,13 @@ impl Leader {
 impl Wait {
     fn send_request(&mut self, reply_to: ShardId, context: &mut Context) {
         let ProgramKey { home, serial, .. } = self.arrival.get_program();
-        context.request_payload(home, PayloadId::InputPart { home, serial, range: self.range }, reply_to);
+        let payload = PayloadId::InputPart { home, serial, range: self.range };
+        // Every other attempt asks one of the replicas, in case only the link to their leader is down.
+        let replicas = context.map.get_replicas(home);
+        match replicas.get(self.request_count as usize / 2).filter(|_| self.request_count % 2 == 1) {
+            Some(&replica) => context.send(replica, Body::PayloadRequest { shard: home, reply_to, payload }),
+            None => context.request_payload(home, payload, reply_to),
+        }
         (self.next_request, self.request_count) = (context.now + context.routes.get_timeout(), self.request_count + 1);
     }
 }
