@@ -25,6 +25,19 @@ counted instead of time, because no heartbeat can commit while the metadata shar
 The remaining ambiguity is inherent: a client that is suspended for over a second looks dead, and one that is killed
 between releasing its job and exiting looks finished. `--job-id` has neither problem.
 
+The second window cannot be closed while a finished run, repeated, starts a new job. "Exited" and "killed one instruction earlier"
+leave the same state everywhere but in the caller, and the caller can die just after the exit too.
+
+| Option | Outcome |
+|---|---|
+| Never start an identical job again without an option | Sound, but a nightly job with unchanged inputs would silently do nothing. |
+| A receipt file that the last system call deletes | Not built. It shortens the window only for a retry on the same machine, and adds local state. |
+| A child process that releases the job after the exit | Not built. It cannot see the exit status portably, and races with the next run. |
+| **Release last, and report success from then on** | Chosen. |
+
+The first version released before it printed the summary, and returned the release's error. So a closed pipe, a lost response or
+SIGTERM gave a failure status for a finished run, and the retry ran every program again. Now only SIGKILL during one commit does.
+
 ## Another cluster at the same address
 
 In a fault run, another local cluster took the port of a stopped node. The client accepted its map and ran a job against

@@ -117,11 +117,21 @@ impl JobRun {
         }
     }
 
-    /// Waits for the end of the run, discarding unread results, and releases the job, so that an identical run starts
-    /// a new one. Call it once the results are stored.
+    /// Calls `summarize`, then `release`.
     pub async fn finish(mut self) -> Result<RunSummary> {
+        let summary = self.summarize().await?;
+        self.release().await.map(|()| summary)
+    }
+
+    /// Makes an identical run start a new job. Call it once the results are stored. It may take effect even if it
+    /// fails, so a failure is no reason to repeat the run.
+    pub async fn release(&self) -> Result<()> {
+        self.state.client.update_job(&self.job.name, JobEvent::Released).await.map(drop)
+    }
+
+    /// Waits for the end of the run, discarding unread results.
+    pub async fn summarize(&mut self) -> Result<RunSummary> {
         while self.next_batch().await?.is_some() {}
-        self.state.client.update_job(&self.job.name, JobEvent::Released).await?;
         let mut get_percentile_ms = |percent: usize| {
             let index = (self.latencies.len() * percent).div_ceil(100).checked_sub(1)?;
             Some(self.latencies.select_nth_unstable(index).1.as_secs_f64() * 1e3)
@@ -129,10 +139,10 @@ impl JobRun {
         Ok(RunSummary {
             latency_p50_ms: get_percentile_ms(50),
             latency_p99_ms: get_percentile_ms(99),
-            job_id: self.job.name,
+            job_id: self.job.name.clone(),
             program_count: self.program_count,
             new_count: self.state.new_count.load(Relaxed),
-            counts: self.counts,
+            counts: self.counts.clone(),
             elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
         })
     }

@@ -12,6 +12,7 @@ use meshvm_client::{
     Client, ClientError, CsvOptions, Inputs, JobRun, ResultCounts, RunOptions, RunSummary, Source, parse_variant,
 };
 use meshvm_protocol::{Budget, JobDefinition, Placement, RequestError, Status};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::block_on;
 use super::check::compile_file;
@@ -140,10 +141,28 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         if arguments.await_reader {
             tokio::task::spawn_blocking(wait_for_reader).await??;
         }
-        let summary = run.finish().await?;
-        print_summary(&summary, arguments.detach, options)?;
-        Ok(exit_code::from_success(summary.counts.is_all_completed()))
+        complete_run(run, arguments.detach, options).await
     })
+}
+
+/// After the release, the same command starts a new job. So it is the last step, and from its beginning no error and
+/// no catchable signal gives an exit status that would make a caller repeat the command.
+async fn complete_run(mut run: JobRun, is_detached: bool, options: &GlobalOptions) -> Result<ExitCode> {
+    let summary = run.summarize().await?;
+    let (mut terminations, mut interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    print_summary(&summary, is_detached, options)?;
+    let is_released = tokio::select! {
+        result = run.release() => result.is_ok(),
+        _ = terminations.recv() => false,
+        _ = interrupts.recv() => false,
+    };
+    if !is_released {
+        let job_id = &summary.job_id;
+        tracing::warn!(
+            "job {job_id} is complete, but the cluster has not confirmed its release; the same command may resume it"
+        );
+    }
+    Ok(exit_code::from_success(summary.counts.is_all_completed()))
 }
 
 async fn execute_dry_run(

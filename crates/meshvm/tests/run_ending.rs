@@ -1,0 +1,59 @@
+//! A `run` without `--job-id` must not report a failure once repeating it would start a new job.
+#![cfg(target_os = "linux")]
+
+mod support;
+
+use std::io::{BufRead, BufReader, Read};
+
+use meshvm_harness::{ClusterOptions, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+
+use self::support::{TIMEOUT, TestCluster, wait_for_exit};
+
+/// Its result does not fit in a pipe.
+const PROGRAM: &str = "
+from meshvm import add, hop
+
+def main(request):
+    hop('p')
+    add('total', 'count', 1)
+    return 'x' * 2_000_000
+";
+const RUN: [&str; 3] = ["run", "count.py", "--input=0"];
+
+fn start_cluster() -> TestCluster {
+    let test = TestCluster::start(ClusterOptions::new(3));
+    test.sandbox.write_file("count.py", PROGRAM);
+    test
+}
+
+#[test]
+fn run_that_cannot_print_its_job_id_is_resumed() {
+    let test = start_cluster();
+    let mut command = test.cluster.build_client_command();
+    command.args(RUN).arg("--detach").current_dir(test.sandbox.scope.directory());
+    let output = command.stdout(std::fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(test.run_client(&RUN).assert_success().stderr.contains("resuming"));
+    assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 1);
+}
+
+#[test]
+fn run_succeeds_if_it_is_terminated_while_it_releases_its_job() {
+    let test = start_cluster();
+    let mut client = test.spawn_client(&RUN);
+    let (mut stdout, stderr) = (client.stdout.take().unwrap(), client.stderr.take().unwrap());
+    stdout.read_exact(&mut [0]).unwrap();
+    wait_until("the launch is recorded", TIMEOUT, || {
+        Ok(test.run_client(&["job", "list", "--json"]).assert_success().parse_json()["jobs"][0]["program_count"] == 1)
+    })
+    .unwrap();
+    // The client has its result, and cannot have sent the release.
+    test.cluster.nodes().iter().for_each(|node| node.pause().unwrap());
+    BufReader::new(stdout).skip_until(b'\n').unwrap();
+    let mut messages = BufReader::new(stderr).lines().map(Result::unwrap);
+    assert!(messages.any(|line| line.contains("1 completed")));
+    kill_process(Pid::from_child(&client), Signal::TERM).unwrap();
+    assert!(messages.any(|line| line.contains("has not confirmed its release")));
+    wait_for_exit(client).assert_success();
+}
