@@ -4,7 +4,7 @@ mod support;
 
 use std::collections::BTreeMap;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_harness::{ClusterOptions, LocalNode, wait_until};
 use meshvm_protocol::NodeId;
 
 use self::support::{Finished, TIMEOUT, TestCluster};
@@ -41,11 +41,14 @@ fn count_records(test: &TestCluster) -> BTreeMap<String, usize> {
     counts
 }
 
-/// Starts all nodes, and waits until `shard_count` shards name the command and all others have a leader.
-fn wait_for_lost_shards(test: &TestCluster, shard_count: usize) {
+fn start_nodes(test: &TestCluster) {
     for node in test.cluster.nodes() {
         test.cluster.start_node(node.id).unwrap();
     }
+}
+
+/// Waits until `shard_count` shards name the command, and all others are healthy.
+fn wait_for_lost_shards(test: &TestCluster, shard_count: usize) {
     let result = wait_until("the lost shards are known", TIMEOUT, || {
         let shards = test.cluster.get_health().shards;
         let count_reports =
@@ -66,7 +69,11 @@ fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
     // Shard 1 is on nodes 2, 3 and 4, so it loses all of the second job.
     get_node(4).kill().unwrap();
     run_job(test, "lost").assert_success();
-    [2, 3].into_iter().for_each(|id| get_node(id).wipe().unwrap());
+    get_node(2).kill().unwrap();
+    let lost_directory = test.sandbox.get_path("lost-directory");
+    std::fs::rename(&get_node(2).data_directory, &lost_directory).unwrap();
+    get_node(3).wipe().unwrap();
+    start_nodes(test);
     wait_for_lost_shards(test, 3);
 
     test.run_client(&["cluster", "recover"]).assert_error("shard 1 restarts from node 4");
@@ -85,10 +92,32 @@ fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
 
     run_job(test, "after").assert_success();
     test.run_client(&["job", "delete", "lost", "--yes"]).assert_success();
+    // The lost directory has a longer log than the survivor had, but must not bring its writes back.
     test.cluster.kill().unwrap();
+    get_node(2).wipe().unwrap();
+    std::fs::rename(&lost_directory, &get_node(2).data_directory).unwrap();
     test.cluster.start(TIMEOUT).unwrap();
     let expected = counts.into_iter().chain([("after".to_owned(), PROGRAM_COUNT * STOP_COUNT)]).collect();
+    get_node(3).kill().unwrap();
     assert_eq!(count_records(test), expected);
+}
+
+#[test]
+fn lost_nodes_can_join_while_the_metadata_shard_is_stalled() {
+    let test = &start_cluster(3);
+    run_job(test, "before").assert_success();
+    let [lost_nodes @ .., survivor] = test.cluster.nodes() else { unreachable!() };
+    lost_nodes.iter().for_each(|node| node.wipe().unwrap());
+    let start_node = |node: &LocalNode| {
+        let directory = format!("new-{}", node.id);
+        let start = ["--log=error", "node", "start", "--data-dir", &directory];
+        test.spawn_client(&[&start[..], &["--join", &survivor.address, "--advertise", &node.address]].concat())
+    };
+    let _nodes: Vec<_> = lost_nodes.iter().map(start_node).collect();
+    wait_for_lost_shards(test, 6);
+    test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
+    run_job(test, "after").assert_success();
+    assert_eq!(count_records(test)["after"], PROGRAM_COUNT * STOP_COUNT);
 }
 
 #[test]
@@ -96,6 +125,7 @@ fn lost_job_ids_need_a_second_confirmation() {
     let test = &start_cluster(4);
     run_job(test, "before").assert_success();
     (1..=3).for_each(|id| test.cluster.get_node(NodeId(id)).wipe().unwrap());
+    start_nodes(test);
     wait_for_lost_shards(test, 6);
     test.run_client(&RECOVER).assert_error("--forget-jobs");
     assert!(!test.cluster.get_health().is_available);

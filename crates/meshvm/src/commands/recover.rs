@@ -6,11 +6,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::{Client, RecoveryClient};
-use meshvm_protocol::{JobPhase, NodeId, RecoveryPlan, ShardId};
+use meshvm_protocol::{JobPhase, NodeId, RecoveryError, RecoveryPlan, ShardId};
 use serde::Serialize;
+use tokio::time::sleep;
 
 use crate::commands::block_on;
 use crate::options::GlobalOptions;
+
+/// How long a shard that has lost nothing may be without a leader before the command is refused.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub(super) struct Arguments {
@@ -81,7 +86,7 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
     block_on(async {
         let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
         let transport = RecoveryClient { client: options.connect().await?, deadline };
-        let plan = RecoveryPlan::create(&transport, transport.client.map().clone()).await?;
+        let plan = create_plan(&transport).await?;
         let shards = plan.survivors.iter().map(|survivor| ShardReport {
             id: survivor.state.shard,
             source_node: (survivor.state.last_entry.1 > 0).then_some(survivor.node),
@@ -95,6 +100,16 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
         let has_forgotten_jobs = plan.execute(&transport, arguments.forget_jobs).await?;
         options.print_report(&Report { shards, jobs: list_affected_jobs(&transport.client).await?, has_forgotten_jobs })
     })
+}
+
+async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
+    let deadline = transport.deadline.min(Instant::now() + ELECTION_TIMEOUT);
+    loop {
+        match RecoveryPlan::create(transport, transport.client.map().clone()).await {
+            Err(RecoveryError::ShardNotReady { .. }) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            plan => return Ok(plan?),
+        }
+    }
 }
 
 async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {
