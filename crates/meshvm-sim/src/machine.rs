@@ -31,6 +31,8 @@ pub(crate) struct Machine {
     /// The status of the last process when it ended, unless the disk has lost data since.
     pub(crate) last_status: Option<NodeStatus>,
     last_configurations: Vec<(ShardId, Configuration)>,
+    /// The most that the log has grown during one checkpoint.
+    pub(crate) checkpoint_log_growth_max: u64,
     pub(crate) paused_until: Duration,
     pub(crate) disk_stalled_until: Duration,
     pub(crate) clock_offset: Duration,
@@ -45,6 +47,8 @@ struct Process {
     is_syncing: bool,
     sync_position: u64,
     checkpoint: Option<Checkpoint>,
+    /// The end of the log when the checkpoint in progress was handed over.
+    checkpoint_position: u64,
     /// The call behind each unanswered request. A duplicate arrives as a new request.
     call_ids: BTreeMap<RequestId, RequestId>,
     request_count: u64,
@@ -75,6 +79,7 @@ impl Machine {
             has_corrupt_log: false,
             last_status: None,
             last_configurations: Vec::new(),
+            checkpoint_log_growth_max: 0,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             clock_offset: Duration::ZERO,
@@ -138,6 +143,7 @@ impl Machine {
             is_syncing: false,
             sync_position,
             checkpoint: None,
+            checkpoint_position: 0,
             call_ids: BTreeMap::new(),
             request_count: 0,
         });
@@ -213,6 +219,8 @@ impl Machine {
                 process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportCheckpoint);
             }
             ProcessEvent::ReportCheckpoint => {
+                let growth = self.disk.end() - process.checkpoint_position;
+                self.checkpoint_log_growth_max = self.checkpoint_log_growth_max.max(growth);
                 self.enqueue_input(scheduler, Input::CheckpointWritten(self.disk.view_store()));
             }
         }
@@ -254,6 +262,7 @@ impl Machine {
         }
         if let Some(checkpoint) = effects.checkpoint.take() {
             assert!(process.checkpoint.replace(checkpoint).is_none(), "node {} began two checkpoints", self.id);
+            process.checkpoint_position = self.disk.end();
             let delay = scheduler.draw_duration(scenario.checkpoint_duration_max);
             process.schedule_event(scheduler, self.id, delay, ProcessEvent::WriteCheckpoint);
         }

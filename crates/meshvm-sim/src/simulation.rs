@@ -58,6 +58,8 @@ pub struct Report {
     pub virtual_duration: Duration,
     /// The encoded size of all messages between nodes.
     pub peer_message_bytes: u64,
+    /// The most bytes by which the log of a node has grown during one checkpoint.
+    pub checkpoint_log_growth_max: u64,
     /// By program id: when its result first reached a client.
     pub result_times: BTreeMap<String, Duration>,
     /// Of the imports into the records of the transaction workload.
@@ -94,6 +96,12 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
         trace_hash: simulation.trace_hasher.finish(),
         virtual_duration: context.get_time(),
         peer_message_bytes: simulation.peer_message_bytes,
+        checkpoint_log_growth_max: simulation
+            .machines
+            .values()
+            .map(|machine| machine.checkpoint_log_growth_max)
+            .max()
+            .unwrap_or(0),
         result_times: result_times.collect(),
         import_duration_max: context.history.borrow().import_duration_max,
     })

@@ -16,6 +16,9 @@ use meshvm_sim::{
     Fault, FaultKind, JobEnding, JobPlan, Mode, NetworkConditions, ProgramInput, ProgramKind, Scenario, Target,
     run_scenario,
 };
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
 
 /// The cluster has formed and imported its records by then.
 const LAUNCH_TIME: Duration = Duration::from_secs(2);
@@ -147,6 +150,26 @@ fn leader_with_a_stalled_disk_or_process_is_replaced() {
 fn power_loss_at_each_step_of_a_checkpoint_skips_no_write() {
     let faults = (0..30).map(|index| build_fault(3 * index, Target::AllNodes, FaultKind::Crash, 10));
     check_scenarios(faults.map(|fault| shrink_checkpoints(build_scenario(8, [fault]))), &["checkpoints_written"]);
+}
+
+/// Launch inputs take log but hardly any memtable, so only the limit on the log holds them back.
+#[test]
+fn log_growth_during_a_slow_checkpoint_is_bounded() {
+    const CHECKPOINT_LOG_BYTES: u64 = 1_000_000;
+    const INPUT_BYTES: usize = 50_000;
+    let mut scenario = Scenario { checkpoint_duration_max: Duration::from_secs(3), ..build_scenario(0, []) };
+    scenario.config.checkpoint_log_bytes = CHECKPOINT_LOG_BYTES;
+    let mut random = SmallRng::seed_from_u64(1);
+    let build_batch = |(index, program): (u32, ProgramInput)| {
+        let padding = Alphanumeric.sample_string(&mut random, INPUT_BYTES);
+        (get_time(10 * index), vec![ProgramInput { padding, ..program }])
+    };
+    let programs = build_programs(300, ProgramInput { stop_count: 2, ..Default::default() });
+    scenario.jobs[0].batches = (0..).zip(programs).map(build_batch).collect();
+    let growth = run_scenario(&scenario, false).unwrap().checkpoint_log_growth_max;
+    // The requests and appends of the step that reaches the limit are still logged. The job offers 15 MB.
+    let limit = 2 * CHECKPOINT_LOG_BYTES;
+    assert!((limit..limit + 30 * INPUT_BYTES as u64).contains(&growth), "the log grew by {growth} bytes");
 }
 
 /// restatedev/restate#4311 and #2758

@@ -1,0 +1,109 @@
+//! Nodes whose syncs fail, or whose disks are full.
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+mod support;
+
+use std::process::{Child, Command};
+
+use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_protocol::NodeId;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::{SeedableRng, rngs::StdRng};
+
+use self::support::{TIMEOUT, TestCluster, build_command, wait_for_exit};
+
+const PROGRAM: &str = "
+from meshvm import add, hop
+
+def main(request):
+    for index in range(10):
+        hop(str(index))
+        add('total', 'count', 1)
+";
+const PROGRAM_COUNT: usize = 50;
+/// The failing calls, and the error that a node must report.
+const FAULTS: [(&str, &str); 2] = [("sync", "Input/output error"), ("write", "No space left on device")];
+
+fn start_cluster() -> TestCluster {
+    let node_arguments = vec!["--checkpoint-log-size=1MiB".to_owned()];
+    let test = TestCluster::start(ClusterOptions { node_arguments, ..ClusterOptions::new(3) });
+    test.sandbox.write_file("failing_disk.c", include_str!("support/failing_disk.c"));
+    let arguments = ["-shared", "-fPIC", "-o", "failing_disk.so", "failing_disk.c", "-ldl"];
+    wait_for_exit(test.sandbox.spawn_command(Command::new("cc").args(arguments))).assert_success();
+    test
+}
+
+/// Restarts the node so that `calls` fail in its subdirectory `directory` once the file `trigger` exists.
+fn restart_with_fault(test: &TestCluster, id: u32, calls: &str, directory: &str) -> Child {
+    let node = test.cluster.get_node(NodeId(id));
+    node.kill().unwrap();
+    let mut command = build_command(["--log=error", "node", "start", "--data-dir"]);
+    command.arg(&node.data_directory).env("LD_PRELOAD", test.sandbox.get_path("failing_disk.so"));
+    command.env("FAULT_CALLS", calls).env("FAULT_PATH", node.data_directory.join(directory));
+    let child = test.sandbox.spawn_command(command.env("FAULT_TRIGGER", test.sandbox.get_path("trigger")));
+    wait_until("the cluster is healthy", TIMEOUT, || Ok(test.cluster.get_health().is_healthy)).unwrap();
+    child
+}
+
+fn assert_exit(mut node: Child, expected_text: &str) {
+    wait_until("the node has exited", TIMEOUT, || Ok(node.try_wait()?.is_some())).unwrap();
+    wait_for_exit(node).assert_error(expected_text);
+}
+
+/// Also checks that no node has taken the error for damage.
+fn repair_cluster(test: &TestCluster) {
+    std::fs::remove_file(test.sandbox.get_path("trigger")).unwrap();
+    test.cluster.start(TIMEOUT).unwrap();
+    assert!(test.cluster.nodes().iter().all(|node| !node.data_directory.join("damaged-1").exists()));
+}
+
+#[test]
+fn nothing_commits_while_two_logs_fail_and_the_job_then_runs_once() {
+    let test = &start_cluster();
+    test.sandbox.write_file("count.py", PROGRAM);
+    let inputs: Vec<_> = (0..PROGRAM_COUNT).map(|index| format!(r#"{{"id": "{index}", "input": 0}}"#)).collect();
+    test.sandbox.write_file("inputs.jsonl", inputs.join("\n"));
+    for (job_count, (calls, expected_text)) in (1..).zip(FAULTS) {
+        let run = ["run", "count.py", "--inputs=inputs.jsonl", "--job-id", calls];
+        let nodes = [1, 2].map(|id| restart_with_fault(test, id, calls, "wal"));
+        test.sandbox.write_file("trigger", "");
+        let mut client = test.spawn_client(&[&run[..], &["--detach"]].concat());
+        nodes.into_iter().for_each(|node| assert_exit(node, expected_text));
+        client.kill().unwrap();
+        assert_eq!(wait_for_exit(client).stdout, "", "a launch was acknowledged");
+
+        repair_cluster(test);
+        assert_eq!(test.run_client(&run).assert_success().parse_json_lines().len(), PROGRAM_COUNT);
+        let records = test.run_client(&["export"]).assert_success().parse_json_lines();
+        let counts: Vec<_> = records.iter().map(|record| &record["value"]["count"]).collect();
+        assert_eq!(counts, [job_count * PROGRAM_COUNT; 10]);
+    }
+}
+
+#[test]
+fn node_whose_checkpoint_fails_exits_and_loses_nothing() {
+    let test = &start_cluster();
+    let (mut random, mut expected) = (StdRng::seed_from_u64(1), Vec::new());
+    for (calls, expected_text) in FAULTS {
+        let records = (0..60).map(|index| {
+            let value = Alphanumeric.sample_string(&mut random, 50_000);
+            serde_json::json!({"partition": index.to_string(), "key": calls, "value": value}).to_string()
+        });
+        let records: Vec<_> = records.collect();
+        test.sandbox.write_file("records.jsonl", records.join("\n"));
+        expected.extend(records);
+        let node = restart_with_fault(test, 1, calls, "store");
+        test.sandbox.write_file("trigger", "");
+        test.run_client(&["import", "records.jsonl"]).assert_success();
+        assert_exit(node, expected_text);
+        repair_cluster(test);
+    }
+    // The export is to read the disk of node 1.
+    wait_until("node 1 leads shards again", TIMEOUT, || Ok(test.cluster.get_health().nodes[0].leader_count > 1))
+        .unwrap();
+    let records = test.run_client(&["export"]).assert_success().parse_json_lines();
+    let mut actual: Vec<_> = records.iter().map(ToString::to_string).collect();
+    actual.sort();
+    expected.sort();
+    assert!(actual == expected, "{} of {} records", actual.len(), expected.len());
+}
