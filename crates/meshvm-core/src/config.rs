@@ -1,5 +1,6 @@
 //! A node's identity and settings.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, NodeId};
@@ -31,6 +32,8 @@ pub struct Config {
     pub snapshot_chunk_bytes: usize,
     /// The CPU time of an unbatched request for a part of an input, in bytes that could be carried instead.
     pub input_request_cost_bytes: usize,
+    /// The limit on all snapshots that the node receives. It must allow one chunk per second.
+    pub snapshot_bytes_per_second: NonZeroU64,
     /// The Unix time of the zero `Timestamp`. It only dates the entries of traces.
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
@@ -51,6 +54,7 @@ impl Default for Config {
             backlog_max: 1_000_000,
             snapshot_chunk_bytes: 1 << 20,
             input_request_cost_bytes: 64 << 10,
+            snapshot_bytes_per_second: const { NonZeroU64::new(64 << 20).unwrap() },
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(600),
             hot_stop_rate: 5000,

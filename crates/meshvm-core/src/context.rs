@@ -26,6 +26,7 @@ use crate::modules::ModuleCache;
 use crate::pacing::Pacer;
 use crate::routes::Routes;
 use crate::store::{Table, TableId};
+use crate::throttle::Throttle;
 use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
 
 /// The size at which a batch of consensus messages is closed.
@@ -100,6 +101,7 @@ pub(crate) struct Context {
     /// From the leaders to the node's delegate.
     pub fetch_plans: Vec<FetchPlan>,
     pub snapshot_download_count: usize,
+    pub snapshot_throttle: Throttle,
     consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
     effects: Effects,
     random_count: u64,
@@ -133,6 +135,7 @@ impl Context {
             local_messages: VecDeque::new(),
             fetch_plans: Vec::new(),
             snapshot_download_count: 0,
+            snapshot_throttle: Throttle::new(config.snapshot_bytes_per_second),
             consensus_batches: BTreeMap::new(),
             effects: Effects::default(),
             random_count: 0,
@@ -235,7 +238,10 @@ impl Context {
         if !self.has_shard(shard) {
             return;
         }
-        self.watch_leader(shard);
+        // A `DropLink` has no answer, and a sweep makes up for its loss.
+        if !matches!(body, Body::Custody(_, CustodyMessage::DropLink(_))) {
+            self.watch_leader(shard);
+        }
         self.send(self.routes.get(shard, &self.map).leader, body);
     }
 

@@ -46,6 +46,7 @@ mod shard_override;
 mod state;
 mod stop;
 mod store;
+mod throttle;
 mod token;
 
 pub use checkpoint::Checkpoint;

@@ -1,5 +1,6 @@
 //! Failure detection between the nodes that share a shard.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use meshvm_protocol::NodeId;
@@ -16,6 +17,9 @@ const DELAY_DECAY_TIME: Duration = Duration::from_secs(3);
 const DELAY_TIMEOUT_FACTOR: u32 = 3;
 /// Delays up to this are normal under load, and the base timeout covers them.
 const TOLERATED_DELAY: Duration = Duration::from_millis(50);
+/// A peer that is late this many times within `REPETITION_WINDOW` is overloaded, not paused (journal/scale.md).
+const REPETITION_COUNT: usize = 3;
+const REPETITION_WINDOW: Duration = Duration::from_secs(10);
 
 struct Peer {
     boot_id: u64,
@@ -23,13 +27,32 @@ struct Peer {
     last_heard: Timestamp,
     /// The start of the period in which the peer has not been silent for a timeout.
     stable_since: Timestamp,
+    /// When the peer was late within `REPETITION_WINDOW`, and by how much beyond `TOLERATED_DELAY`.
+    recent_lateness: Vec<(Timestamp, Duration)>,
+}
+
+impl Peer {
+    /// Returns the lateness that the peer has reached `REPETITION_COUNT` times recently, including now.
+    fn record_lateness(&mut self, excess: Duration, now: Timestamp) -> Duration {
+        if excess.is_zero() {
+            return excess;
+        }
+        self.recent_lateness.retain(|&(time, _)| now - time < REPETITION_WINDOW);
+        self.recent_lateness.push((now, excess));
+        self.recent_lateness.sort_unstable_by_key(|&(_, excess)| Reverse(excess));
+        self.recent_lateness.get(REPETITION_COUNT - 1).map_or(Duration::ZERO, |&(_, excess)| excess)
+    }
+}
+
+fn compute_excess(lateness: Duration) -> Duration {
+    lateness.saturating_sub(TOLERATED_DELAY).min(DELAY_SAMPLE_MAX)
 }
 
 pub(crate) struct Liveness {
     peers: FxHashMap<NodeId, Peer>,
     base_timeout: Duration,
     heartbeat_interval: Duration,
-    /// How late at least two nodes have been recently, beyond `TOLERATED_DELAY`.
+    /// How late at least two nodes, or one peer repeatedly, have been recently, beyond `TOLERATED_DELAY`.
     scheduling_delay: Duration,
     /// By node, this one included: when it was last late, and by how much.
     lateness: FxHashMap<NodeId, (Timestamp, Duration)>,
@@ -70,7 +93,7 @@ impl Liveness {
 
     /// One late node was probably paused. Two at about the same time mean overload.
     fn record_lateness(&mut self, node: NodeId, lateness: Duration, now: Timestamp) {
-        let excess = lateness.saturating_sub(TOLERATED_DELAY).min(DELAY_SAMPLE_MAX);
+        let excess = compute_excess(lateness);
         if !excess.is_zero() {
             self.lateness.retain(|&other, (time, _)| other != node && now - *time < DELAY_DECAY_TIME / 3);
             let confirmed = self.lateness.values().map(|&(_, other)| other.min(excess)).max().unwrap_or_default();
@@ -83,7 +106,12 @@ impl Liveness {
     pub(crate) fn record_message(&mut self, node: NodeId, boot_id: u64, is_idle: bool, now: Timestamp) -> bool {
         let timeout = self.get_timeout();
         let skipped_time = if is_idle { self.heartbeat_interval * (IDLE_HEARTBEAT_PERIOD - 1) } else { Duration::ZERO };
-        let peer = self.peers.entry(node).or_insert(Peer { boot_id, last_heard: now, stable_since: now });
+        let peer = self.peers.entry(node).or_insert(Peer {
+            boot_id,
+            last_heard: now,
+            stable_since: now,
+            recent_lateness: Vec::new(),
+        });
         let has_restarted = peer.boot_id != boot_id;
         if has_restarted || now - peer.last_heard > timeout {
             peer.stable_since = now;
@@ -91,6 +119,7 @@ impl Liveness {
         let lateness = (now - peer.last_heard).saturating_sub(self.heartbeat_interval);
         (peer.boot_id, peer.last_heard) = (boot_id, peer.last_heard.max(now + skipped_time));
         if !has_restarted {
+            self.scheduling_delay = self.scheduling_delay.max(peer.record_lateness(compute_excess(lateness), now));
             self.record_lateness(node, lateness, now);
         }
         has_restarted
@@ -111,5 +140,25 @@ impl Liveness {
 
     pub(crate) fn is_stable_for(&self, node: NodeId, duration: Duration, now: Timestamp) -> bool {
         self.is_alive(node, now) && now - self.peers[&node].stable_since >= duration
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_extends_the_timeout_only_when_it_is_late_repeatedly() {
+        let (config, mut now) = (Config::default(), Timestamp::default());
+        let mut liveness = Liveness::new(NodeId(1), &config, now);
+        let mut record_silence = |milliseconds| {
+            now = now + Duration::from_millis(milliseconds);
+            liveness.record_message(NodeId(2), 0, false, now);
+            liveness.get_timeout()
+        };
+        for milliseconds in [0, 2000, 100, 500] {
+            assert_eq!(record_silence(milliseconds), config.election_timeout);
+        }
+        assert_eq!(record_silence(400), config.election_timeout + DELAY_TIMEOUT_FACTOR * Duration::from_millis(250));
     }
 }

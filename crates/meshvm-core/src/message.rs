@@ -206,9 +206,26 @@ impl CustodyMessage {
 }
 
 impl PeerMessage {
+    /// Returns a message of the transfer lane that carries `data`, for the tests of a driver.
+    #[doc(hidden)]
+    pub fn wrap_test_data(data: Bytes) -> Self {
+        let payload = PayloadId::JobDefinition(JobNumber::default());
+        Self(Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }))
+    }
+
     pub fn lane(&self) -> Lane {
         let is_urgent = matches!(self.0, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
         if is_urgent { Lane::Consensus } else { Lane::Transfer }
+    }
+
+    /// Whether the message only frees resources, so that a delay of it delays no program. Of a request and its
+    /// answer at most one may be, or the routing timeout would expire.
+    pub fn is_deferrable(&self) -> bool {
+        match &self.0 {
+            Body::Receipts { congested_queues, .. } => congested_queues.is_empty(),
+            Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
+            _ => false,
+        }
     }
 
     /// The approximate encoded size.

@@ -148,6 +148,11 @@ impl Node {
         self.replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_effective_configuration()))
     }
 
+    /// A moving average of the time from an offer to its acknowledgement. It is high on an overloaded machine.
+    pub fn get_hop_latency(&self) -> Duration {
+        self.context.routes.get_hop_latency()
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         let (context, memory) = (&self.context, &self.context.memory);
         let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
@@ -410,10 +415,8 @@ impl Node {
             context.routes.age_hop_latency();
             context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         }
-        for shard in context.routes.poll_watches(&context.map, now) {
-            for node in context.map.get_replicas(shard).to_vec() {
-                context.send(node, Body::FindLeader(shard));
-            }
+        for (shard, node) in context.routes.poll_watches(&context.map, now) {
+            context.send(node, Body::FindLeader(shard));
         }
         let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
         let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());

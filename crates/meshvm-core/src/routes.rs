@@ -28,6 +28,8 @@ const LATENCY_SMOOTHING_DIVISOR: u32 = 64;
 const QUERY_COUNT_MAX: u32 = 12;
 /// The queries of all watches per third of the timeout. Many silent shards mean overload, which queries would add to.
 const ROUND_QUERY_COUNT_MAX: usize = 6;
+/// Above this, most silences are queueing delays, so a query goes to one replica instead of all.
+const ALL_REPLICAS_NODE_COUNT_MAX: u32 = 128;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
@@ -63,9 +65,17 @@ impl Routes {
         Self { node_count: map.members.len() as u32, ..Self::default() }
     }
 
+    pub(crate) fn update_node_count(&mut self, map: &ClusterMap) {
+        self.node_count = map.members.len() as u32;
+    }
+
     pub(crate) fn record_hop_latency(&mut self, latency: Duration) {
         let sample = latency.min(self.get_timeout() * LATENCY_SAMPLE_FACTOR_MAX).min(LATENCY_MAX);
         self.hop_latency = (self.hop_latency * (LATENCY_SMOOTHING_DIVISOR - 1) + sample) / LATENCY_SMOOTHING_DIVISOR;
+    }
+
+    pub(crate) fn get_hop_latency(&self) -> Duration {
+        self.hop_latency
     }
 
     /// The time after which an answer from another shard is late.
@@ -123,8 +133,8 @@ impl Routes {
         !self.watches.is_empty()
     }
 
-    /// Returns the watched shards whose replicas should be asked for the leader now.
-    pub(crate) fn poll_watches(&mut self, map: &ClusterMap, now: Timestamp) -> Vec<ShardId> {
+    /// Returns the watched shards whose leader is to be queried now, with each replica to ask.
+    pub(crate) fn poll_watches(&mut self, map: &ClusterMap, now: Timestamp) -> Vec<(ShardId, NodeId)> {
         let interval = self.get_timeout() / 3;
         if now >= self.round_end {
             (self.round_end, self.round_query_count) = (now + interval, 0);
@@ -143,13 +153,25 @@ impl Routes {
         due_watches.sort_unstable();
         due_watches.truncate(ROUND_QUERY_COUNT_MAX - self.round_query_count);
         self.round_query_count += due_watches.len();
-        for (_, shard) in &due_watches {
-            let watch = watches.get_mut(shard).expect("due watches are retained");
+        let mut queries = Vec::new();
+        for (_, shard) in due_watches {
+            let watch = watches.get_mut(&shard).expect("due watches are retained");
+            queries.extend(self.choose_replicas(shard, watch.query_count, map).into_iter().map(|node| (shard, node)));
             let backoff = ((now - watch.started) / 2).min(QUERY_INTERVAL_PER_NODE * self.node_count);
             (watch.next_query, watch.query_count) = (now + interval.max(backoff), watch.query_count + 1);
         }
         self.watches = watches;
-        due_watches.into_iter().map(|(_, shard)| shard).collect()
+        queries
+    }
+
+    /// In a large cluster the replicas take turns, and the presumed leader is the last.
+    fn choose_replicas(&self, shard: ShardId, query_count: u32, map: &ClusterMap) -> Vec<NodeId> {
+        let (mut replicas, route) = (map.get_replicas(shard).to_vec(), self.get(shard, map));
+        if self.node_count <= ALL_REPLICAS_NODE_COUNT_MAX || route.is_refuted {
+            return replicas;
+        }
+        replicas.sort_by_key(|&node| node == route.leader);
+        vec![replicas[query_count as usize % replicas.len()]]
     }
 
     pub(crate) fn take_changed(&mut self) -> Vec<ShardId> {

@@ -207,8 +207,8 @@ impl Driver {
     }
 
     fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
-        self.links.update_addresses(self.node.map());
-        self.links.send(effects.messages.drain(..));
+        self.links.update_members(self.node.map());
+        self.links.send(effects.messages.drain(..), self.node.get_hop_latency());
         for (id, mut response) in effects.responses.drain(..) {
             if let Response::NodeStatus(status) = &mut response {
                 self.metrics.extend_status(status, self.log.0.borrow().statistics());

@@ -6,7 +6,7 @@ use meshvm_storage::StoreSnapshot;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::clients::Responder;
-use crate::relay::PeerFrame;
+use crate::peer_frame::PeerFrame;
 
 pub(crate) enum Event {
     /// `_permit` holds the messages' share of their lane's limit until the core has them.

@@ -17,6 +17,7 @@ mod listener;
 mod memory_monitor;
 mod metrics;
 mod options;
+mod peer_frame;
 mod peers;
 mod quota;
 mod relay;

@@ -27,6 +27,8 @@ pub struct NodeOptions {
     pub io_thread_count: Option<usize>,
     /// In a cluster of more nodes than this, pairs that exchange few messages use a relay (journal/scale.md).
     pub relay_threshold: usize,
+    /// Whether states and snapshots for other hosts are compressed (journal/scale.md).
+    pub compresses_transfers: bool,
     /// Without credentials, processes of the same user connect through a Unix socket, unless this is set.
     pub is_tcp_only: bool,
     /// Makes the allocator return its free pages to the system. Set it only if the node has the process to itself:
@@ -50,6 +52,7 @@ impl NodeOptions {
             http_router: None,
             io_thread_count: None,
             relay_threshold: DEFAULT_RELAY_THRESHOLD,
+            compresses_transfers: true,
             is_tcp_only: false,
             release_free_memory: None,
             blocked_peers_file: None,
@@ -57,13 +60,17 @@ impl NodeOptions {
     }
 
     pub(crate) fn choose_io_thread_count(&self, own_address: &str) -> usize {
-        let own_host = extract_host(own_address);
-        let hosts = self.map.members.values().map(|member| extract_host(&member.address));
-        let local_node_count = hosts.filter(|host| *host == own_host || is_loopback_host(host)).count();
+        let local_node_count =
+            self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         self.io_thread_count
             .unwrap_or((core_count / local_node_count).clamp(1, IO_THREAD_COUNT_MAX).min(core_count - 1))
     }
+}
+
+pub(crate) fn is_same_host(own_address: &str, address: &str) -> bool {
+    let host = extract_host(address);
+    host == extract_host(own_address) || is_loopback_host(host)
 }
 
 /// Returns `HOST` of `HOST`, `HOST:PORT`, `[HOST]` or `[HOST]:PORT`.

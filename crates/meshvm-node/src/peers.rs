@@ -2,7 +2,11 @@
 //!
 //! A connection carries messages in one direction. Messages are dropped when their queue is full or their peer is
 //! unreachable; the protocol repeats what matters.
+//!
+//! In a cluster with relays, a connection carries few messages, and each would cost a packet. So a frame that no program
+//! waits for is deferred until another frame goes the same way (journal/scale.md).
 
+use std::collections::VecDeque;
 use std::io;
 use std::mem;
 use std::sync::{Arc, Mutex};
@@ -20,8 +24,10 @@ use crate::fault_injection::BlockedPeers;
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
+use crate::options::is_same_host;
+use crate::peer_frame::{Payload, PeerFrame};
 use crate::quota::{OutboundLimits, OutboundQuota};
-use crate::relay::{PeerFrame, RelayRouter};
+use crate::relay::RelayRouter;
 
 pub(crate) const LANE_COUNT: usize = 2;
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
@@ -35,6 +41,8 @@ const BACKOFF_FACTOR_MAX: usize = 10;
 const TRANSFER_LANE: u8 = 1;
 /// A connection is closed after it has been unused for one to two of these intervals.
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
+/// This many deferred frames are worth a packet.
+const DEFERRED_FRAME_COUNT_MAX: usize = 16;
 
 #[derive(Default)]
 struct Batch {
@@ -45,6 +53,8 @@ struct Batch {
 struct Link {
     quota: Arc<OutboundQuota>,
     pending: Batch,
+    /// When `pending` is sent at the latest; `None` if it is empty or the link is in `due_links`.
+    deferral_end: Option<Instant>,
     batches: mpsc::UnboundedSender<Batch>,
 }
 
@@ -55,6 +65,7 @@ struct LinkContext {
     /// Of all members since the start. A removed node keeps its entry, so that it can be told of its removal.
     addresses: Mutex<FxHashMap<NodeId, String>>,
     credentials: Option<Credentials>,
+    compresses_transfers: bool,
     blocked_peers: Option<BlockedPeers>,
     inbox: Inbox,
     metrics: Arc<Metrics>,
@@ -66,7 +77,10 @@ pub(crate) struct PeerLinks {
     context: Arc<LinkContext>,
     lane_limits: [Arc<OutboundLimits>; LANE_COUNT],
     links: FxHashMap<(NodeId, u8), Link>,
-    pending_links: Vec<(NodeId, u8)>,
+    due_links: Vec<(NodeId, u8)>,
+    /// The oldest first. An entry is stale unless its time is the link's `deferral_end`.
+    deferred_links: VecDeque<(Instant, (NodeId, u8))>,
+    relay_threshold: usize,
     /// `None` in a cluster that is small enough for direct connections.
     router: Option<RelayRouter>,
     map_version: Option<u64>,
@@ -79,6 +93,7 @@ impl PeerLinks {
             cluster_id: options.map.cluster_id,
             addresses: Mutex::default(),
             credentials: options.credentials.clone(),
+            compresses_transfers: options.compresses_transfers,
             blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
             inbox,
             metrics,
@@ -87,95 +102,127 @@ impl PeerLinks {
         // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
         let budget_bytes = options.config.memory_budget_bytes;
         let lane_limits = [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4));
-        let node_count = options.map.members.len();
-        let router = (node_count > options.relay_threshold)
-            .then(|| RelayRouter::new(options.node, node_count as u32, std::time::Instant::now()));
         Self {
             context: Arc::new(context),
             lane_limits,
             links: FxHashMap::default(),
-            pending_links: Vec::new(),
-            router,
+            due_links: Vec::new(),
+            deferred_links: VecDeque::new(),
+            relay_threshold: options.relay_threshold,
+            router: None,
             map_version: None,
         }
     }
 
     /// Returns the message in `frame` and its source, if it is for this node. The next `send` passes on the rest.
     pub(crate) fn receive(&mut self, sender: NodeId, frame: PeerFrame) -> Option<(NodeId, PeerMessage)> {
+        let now = std::time::Instant::now();
         if let Some(router) = &mut self.router {
-            router.record_frame(sender, get_lane(&frame), std::time::Instant::now());
+            router.record_frame(sender, frame.get_lane(), now);
         }
+        let open_payload = |source: NodeId, payload: Payload| {
+            let message = payload.into_message();
+            Some((source, message.inspect_err(|error| tracing::warn!("dropped a message of {source}: {error}")).ok()?))
+        };
         match frame {
-            PeerFrame::Message(message) => return Some((sender, message)),
-            PeerFrame::Forwarded { source, message } => return Some((source, message)),
-            PeerFrame::Forward { destination, message } => {
+            PeerFrame::Message(payload) => return open_payload(sender, payload),
+            PeerFrame::Forwarded { source, payload } => return open_payload(source, payload),
+            PeerFrame::Forward { destination, payload } => {
                 self.context.metrics.messages_relayed.add(1);
-                self.enqueue(destination, PeerFrame::Forwarded { source: sender, message });
+                self.enqueue(destination, PeerFrame::Forwarded { source: sender, payload });
             }
             PeerFrame::Ping => self.enqueue(sender, PeerFrame::Pong),
             PeerFrame::Pong => {}
+            PeerFrame::Latency(milliseconds) => {
+                let latency = Duration::from_millis(milliseconds.into());
+                self.router.iter_mut().for_each(|router| router.record_latency(sender, latency, now));
+            }
         }
         None
     }
 
     fn enqueue(&mut self, peer: NodeId, frame: PeerFrame) {
-        let lane = match get_lane(&frame) {
+        let lane = match frame.get_lane() {
             Lane::Consensus => 0,
             Lane::Transfer => TRANSFER_LANE,
         };
         let limits = &self.lane_limits[usize::from(lane)];
         let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane, limits));
-        let bytes = frame.message().map_or(0, PeerMessage::estimate_bytes) + size_of::<PeerFrame>();
+        let bytes = frame.estimate_bytes();
         if !link.quota.try_reserve(bytes) {
             return self.context.metrics.messages_dropped.add(1);
         }
-        if link.pending.messages.is_empty() {
-            self.pending_links.push((peer, lane));
+        let is_deferrable = frame.is_deferrable() && link.pending.messages.len() < DEFERRED_FRAME_COUNT_MAX;
+        match self.router.as_ref().filter(|_| is_deferrable) {
+            Some(router) if link.pending.messages.is_empty() => {
+                let deferral_end = *link.deferral_end.insert(Instant::now() + router.get_deferral_time());
+                self.deferred_links.push_back((deferral_end, (peer, lane)));
+            }
+            None if link.deferral_end.take().is_some() || link.pending.messages.is_empty() => {
+                self.due_links.push((peer, lane));
+            }
+            _ => {}
         }
         link.pending.messages.push(frame);
         link.pending.reserved_bytes += bytes;
     }
 
-    pub(crate) fn update_addresses(&mut self, map: &ClusterMap) {
+    pub(crate) fn update_members(&mut self, map: &ClusterMap) {
         if self.map_version.replace(map.version) != Some(map.version) {
             let addresses = map.members.iter().map(|(&node, member)| (node, member.address.clone()));
             self.context.addresses.lock().expect("no thread panics with the lock").extend(addresses);
+            if map.members.len() > self.relay_threshold {
+                let create_router = || RelayRouter::new(self.context.node, std::time::Instant::now());
+                self.router.get_or_insert_with(create_router).set_members(map.members.keys().copied());
+            } else {
+                self.router = None;
+            }
         }
     }
 
-    /// Queues one batch per link.
-    pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>) {
+    /// Queues one batch per link. Call it after every step, because it also ends deferrals.
+    pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>, hop_latency: Duration) {
         let now = std::time::Instant::now();
         for (destination, message) in messages {
             let router = self.router.as_mut().filter(|_| message.lane() == Lane::Transfer);
-            match router.and_then(|router| router.choose_relay(destination, message.estimate_bytes(), now)) {
-                Some(relay) => self.enqueue(relay, PeerFrame::Forward { destination, message }),
-                None => self.enqueue(destination, PeerFrame::Message(message)),
+            let relay = router.and_then(|router| {
+                router.choose_relay(destination, message.estimate_bytes(), message.is_deferrable(), now)
+            });
+            let payload = Payload::Plain(message);
+            match relay {
+                Some(relay) => self.enqueue(relay, PeerFrame::Forward { destination, payload }),
+                None => self.enqueue(destination, PeerFrame::Message(payload)),
             }
         }
         while let Some(relay) = self.router.as_mut().and_then(|router| router.due_pings.pop()) {
             self.enqueue(relay, PeerFrame::Ping);
         }
-        self.pending_links.sort_by_key(|&(_, lane)| lane);
-        for key in self.pending_links.drain(..) {
+        while let Some((end, key)) = self.deferred_links.pop_front_if(|(end, _)| end.into_std() <= now) {
             let link = self.links.get_mut(&key).expect("links are never removed");
+            if link.deferral_end.take_if(|deferral_end| *deferral_end == end).is_some() {
+                self.due_links.push(key);
+            }
+        }
+        self.due_links.sort_by_key(|&(_, lane)| lane);
+        for key in self.due_links.drain(..) {
+            let link = self.links.get_mut(&key).expect("links are never removed");
+            if key.1 == TRANSFER_LANE && self.router.as_mut().is_some_and(|router| router.take_report_turn(key.0, now))
+            {
+                link.pending.messages.push(PeerFrame::Latency(hop_latency.as_millis() as u32));
+            }
             // The task ends only with the runtime.
             let _ = link.batches.send(mem::take(&mut link.pending));
         }
     }
 }
 
-fn get_lane(frame: &PeerFrame) -> Lane {
-    frame.message().map_or(Lane::Transfer, PeerMessage::lane)
-}
-
 fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8, limits: &Arc<OutboundLimits>) -> Link {
     let (batches, receiver) = mpsc::unbounded_channel();
     let quota = OutboundQuota::new(limits.clone());
-    context
-        .spawner
-        .spawn(LinkTask { context: context.clone(), peer, lane, quota: quota.clone(), batches: receiver }.run());
-    Link { quota, pending: Batch::default(), batches }
+    let task =
+        LinkTask { context: context.clone(), peer, lane, quota: quota.clone(), batches: receiver, compresses: false };
+    context.spawner.spawn(task.run());
+    Link { quota, pending: Batch::default(), deferral_end: None, batches }
 }
 
 struct LinkTask {
@@ -184,6 +231,7 @@ struct LinkTask {
     lane: u8,
     quota: Arc<OutboundQuota>,
     batches: mpsc::UnboundedReceiver<Batch>,
+    compresses: bool,
 }
 
 impl LinkTask {
@@ -197,6 +245,7 @@ impl LinkTask {
             let error = match self.open_connection().await {
                 Ok((reader, writer)) => {
                     failure_count = 0;
+                    self.compresses = self.context.compresses_transfers && self.is_on_other_host();
                     let Err(error) = self.send_until_idle(reader, writer, batch).await else { continue };
                     error
                 }
@@ -219,6 +268,12 @@ impl LinkTask {
         let node_count = self.context.addresses.lock().expect("no thread panics with the lock").len();
         let factor = (node_count / NODES_PER_BACKOFF_FACTOR).clamp(1, BACKOFF_FACTOR_MAX);
         if self.lane == TRANSFER_LANE { factor as u32 } else { 1 }
+    }
+
+    fn is_on_other_host(&self) -> bool {
+        let addresses = self.context.addresses.lock().expect("no thread panics with the lock");
+        let pair = addresses.get(&self.context.node).zip(addresses.get(&self.peer));
+        pair.is_some_and(|(own_address, address)| !is_same_host(own_address, address))
     }
 
     async fn open_connection(&self) -> Result<(FrameReader, FrameWriter), TransportError> {
@@ -274,13 +329,13 @@ impl LinkTask {
 
     async fn write_messages(&self, writer: &mut FrameWriter, messages: Vec<PeerFrame>) -> Result<(), TransportError> {
         let (message_count, mut byte_count) = (messages.len(), 0);
-        for message in messages {
+        for mut message in messages {
+            if self.compresses {
+                message.compress();
+            }
             match writer.push(&message) {
                 Ok(length) => byte_count += length,
-                Err(error) => {
-                    let kind = message.message().map_or("ping", PeerMessage::kind);
-                    tracing::error!("cannot send {kind} to node {}: {error}", self.peer);
-                }
+                Err(error) => tracing::error!("cannot send {} to node {}: {error}", message.get_kind(), self.peer),
             }
             if writer.is_full() {
                 writer.flush().await?;

@@ -128,6 +128,9 @@ impl Generator {
             slice_gas: draw_limit(100..=20_000, default.slice_gas),
             backlog_max: draw_limit(1..=100, default.backlog_max),
             hot_stop_rate: draw_limit(1..=200, default.hot_stop_rate.into()) as u32,
+            snapshot_bytes_per_second: draw_limit(200_000..=5_000_000, default.snapshot_bytes_per_second.get())
+                .try_into()
+                .expect("the rate is positive"),
             ..default
         }
     }

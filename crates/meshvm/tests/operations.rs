@@ -14,6 +14,8 @@ use self::support::{TIMEOUT, TestCluster, wait_for_exit};
 /// At `LAUNCH_RATE`, these outlast every test.
 const PROGRAM_COUNT: usize = 6000;
 const LAUNCH_RATE: &str = "--rate=20";
+/// A cluster that grows from 3 nodes starts to relay, and stops when it shrinks again.
+const RELAY_THRESHOLD: &str = "--relay-threshold=3";
 
 /// A reconciliation job that launches slowly until `finish`.
 struct Load<'a> {
@@ -90,7 +92,7 @@ fn find_free_address(test: &TestCluster) -> String {
 
 fn start_joining_node(test: &TestCluster, seeds: &str, directory: &str, address: &str) -> Child {
     let arguments = ["--log=error", "node", "start", "--data-dir", directory, "--join", seeds, "--advertise", address];
-    let node = test.spawn_client(&arguments);
+    let node = test.spawn_client(&[&arguments[..], &[RELAY_THRESHOLD]].concat());
     wait_until("the node serves", TIMEOUT, || Ok(test.cluster.monitor().get_node_status(address, TIMEOUT).is_ok()))
         .unwrap();
     node
@@ -102,7 +104,8 @@ fn list_replica_counts(health: &ClusterHealth) -> Vec<usize> {
 
 #[test]
 fn every_node_is_replaced_under_load() {
-    let test = &TestCluster::start(ClusterOptions { shard_count: Some(3), ..ClusterOptions::new(3) });
+    let node_arguments = vec![RELAY_THRESHOLD.to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(3), ..ClusterOptions::new(3) });
     let load = Load::start(test);
     test.run_client(&["node", "remove", "1"]).assert_error("add a node first");
     test.run_client(&["node", "drain", "9"]).assert_error("node 9 is not a member");

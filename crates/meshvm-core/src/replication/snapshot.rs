@@ -1,7 +1,7 @@
 //! Copies a shard to a replica whose log is too far behind.
 //!
 //! The receiver pulls one chunk at a time into a new table, so memory stays bounded and its old state stays valid
-//! until the copy is complete.
+//! until the copy is complete. All downloads of a node share one limit on bytes per second.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -130,7 +130,7 @@ impl Snapshots {
                 applied: None,
                 table: context.tables.create(),
                 last_key: Vec::new(),
-                next_request: context.now,
+                next_request: context.snapshot_throttle.get_resume_time(),
                 unanswered_count: 0,
             });
             self.tick(shard, context);
@@ -161,7 +161,8 @@ impl Snapshots {
                 && download.applied.is_none_or(|applied| applied == chunk.applied)
         })?;
         download.applied = Some(chunk.applied);
-        (download.next_request, download.unanswered_count) = (context.now, 0);
+        download.next_request = context.snapshot_throttle.record_bytes(chunk.estimate_bytes(), context.now);
+        download.unanswered_count = 0;
         if let Some((last_key, _)) = chunk.pairs.last() {
             download.last_key = last_key.to_vec();
         }

@@ -14,6 +14,7 @@ use serde_json::{Map, Value};
 
 const SETTINGS_FILE: &str = "settings.json";
 const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
+const REBUILD_RATE_MIN: ByteSize = ByteSize::mib(1);
 
 #[derive(Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Settings (reused by a start without --peers, --members-file or --join)")]
@@ -36,12 +37,18 @@ pub(super) struct Settings {
     /// The stops per second from which a shard's leader may hand its other shards to peers [default: 5000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) hot_stop_rate: Option<u32>,
+    /// The bytes per second at which this node copies shards from other nodes [default: 64MiB]
+    #[arg(long = "rebuild-rate", value_name = "SIZE", value_parser = parse_byte_count)]
+    pub(super) rebuild_bytes_per_second: Option<u64>,
     /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
     #[arg(long = "io-threads", value_name = "N")]
     pub(super) io_thread_count: Option<u8>,
     /// In a cluster of more nodes than this, nodes that exchange few messages use a relay [default: 128]
     #[arg(long, value_name = "NODES")]
     pub(super) relay_threshold: Option<usize>,
+    /// Do not compress the states that go to other hosts; for a network that is faster than the processors
+    #[arg(long = "no-compression", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub(super) is_uncompressed: Option<bool>,
     /// Do not accept a Unix socket in place of loopback TCP, for example to apply firewall rules or delays
     #[arg(long = "tcp-only", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub(super) is_tcp_only: Option<bool>,
@@ -81,6 +88,7 @@ impl Settings {
     pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {
         options.listen_address = self.listen.clone();
         options.relay_threshold = self.relay_threshold.unwrap_or(options.relay_threshold);
+        options.compresses_transfers = !self.is_uncompressed.unwrap_or_default();
         options.is_tcp_only = self.is_tcp_only.unwrap_or_default();
         options.io_thread_count = self.io_thread_count.map(usize::from);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
@@ -92,6 +100,10 @@ impl Settings {
         config.hot_stop_rate = self.hot_stop_rate.unwrap_or(config.hot_stop_rate);
         if let Some(seconds) = self.rebuild_timeout_seconds {
             config.rebuild_timeout = Duration::from_secs(seconds.into());
+        }
+        if let Some(rate) = self.rebuild_bytes_per_second.map(ByteSize) {
+            ensure!(rate >= REBUILD_RATE_MIN, "--rebuild-rate is {rate}, but the minimum is {REBUILD_RATE_MIN}");
+            config.snapshot_bytes_per_second = rate.as_u64().try_into()?;
         }
         if let Some(byte_count) = self.checkpoint_log_bytes {
             config.checkpoint_log_bytes = byte_count;
