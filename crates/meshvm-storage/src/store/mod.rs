@@ -7,6 +7,7 @@ mod entry;
 mod fault_handler;
 mod snapshot;
 mod transaction;
+mod writeback;
 
 use std::ffi::{CStr, CString};
 use std::fs::File;

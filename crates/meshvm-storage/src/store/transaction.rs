@@ -7,11 +7,12 @@ use std::io::{self, Write};
 
 use heed::RwTxn;
 
-use super::Store;
 use super::entry::{
     Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, compute_checksum, hash_key, report_damage,
 };
 use super::snapshot::LEAST_KEY;
+use super::writeback::Writeback;
+use super::{DATA_FILE, Store};
 
 const KEY_BYTES_MAX: usize = 1900;
 /// LMDB keeps at most 512 dirty entries on the heap, so values up to this length take at most 32 MiB there.
@@ -48,6 +49,7 @@ pub struct StoreTransaction<'a> {
     summary: Summary,
     /// Behind the last write.
     gap: Option<Gap>,
+    writeback: Writeback,
     dirty_bytes: usize,
     written_bytes: u64,
 }
@@ -56,8 +58,16 @@ impl<'a> StoreTransaction<'a> {
     pub(super) fn new(store: &'a Store) -> heed::Result<Self> {
         let transaction = store.environment.write_txn()?;
         let transaction_id = transaction.id() as u64;
-        let mut this =
-            Self { store, transaction, summary: Summary::default(), gap: None, dirty_bytes: 0, written_bytes: 0 };
+        let writeback = Writeback::open(&store.paths.directory.join(DATA_FILE))?;
+        let mut this = Self {
+            store,
+            transaction,
+            summary: Summary::default(),
+            gap: None,
+            writeback,
+            dirty_bytes: 0,
+            written_bytes: 0,
+        };
         if transaction_id > 1 {
             this.summary = Summary::read(transaction_id - 1, store.database, &this.transaction)?;
         } else {
@@ -118,6 +128,7 @@ impl<'a> StoreTransaction<'a> {
                 if !database.delete(&mut self.transaction, &gap.next_key)? {
                     return Err(report_damage("an entry cannot be deleted", &gap.next_key));
                 }
+                self.writeback.poll();
                 self.summary.remove_entry(gap.next_trailer.checksum);
                 let next = Entry::parse(database.get_greater_than(&self.transaction, &gap.next_key)?)?;
                 next.check_previous_key(hash_key(&gap.next_key))?;
@@ -153,6 +164,7 @@ impl<'a> StoreTransaction<'a> {
         if self.dirty_bytes > DIRTY_BYTES_MAX {
             self.spill_dirty_pages()?;
         }
+        self.writeback.poll();
         let (key_hash, length) = (hash_key(key), value.len() + TRAILER_BYTES);
         let checksum = compute_checksum(key_hash, value);
         self.dirty_bytes += length.saturating_sub(SMALL_VALUE_BYTES_MAX);
