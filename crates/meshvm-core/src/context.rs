@@ -32,6 +32,9 @@ use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
 /// The size at which a batch of consensus messages is closed.
 const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
 
+/// A contended lock queries the homes of its holders, so every node hears of it about this often.
+const LOCK_WAIT_MEMORY: Duration = Duration::from_millis(500);
+
 /// The node's log, shared with the Raft groups, which read old entries back.
 #[derive(Clone)]
 pub(crate) struct SharedLog(pub Rc<RefCell<Box<dyn Log>>>);
@@ -107,6 +110,8 @@ pub(crate) struct Context {
     random_count: u64,
     /// A Lamport clock, so that priorities follow the order in which programs started, on any node.
     last_priority: u64,
+    /// When a stop last met a lock here, or met one of an attempt that has its home here.
+    pub last_lock_wait: Option<Timestamp>,
 }
 
 impl Context {
@@ -140,6 +145,7 @@ impl Context {
             effects: Effects::default(),
             random_count: 0,
             last_priority: 0,
+            last_lock_wait: None,
             config,
         }
     }
@@ -183,6 +189,11 @@ impl Context {
     pub(crate) fn draw_priority(&mut self) -> u64 {
         self.last_priority = draw_next_priority(self.last_priority, self.node);
         self.last_priority
+    }
+
+    /// Whether latency matters more than CPU, because the stops behind a lock wait for each commit of its holder.
+    pub(crate) fn has_recent_lock_wait(&self) -> bool {
+        self.last_lock_wait.is_some_and(|time| self.now - time < LOCK_WAIT_MEMORY)
     }
 
     pub(crate) fn observe_priority(&mut self, priority: u64) {

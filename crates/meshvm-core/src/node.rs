@@ -133,6 +133,9 @@ impl Node {
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
     /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
+        if self.context.has_recent_lock_wait() {
+            return Duration::ZERO;
+        }
         let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
         let transfer_count: usize = leaders.map(Leader::count_transfers).sum();
         (BATCHING_DELAY_PER_TRANSFER * transfer_count as u32).min(BATCHING_DELAY_MAX)

@@ -111,6 +111,7 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        context.last_lock_wait = Some(context.now);
         if is_doomed(read_record(&shard.table.read(), attempt.serial)?, attempt) {
             context.send_to_leader(reply_to, CustodyMessage::AttemptDoomed(attempt));
             return Ok(());

@@ -186,20 +186,22 @@ impl Leader {
         if execution.stop.has_overrun {
             context.pacer.overrunning_job = Some(execution.arrival.get_program().job);
         }
+        // Before any wait for a lock, because atomic programs would wait for the input too.
+        if let Some(missing) = execution.stop.get_missing_input() {
+            let Execution { arrival, stop, tracker, .. } = execution;
+            let is_contended = tracker.is_some();
+            let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
+            drop(stop.into_writes(context));
+            self.inbox.release(arrival.get_queue_key());
+            self.request_input(arrival, missing, stop_gas, is_contended, context);
+            return Ok(STOP_OVERHEAD_GAS + gas);
+        }
         if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
             let Execution { arrival, stop, attempt, .. } = execution;
             drop(stop.into_writes(context));
             self.inbox.release(arrival.get_queue_key());
             let has_locks = attempt.is_some_and(|attempt| !attempt.participants.is_empty());
             self.block_stop(arrival, tracker.owner, has_locks, tracker.conflicts, context);
-            return Ok(STOP_OVERHEAD_GAS + gas);
-        }
-        if let Some(missing) = execution.stop.get_missing_input() {
-            let Execution { arrival, stop, .. } = execution;
-            let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
-            drop(stop.into_writes(context));
-            self.inbox.release(arrival.get_queue_key());
-            self.request_input(arrival, missing, stop_gas, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         }
         let Some(mut ending) = ending else {

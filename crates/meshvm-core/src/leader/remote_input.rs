@@ -153,8 +153,16 @@ impl Leader {
     }
 
     /// Sets `arrival` aside until it has what it was `missing` after `gas` units of work.
-    pub(super) fn request_input(&mut self, arrival: Arrival, missing: MissingInput, gas: u64, context: &mut Context) {
-        let range = choose_range(missing, arrival.input_request_count, gas, context);
+    pub(super) fn request_input(
+        &mut self,
+        arrival: Arrival,
+        missing: MissingInput,
+        gas: u64,
+        is_contended: bool,
+        context: &mut Context,
+    ) {
+        // On a partition with locks, each further round trip could lose the stop its turn, or prolong that turn.
+        let range = choose_range(missing, arrival.input_request_count, gas, context).filter(|_| !is_contended);
         context.counters.inputs_requested += u64::from(range.is_none());
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();

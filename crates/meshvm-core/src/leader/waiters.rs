@@ -97,6 +97,7 @@ impl Leader {
     ) {
         let Origin::Transfer { token, .. } = arrival.origin else { unreachable!("stop 0 accesses no records") };
         context.counters.lock_waits += 1;
+        context.last_lock_wait = Some(context.now);
         let memory = &context.memory;
         if !owner.id.is_atomic() && !memory.locks.has_room() && self.waiters.get_owner(owner.id).is_none() {
             // The custodian's next probe brings it back. Atomic programs are limited when they start.
