@@ -43,7 +43,7 @@ Reading the code found one more: a delayed map could make a node delete a replic
 - 20,000 seeds pass, with 17,557 joins, 418,434 proposed configurations and 87,675 deleted replicas.
 - Planted bugs that the simulator catches: ignoring later configurations in answers, a follower that keeps its old
   configuration, deleting a replica early, and not logging the map. Admitting a learner without its nonce was missed in
-  4,000 seeds, so that rule rests on the argument above.
+  4,000 seeds. It is caught since some seeds time four faults by the steps of a move (`move_faults.rs`).
 - The planner alone, growing from 400 to 500 nodes with 1,601 shards: 901 copies, then 9 or 10 replicas, 2 to 4 leaders
   and 4 to 9 peers per node.
 - One run on loopback with TLS, a development build and a busy machine, with 49 shards and 300,000 records: a fourth

@@ -39,11 +39,7 @@ All on 8 threads of a 32-core machine that other work had overloaded.
 | `a794792`, `--beyond-promise` | 600,000 to 602,999; 1,186 stalled | 0 | 33 h | 100 s on 6 threads |
 | `6871b9e`, with membership changes | 1,000,000 to 1,099,999 | 2 | 397 h | 943 s on 14 threads |
 
-**Open:** in the last run, two shards stalled during a replica move while two of their members were impaired. No answer was wrong.
-
-- Seed 1024711: a member lost its log while others were restarting. Probably their floor names an uncommitted entry that only the lost log
-  had, so no candidate can reach it.
-- Seed 1090527: a member restarted while another stayed down. The move had made four voters, so the other two were no quorum.
+The two failures at `6871b9e` were stalls after two overlapping faults, which the simulator had counted as one (lost-shards.md).
 
 The failure of seed 469573 is the serializability checker's: the VM cuts an exception's message at 4,096 bytes, and the checker parses
 that message.
@@ -101,6 +97,12 @@ Seeds run from 0 on several threads, so the first to be reported varies a little
 | `links-never-collected` | 0 | Links remain |
 | `checkpoint-before-fsync` | 38 | Replay starts beyond the log's end |
 | `snapshot-acknowledged-before-checkpoint` | 182 | Replay finds a gap |
+| `learner-admitted-without-nonce` | 142 | The cluster stalls |
+| `empty-disks-start-a-shard` | 4 | An imported record is missing |
+| `recovery-accepts-old-transfers` | 103 | A leader's command is fenced |
+| `recovery-accepts-old-launches` | 4 | A retried launch is accepted |
+| `recovery-reuses-sequence-numbers` | 2 | A program is lost |
+| `recovery-keeps-locks` | 21 | Locks remain |
 
 `no-epoch-check` lets followers take a deposed leader's entries. The receiver's check of an offer's epoch has no planted bug: a zombie
 offers only committed transfers, so deduplication alone keeps them safe, and the check only ends the zombie sooner.
@@ -109,10 +111,7 @@ offers only committed transfers, so deduplication alone keeps them safe, and the
 
 - A disk loss is within the promise only once every other node has recovered from its last start. A node that has just started cannot
   tell that its own disk is current, so a loss in that window is a second failure and may stall the shard.
-- `--beyond-promise` leaves one replica of each shard its disk and rolls none back, so it checks less than "never duplicated, whatever
-  fails". Without the first restriction 53 of 500 seeds fail, with records lost, launches accepted again or two results: 26 on three
-  nodes, and 27 on four to seven nodes, of which three to six were wiped. A shard whose three disks are empty starts again unless its
-  nodes' other shards show the loss, as they do in the scripted test. Without the second restriction 4 of 500 fail: an old disk beside
-  another old or empty one cannot be told from an earlier power loss.
+- `--beyond-promise` wipes any disks, but rolls none back. `--unrestricted` does, and about 2% of its seeds fail, because not every
+  rollback can be detected (lost-shards.md).
 - A lasting cut of one link is not among the lasting faults: two leaders that cannot reach each other wait until they can.
 - The real log, store and transport are replaced, and clusters have 3 to 7 nodes.

@@ -1,0 +1,71 @@
+# Shards that have lost two disks
+
+## Problem
+
+A commit is on two disks. When two are lost, the third may lack a suffix of the log. That suffix may have consumed
+transfers, sent transfers whose programs went on elsewhere, accepted launches and numbered jobs. A shard that simply goes
+on runs all of those again. Before this work it stalled for good if the disks were empty, and went on silently if they
+were old copies.
+
+## The override
+
+Only the chosen options were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which programs end? | Only those that touched the shard. Nothing lists them: a program whose custody was in the lost suffix is in no outbox, and looks like any running one. | All unfinished programs. Those that avoid the shard finish while it is stalled. |
+| How are they reported? | A result with a new status. The home may have lost a result that a client has seen, so this would be a second one, and it cannot name launches that it has lost. | No result. The job counts them, and a client that waits for one gets an error. |
+| How are old tokens recognized? | A new field in every token. | The incarnation is the high bits of job numbers, serials and sequence numbers. A cluster that was never recovered pays nothing. |
+| How do the other replicas follow? | An entry appended to the survivor's log. A disk that turns up later has applied other entries at those indexes, and Raft would not notice. | The survivor's state becomes a snapshot at epoch and index 2^44 times the incarnation. |
+| The survivor's unapplied entries | All: a deposed leader's stop or decision may contradict the committed one. None: a restart forgets that the last entry, perhaps an import, was committed. | Up to the first one with a stop, result or decision. |
+| Locks | Dropped at once. An attempt that is committed at one intact shard would be dropped at another. | Two steps: abandon programs everywhere, deliver all decisions, then drop the locks. |
+| Lost job ids | Storing the id at every home. It does not help when the homes are lost too. | The data shards' highest job number shows a loss, which then needs `--forget-jobs`. |
+
+The simulator runs the command's own procedure whenever a seed stalls after several disk losses, and crashes nodes during
+it. Then it retries every launch, runs a new job against the replay, deletes all jobs and checks for leaks.
+
+| Failure on the way | Cause | Fix |
+|---|---|---|
+| 6 of 500 seeds never recovered | The survivor was a joiner, which the empty nodes did not know to ask. | A heartbeat from a later incarnation is answered with a rejoin query. |
+| 1 of 3,000 | A voter had no replica, because the map that added it was lost. | Any three nodes with a replica become the voters. |
+| 1 of 1,500 | Three floors excluded every candidate, although only one was beyond all logs. | The command checks whether any replica could win an election. |
+
+## Old copies
+
+Two checks were added. Each replica remembers an index that all voters have had, so a disk without it counts as lost. And
+after two replicas have restarted together, the leader compares its sequence numbers with those of other shards.
+
+`meshvm-sim --unrestricted --count 1000` rolls back and wipes any disks at any time:
+
+| Checks | Failed seeds |
+|---|---|
+| None | 45 |
+| The replicated index | 44 |
+| Both | 24, of which 3 show a stop that ran twice |
+
+The replicated index gains almost nothing here, because the simulator's copies are only seconds old, and the third
+replica seldom both lags and knows better. It stays because it is certain, not best effort, for the case that operators
+produce: yesterday's images on two nodes. A scripted test has that case. The other 24 seeds were not examined one by one.
+Some must remain, since a rollback that no other disk has seen is the same state as a power cut.
+
+The first version of the index stalled 4 of 2,000 seeds with a single disk loss: a voter that was leaving lacked the
+index, and counted as the second loss. Only members of every possible configuration count now.
+
+Asking all shards, and waiting for all of them, would detect more. It would also make a restart of 4,000 nodes send 64
+million messages, and let any stalled shard stall all others. So a leader asks 32 nodes and waits 1 s.
+
+## Two stalls that stay
+
+Seeds 1024711 and 1090527 of an earlier run stalled during a move. In both, the simulator had not counted the restart of
+a new voter as a failure, because the map did not list that voter yet. Each has a scripted test now.
+
+- A new voter restarted, and heard of an entry that only the leader had. The leader then lost its log. The restarted
+  replica cannot know that its own disk is current, so the entry may have been committed on those two. Going on would
+  risk a duplicate. `cluster status` used to say that an election was in progress; it now names the override, which works.
+- A new voter restarted, and an old one died before it had answered. Two answers of three would do for four voters, but
+  the dead one may have committed the next configuration with the restarted one alone. Naming the leaving voter in the
+  promotion fixes that, and is still unsafe: an answering leader can append the removal afterwards, while the silent one
+  wins a later epoch with a vote that the restarted one has forgotten. Starting the dead node, also empty, ends the stall.
+
+The simulator still injects the first case, and requires that the override resolves a stall. It begins a lasting outage
+only once new voters have recovered too.
