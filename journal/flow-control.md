@@ -29,6 +29,4 @@ These are single runs.
 Programs of the *same* job that would avoid the hot partition now start at the pace of that partition. Other jobs are not held back, because
 the limit is per job.
 
-## Not built
-
-Moving the hot node's other leaders away. They are 3.75 of its 25 percentage points of all stops, so the gain is at most 15%.
+The hot node's other leaders are moved away separately ([leader balancing](leader-balancing.md)).

@@ -15,7 +15,7 @@ without running it. The choice must also leave results, gas and the exactly-once
   invalidates it, and a stop on an invalid copy is refused. A fetch never delays a stop that has moved there.
 - **One-way fallback.** The planner is asked once per hop. A fetch that meets contention, a large partition or a long stop becomes a
   move, and a move is final. Without faults or congestion a state is therefore sent at most once per hop, whatever the estimates do. The
-  abandoned run is charged no gas, and load never moves a leader.
+  abandoned run is charged no gas, and only [a very hot shard](leader-balancing.md) moves leaders.
 - **Cost formula** (`planner.rs`), per node and job. With state size `S`, fetched bytes `P`, failure rate `f` and message cost `M`, a move
   costs `S + M` and a fetch `P + 4M + f(S + M)`. So a state fetches above `(P + 4M) / (1 - f) - M`, which starts at 96 KiB.
 - **Damping.** `P` and `f` are moving averages with weight 1/32, and the threshold changes only by more than 25%. A move teaches nothing

@@ -1,0 +1,67 @@
+# Holding a node within its memory budget
+
+## Problem
+
+With a budget of 512 MiB, the largest node reached 505 to 512 MiB in `bench failover`, 612 MiB in `full shard` and 623 MiB in 30 minutes
+of `sustained`.
+
+## Evidence
+
+A temporary global allocator sampled one allocation per 256 KiB with its stack, and dumped the live samples at each new peak of `RssAnon`.
+The three largest nodes of `failover`, 16 nodes, in MiB:
+
+| | Node 1 | Node 2 | Node 3 |
+|---|---|---|---|
+| Anonymous memory | 496 | 490 | 482 |
+| Live heap | 302 | 334 | 265 |
+| of which states: inbox, ghosts, uncommitted stops | 151 | 195 | 91 |
+| of which memtables, active and frozen | 112 | 71 | 113 |
+| Not live | 194 | 156 | 217 |
+
+- **Nothing large was uncounted,** which had been the first guess. Raft entries took 4 to 6 MiB. But the pools' limits add up to more than
+  the budget, and a failover, or a slow disk, fills them together.
+- **The allocator held up to 40%.** With `MIMALLOC_PURGE_DELAY=0` the gap fell to about 90 MiB, which is fragmentation. The rest is
+  free pages that wait for a second. An idle node never returned them, because only an allocator call starts a purge.
+- A checkpoint copied each follower's deferred writes into a tree to sort them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Limits that add up to the budget | Not built. Each queue would get about a third of its size, also when the others are empty, and the allocator's share would still be a guess. |
+| Purge at once | 5 nodes: a peak of 418 MiB against 422, because more was live in that run; 148 µs per stop against 140. |
+| mimalloc without its 4 MiB pages | An idle node after a job: 17.5 MB against 18.5. Not worth a compiler flag. |
+| **Measure, purge, then shrink** | Below. |
+
+The driver reads `/proc/self/statm` every 20 ms. Above 60% of the budget it purges, at most every 100 ms, which takes 20 to 40 ms. What
+remains scales the self-draining pools, from their full size at 60% to a fifth at 80%. Below 60%, where `main` runs, nothing changes. A
+seventh of the simulator's seeds run under a changing pressure.
+
+| Case | Before (MiB) | After |
+|---|---|---|
+| `failover`, 16 nodes | 496, 511 with the profiler; 505, 512 without | 376, 379, 393 |
+| `failover`, 28 nodes, with inputs left at the home | | 328, 351, 352 |
+
+## Not bounded
+
+Running stops, memtables (up to 2.5 times their share) and locks do not shrink. A new leader's deferred writes grow by about 100 bytes each
+when it sorts them, so with very small records the memtables can briefly exceed that.
+
+## The store's file
+
+In `sustained`, disk use and mapped memory rose by 4 MB per node and minute. Key counts showed no leak: in a run with small checkpoints, the
+live pages stayed at 219 to 229 MB while the file grew from 480 to 567 MB. LMDB stores a large value in consecutive pages, and extends the file
+if it has no such run. Two values did that in every checkpoint: the manifest, and the 4 MiB value that forced a spill.
+
+A loop of 200 transactions on the store alone, each with 6,700 record updates and 1,200 inputs of 3 to 48 KB. File size in MB:
+
+| Manifest | Forced spills | After 10 | After 90 | After 190 |
+|---|---|---|---|---|
+| 1.8 MB | every 16 MiB | 216 | 324 | 385 |
+| 1.8 MB in parts | every 16 MiB | 217 | 325 | 377 |
+| 1.8 MB | none | 210 | 211 | 225 |
+| 10 MB | none | 245 | 317 | 357 |
+| **10 MB in parts** | **none** | 236 | 236 | 236 |
+
+So the manifest is stored in parts of one page. LMDB's dirty list has 512 entries instead of 2,048, which bounds values of up to 64 KiB
+without a forced spill. Larger values still force one, and can still fragment the file.
