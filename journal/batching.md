@@ -26,6 +26,18 @@ for nothing.
 Rounds save CPU, not time, until there are enough nodes to use the cores that they free. Longer rounds lengthen the tail
 of the last programs.
 
+## Threads, nodes and the launch window
+
+`bench main` on 28 nodes, in two passes on one VM whose host was somewhat contended. Each row changes one thing.
+
+| Change | Seconds | µs per stop | Decision |
+|---|---|---|---|
+| None: one I/O thread for a busy node, 192 MiB of unacknowledged launches | 5.91, 5.76 | 132, 111 | |
+| No I/O threads | 4.99, 5.21 | 93, 96 | Taken, if a node has fewer than two cores and leads no hot shard |
+| A window of 48 MiB | 5.51, 5.38 | 109, 106 | Taken, at 1.5 MiB per node |
+| Both, and 32 nodes | 4.57 | 94 | One node per core is the local default |
+| Fat LTO with one codegen unit | 5.59, 6.04 | 109, 112 | No gain |
+
 ## A wrong guess
 
 The job was thought to be bound by memory bandwidth. It was also bound by latency: 21 MiB of states in motion per node are

@@ -48,7 +48,10 @@ Single runs on an idle 32-vCPU VM. Each row adds one change to the row above.
 | [Batching rounds](batching.md) | 5.37, 91 | 8.71, 119 | 2.25, 181 |
 | 30 nodes | 4.28, 85 | 8.61, 141 | 2.11, 192 |
 
-The second run of a stop costs about 12 µs, all of it on the partition's leader. That is why `hot` gains little.
+The second run of a stop costs about 12 µs, all of it on the partition's leader. That is why `hot` gained little.
+With the prefetch, on 28 nodes, `hot` took 7.55 s against 8.41 s without it. A second pair on a heavily contended host took
+9.23 and 8.55 s. About 60% of the hot stops are prefetched; the others come from the hot node itself, or arrive while its
+queue has room.
 
 ## Considered and not built
 

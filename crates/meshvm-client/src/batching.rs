@@ -12,6 +12,9 @@ use crate::{Client, Result};
 
 /// One batch is committing while the next one is in transit.
 pub(crate) const PIPELINE_DEPTH: usize = 2;
+/// More unacknowledged bytes only queue at the disks, where they delay the commits of stops (journal/batching.md).
+const WINDOW_BYTES_PER_NODE: usize = 3 << 19;
+const WINDOW_BYTES_MIN: usize = 48 << 20;
 
 /// Consecutive items for one shard.
 pub(crate) struct Group<T> {
@@ -82,7 +85,8 @@ where
     Task: Future<Output = Result<()>> + Send + 'static,
 {
     pub(crate) fn new(client: &Client, create_task: F) -> Self {
-        let byte_count_max = client.options().unacknowledged_bytes_max.max(1);
+        let cluster_bytes = (client.map().members.len() * WINDOW_BYTES_PER_NODE).max(WINDOW_BYTES_MIN);
+        let byte_count_max = (client.options().unacknowledged_bytes_max as usize).clamp(1, cluster_bytes) as u32;
         let byte_budget = Arc::new(Semaphore::new(byte_count_max as usize));
         Self { create_task, byte_count_max, senders: HashMap::new(), byte_budget, tasks: JoinSet::new() }
     }

@@ -141,6 +141,11 @@ impl Node {
         (BATCHING_DELAY_PER_TRANSFER * transfer_count as u32).min(BATCHING_DELAY_MAX)
     }
 
+    /// Whether the node has recently led a shard with many times the stops of its others.
+    pub fn leads_hot_shard(&self) -> bool {
+        self.context.balancer.is_shedding()
+    }
+
     /// The latest version that the node knows. The driver finds the addresses of peers in it.
     pub fn map(&self) -> &ClusterMap {
         &self.context.map

@@ -98,7 +98,7 @@ impl Driver {
         let (mut effects, mut events) = (Effects::default(), Vec::new());
         let mut load_meter = runtime.create_load_meter(mode);
         let mut timer = pin!(tokio::time::sleep_until(self.clock_origin.into()));
-        while load_meter.choose_mode() == mode {
+        while load_meter.choose_mode(self.node.leads_hot_shard()) == mode {
             let round_end = self.read_clock() + self.node.get_batching_delay();
             let deadline = self.step_until(round_end, &mut effects)?;
             let can_sync_inline = self.submit_unless_inline(mode);
@@ -143,7 +143,7 @@ impl Driver {
             // Entries that a follower has just appended reach the disk while the step runs.
             self.submit_unless_inline(mode);
         }
-        Ok(Some(load_meter.choose_mode()))
+        Ok(Some(load_meter.choose_mode(self.node.leads_hot_shard())))
     }
 
     /// Steps once, and again while there is work before `round_end`. Returns the deadline of the next step.

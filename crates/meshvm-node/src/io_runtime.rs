@@ -18,7 +18,7 @@ use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 use tokio::sync::oneshot;
 
 /// I/O threads start when the core's thread has used more than this share of a core for this long.
-const OFFLOAD_THRESHOLD: (f64, Duration) = (0.9, Duration::from_millis(50));
+const OFFLOAD_THRESHOLD: (f64, Duration) = (0.7, Duration::from_millis(20));
 /// They stop when it has used less than this share for this long.
 const INLINE_THRESHOLD: (f64, Duration) = (0.25, Duration::from_millis(250));
 
@@ -30,7 +30,15 @@ pub(crate) enum IoMode {
     Offloaded,
 }
 
+pub(crate) struct IoThreads {
+    /// With 0, the mode is always inline.
+    pub count: usize,
+    /// Without them, I/O threads only take CPU time from other nodes, so only the cluster's bottleneck uses them.
+    pub has_spare_cores: bool,
+}
+
 pub(crate) struct IoRuntime {
+    has_spare_cores: bool,
     /// The I/O threads after the first. Their tasks use `runtime`, so they stop first.
     _pool: Option<Runtime>,
     runtime: Runtime,
@@ -38,8 +46,7 @@ pub(crate) struct IoRuntime {
 }
 
 impl IoRuntime {
-    /// With a `thread_count` of 0, the mode is always inline.
-    pub(crate) fn new(thread_count: usize) -> io::Result<Self> {
+    pub(crate) fn new(IoThreads { count: thread_count, has_spare_cores }: IoThreads) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let build_pool = || Builder::new_multi_thread().worker_threads(thread_count - 1).thread_name("io").build();
         let pool = (thread_count > 1).then(build_pool).transpose()?;
@@ -50,7 +57,7 @@ impl IoRuntime {
             task_count: AtomicUsize::new(0),
             is_offloaded: AtomicBool::new(false),
         };
-        Ok(Self { _pool: pool, runtime, spawner: Arc::new(spawner) })
+        Ok(Self { has_spare_cores, _pool: pool, runtime, spawner: Arc::new(spawner) })
     }
 
     pub(crate) fn enter(&self) -> EnterGuard<'_> {
@@ -79,6 +86,7 @@ impl IoRuntime {
         LoadMeter {
             mode,
             is_enabled: self.spawner.thread_count > 0,
+            has_spare_cores: self.has_spare_cores,
             window_start: Instant::now(),
             cpu_time: read_cpu_time(ClockId::ThreadCPUTime),
         }
@@ -122,19 +130,21 @@ impl Spawner {
 pub(crate) struct LoadMeter {
     mode: IoMode,
     is_enabled: bool,
+    has_spare_cores: bool,
     window_start: Instant,
     cpu_time: Duration,
 }
 
 impl LoadMeter {
     /// Returns the mode that suits the calling thread's recent load.
-    pub(crate) fn choose_mode(&mut self) -> IoMode {
+    pub(crate) fn choose_mode(&mut self, leads_hot_shard: bool) -> IoMode {
         let (threshold, window) = if self.mode == IoMode::Inline { OFFLOAD_THRESHOLD } else { INLINE_THRESHOLD };
         let elapsed = self.window_start.elapsed();
         if self.is_enabled && elapsed >= window {
             let cpu_time = read_cpu_time(ClockId::ThreadCPUTime);
             let is_busy = (cpu_time - self.cpu_time).div_duration_f64(elapsed) > threshold;
-            self.mode = if is_busy { IoMode::Offloaded } else { IoMode::Inline };
+            self.mode =
+                if is_busy && (self.has_spare_cores || leads_hot_shard) { IoMode::Offloaded } else { IoMode::Inline };
             (self.window_start, self.cpu_time) = (self.window_start + elapsed, cpu_time);
         }
         self.mode
@@ -154,7 +164,7 @@ mod tests {
 
     #[test]
     fn tasks_keep_their_sockets_and_timers_when_they_change_threads() {
-        let runtime = IoRuntime::new(2).unwrap();
+        let runtime = IoRuntime::new(IoThreads { count: 2, has_spare_cores: true }).unwrap();
         let _guard = runtime.enter();
         let core_thread = thread::current().id();
         // One task stays on the runtime and one migrates. Each answers whether it runs on the core's thread.

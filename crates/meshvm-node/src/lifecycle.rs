@@ -139,7 +139,7 @@ fn serve(
     own_address: &str,
     stop_request: Option<&Arc<Notify>>,
 ) -> Result<(), NodeError> {
-    let runtime = IoRuntime::new(options.choose_io_thread_count(own_address))?;
+    let runtime = IoRuntime::new(options.choose_io_threads(own_address))?;
     let _runtime_guard = runtime.enter();
     let describe = |cause| NodeError::Listen { address: address.to_string(), cause };
     let socket = bind_socket(address).map_err(describe)?;

@@ -7,6 +7,8 @@ use meshvm_core::Config;
 use meshvm_protocol::{ClusterMap, NodeId};
 use meshvm_transport::Credentials;
 
+use crate::io_runtime::IoThreads;
+
 const IO_THREAD_COUNT_MAX: usize = 4;
 const DEFAULT_RELAY_THRESHOLD: usize = 128;
 
@@ -59,12 +61,15 @@ impl NodeOptions {
         }
     }
 
-    pub(crate) fn choose_io_thread_count(&self, own_address: &str) -> usize {
+    pub(crate) fn choose_io_threads(&self, own_address: &str) -> IoThreads {
         let local_node_count =
             self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        self.io_thread_count
-            .unwrap_or((core_count / local_node_count).clamp(1, IO_THREAD_COUNT_MAX).min(core_count - 1))
+        let cores_per_node = core_count / local_node_count;
+        IoThreads {
+            count: self.io_thread_count.unwrap_or(cores_per_node.clamp(2, IO_THREAD_COUNT_MAX).min(core_count - 1)),
+            has_spare_cores: self.io_thread_count.is_some() || cores_per_node >= 2,
+        }
     }
 }
 

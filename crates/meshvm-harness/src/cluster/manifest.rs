@@ -36,11 +36,9 @@ impl ClusterOptions {
     }
 }
 
-/// Returns one node per core, less an eighth of the cores for logs and clients, as far as memory allows, and at least 3.
+/// Returns one node per core, as far as memory allows, and at least 3.
 pub fn choose_node_count(machine: &Machine) -> usize {
-    (machine.core_count - machine.core_count / 8)
-        .min((machine.available_memory_bytes / MEMORY_BYTES_PER_NODE) as usize)
-        .max(REPLICA_COUNT)
+    machine.core_count.min((machine.available_memory_bytes / MEMORY_BYTES_PER_NODE) as usize).max(REPLICA_COUNT)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -73,7 +73,7 @@ struct UpArguments {
     /// Where the cluster keeps its data and logs
     #[arg(long = "data-dir", value_name = "DIR")]
     directory: PathBuf,
-    /// The number of nodes of a new cluster [default: 7 per 8 cores, at least 3]
+    /// The number of nodes of a new cluster [default: one per core, at least 3]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
     /// The number of data shards of a new cluster [default: 4 per node]
