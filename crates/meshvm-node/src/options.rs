@@ -29,7 +29,7 @@ pub struct NodeOptions {
     pub io_thread_count: Option<usize>,
     /// In a cluster of more nodes than this, pairs that exchange few messages use a relay (journal/scale.md).
     pub relay_threshold: usize,
-    /// Whether states and snapshots for other hosts are compressed (journal/scale.md).
+    /// Whether large relayed messages are compressed when they leave their host (journal/scale.md).
     pub compresses_transfers: bool,
     /// Without credentials, processes of the same user connect through a Unix socket, unless this is set.
     pub is_tcp_only: bool,

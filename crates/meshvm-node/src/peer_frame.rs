@@ -1,4 +1,4 @@
-//! What a connection between two nodes carries, and the compression of messages that leave their host.
+//! What a connection between two nodes carries, and the compression of relayed messages.
 
 use std::cell::RefCell;
 
@@ -122,8 +122,9 @@ impl PeerFrame {
         }
     }
 
+    /// Compresses a relayed message, which crosses the network twice. For one crossing it does not pay.
     pub(crate) fn compress(&mut self) {
-        if let Self::Message(payload) | Self::Forward { payload, .. } | Self::Forwarded { payload, .. } = self {
+        if let Self::Forward { payload, .. } | Self::Forwarded { payload, .. } = self {
             payload.compress();
         }
     }

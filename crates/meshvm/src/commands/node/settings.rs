@@ -46,7 +46,7 @@ pub(super) struct Settings {
     /// In a cluster of more nodes than this, nodes that exchange few messages use a relay [default: 128]
     #[arg(long, value_name = "NODES")]
     pub(super) relay_threshold: Option<usize>,
-    /// Do not compress the states that go to other hosts; for a network that is faster than the processors
+    /// Do not compress the states that are relayed between hosts; this saves CPU time on a fast network
     #[arg(long = "no-compression", value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub(super) is_uncompressed: Option<bool>,
     /// Do not accept a Unix socket in place of loopback TCP, for example to apply firewall rules or delays
