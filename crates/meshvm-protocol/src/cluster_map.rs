@@ -140,6 +140,11 @@ impl ClusterMap {
         self.node_states.get(&node).copied().unwrap_or_default()
     }
 
+    /// Whether the member `node` is neither dead, draining nor being removed.
+    pub fn may_hold_replicas(&self, node: NodeId) -> bool {
+        !self.node_states.contains_key(&node) && !self.dead_nodes.contains(&node)
+    }
+
     pub fn find_node(&self, address: &str) -> Option<NodeId> {
         self.members.iter().find(|(_, member)| member.address == address).map(|(&node, _)| node)
     }

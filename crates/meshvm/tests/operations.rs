@@ -167,6 +167,26 @@ fn replicas_of_a_dead_node_are_rebuilt_and_survive_a_second_failure() {
 }
 
 #[test]
+fn a_dead_node_is_removed_after_its_successor_has_begun_to_take_replicas_of_live_nodes() {
+    let node_arguments = vec!["--rebuild-timeout=86400".to_owned()];
+    let test = &TestCluster::start(ClusterOptions { node_arguments, shard_count: Some(12), ..ClusterOptions::new(3) });
+    let (seeds, address) = (test.cluster.format_address_option(), find_free_address(test));
+    test.cluster.get_node(NodeId(1)).kill().unwrap();
+    let mut node = start_joining_node(test, &seeds, "new", &address);
+    wait_until("a move off a live node waits for node 1", TIMEOUT, || {
+        let Ok(map) = test.cluster.monitor().get_cluster_map() else { return Ok(false) };
+        let has_four_voters = |shard| map.get_replica_set(shard).configuration.joiner.is_some_and(|new| new.is_voter);
+        let keeps_dead_node = |shard| map.get_replica_set(shard).target.contains(&NodeId(1));
+        Ok(map.all_shards().any(|shard| has_four_voters(shard) && keeps_dead_node(shard)))
+    })
+    .unwrap();
+    test.run_client(&["node", "remove", "1", "--no-wait"]).assert_success();
+    test.wait_for_health("node 1 is removed", |health| health.is_healthy && list_replica_counts(health) == [13; 3]);
+    node.kill().unwrap();
+    node.wait().unwrap();
+}
+
+#[test]
 fn rolling_restart_fails_no_program() {
     let test = &TestCluster::start(ClusterOptions::new(4));
     let load = Load::start(test);

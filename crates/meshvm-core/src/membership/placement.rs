@@ -56,8 +56,8 @@ fn remove_empty_nodes(map: &mut ClusterMap) {
 
 impl<'a> Planner<'a> {
     fn new(map: &'a mut ClusterMap) -> Self {
-        let is_usable = |node: &NodeId| !map.node_states.contains_key(node) && !map.dead_nodes.contains(node);
-        let loads = map.members.keys().copied().filter(is_usable).map(|node| (node, Load::default())).collect();
+        let usable_nodes = map.members.keys().copied().filter(|&node| map.may_hold_replicas(node));
+        let loads = usable_nodes.map(|node| (node, Load::default())).collect();
         let mut planner = Self { map, loads };
         planner.map.all_shards().for_each(|shard| planner.count_shard(shard, 1));
         planner
@@ -250,6 +250,16 @@ mod tests {
         println!("{copy_count} copies, replicas {replica_counts:?}, leaders {leader_counts:?}, peers {peer_counts:?}");
         assert_eq!((replica_counts, count_domains_min(&map)), ((9, 10), 3));
         assert!(copy_count <= 1100 && leader_counts.1 <= 5 && peer_counts.1 <= 14);
+    }
+
+    #[test]
+    fn the_default_shard_count_gives_a_replica_to_each_of_ten_times_as_many_nodes() {
+        for host_count in [3, 8, 20] {
+            let mut map = build_map(host_count, 1);
+            (host_count..10 * host_count).for_each(|host| add_node(&mut map, host));
+            settle_map(&mut map);
+            assert_eq!(measure_nodes(&map, |node| map.iter_shards_of(node).count()), (1, 2), "{host_count} hosts");
+        }
     }
 
     #[test]

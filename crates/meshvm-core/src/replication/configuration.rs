@@ -138,7 +138,7 @@ impl Group {
                     old.iter_voters().filter(|&node| !replicas.target.contains(&node) && node != context.node);
                 let removed = surplus.min_by_key(|&node| is_alive(node))?;
                 // A live voter stays while another is silent, unless that one has to be replaced anyway.
-                let is_awaited = |node| !is_alive(node) && !context.map.dead_nodes.contains(&node);
+                let is_awaited = |node| !is_alive(node) && context.map.may_hold_replicas(node);
                 if is_alive(removed) && old.iter_voters().any(is_awaited) {
                     return None;
                 }
