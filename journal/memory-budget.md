@@ -63,5 +63,6 @@ A loop of 200 transactions on the store alone, each with 6,700 record updates an
 | 10 MB | none | 245 | 317 | 357 |
 | **10 MB in parts** | **none** | 236 | 236 | 236 |
 
-So the manifest is stored in parts of one page. LMDB's dirty list has 512 entries instead of 2,048, which bounds values of up to 64 KiB
-without a forced spill. Larger values still force one, and can still fragment the file.
+So the manifest is stored in parts of one page. LMDB's dirty list has 1,024 entries instead of 2,048, which bounds values of up to 48 KiB
+without a forced spill. Larger values still force one, and can still fragment the file. 512 entries, with which the table was
+measured, made large scattered checkpoints [three times slower](storage.md#lmdb).

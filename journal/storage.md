@@ -60,13 +60,13 @@ is appended. `tests/log.rs` checks this at every byte offset.
 
 - **Memory.** A write transaction keeps up to 131,072 dirty entries on the heap, and a value of any length is one entry.
   `WRITE_MAP` avoids the heap, but makes the file as long as the map and turns a full disk into SIGBUS. Several
-  transactions are not atomic. So the list is compiled with 512 entries, and after each 16 MiB of large values the store puts and
-  deletes a 1 MiB value ([why only then](memory-budget.md#the-stores-file)), which makes LMDB write its dirty pages out. `tests/store_memory.rs` puts 150 MB in one
+  transactions are not atomic. So the list is compiled with 1,024 entries, and after each 8 MiB of large values the store puts and
+  deletes a 2 MiB value ([why only then](memory-budget.md#the-stores-file)), which makes LMDB write its dirty pages out. `tests/store_memory.rs` puts 150 MB in one
   transaction, with values of 200 B, 34 KB and 1 MiB, and requires under 64 MiB of anonymous memory.
 - **The price of the short list.** Each spill writes an eighth of the list and sorts all pages spilled so far, so a
-  transaction takes quadratic time in the pages that it changes. With 4 million values of 200 bytes in tmpfs, on a busy
+  transaction takes quadratic time in the pages that it changes. With 512 entries and 4 million values of 200 bytes in tmpfs, on a busy
   VM, 50,000 scattered overwrites took 0.8 s, and 400,000 took 23.9, 26.5 and 23.7 s. With 2,048 entries they took 0.4 s,
-  and 6.4, 7.9 and 8.2 s, but such a list can hold 128 MiB. The memtables' limit bounds the writes of one checkpoint.
+  and 6.4, 7.9 and 8.2 s, but such a list can hold 128 MiB. 1,024 entries are the compromise, and were not timed. The memtables' limit bounds the writes of one checkpoint.
 
 ## A damaged store
 
