@@ -4,6 +4,7 @@
 mod balancing;
 mod contention;
 mod disk_loss;
+mod idle;
 mod placement;
 mod remote_input;
 

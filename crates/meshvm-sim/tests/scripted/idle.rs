@@ -1,0 +1,29 @@
+//! A cluster without stops.
+
+use meshvm_protocol::NodeId;
+use meshvm_sim::{FaultKind, Target};
+
+use crate::{build_fault, build_scenario, check_scenarios, get_time};
+
+#[test]
+fn an_idle_cluster_sends_a_third_of_the_heartbeats_and_elects_no_leader() {
+    let run_idle = |duration_ms| {
+        let mut scenario = build_scenario(1, []);
+        let mut last_program = scenario.jobs[0].batches[0].1[0].clone();
+        last_program.id = "last".into();
+        scenario.jobs[0].batches.push((get_time(duration_ms), vec![last_program]));
+        check_scenarios([scenario], &["consensus"])
+    };
+    let (short, long) = (run_idle(10_000), run_idle(25_000));
+    // In 15 s, each of 4 nodes sends 50 heartbeats to each of 3 peers instead of 150.
+    let added_count = long["consensus"] - short["consensus"];
+    assert!((500..900).contains(&added_count), "{added_count} consensus messages");
+    assert_eq!(long["leaderships_gained"], 5);
+}
+
+#[test]
+fn a_leader_without_stops_is_replaced_when_it_is_paused() {
+    let pause = build_fault(5000, Target::Node(NodeId(2)), FaultKind::Pause, 700);
+    let counters = check_scenarios([build_scenario(1, [pause])], &[]);
+    assert!(counters["leaderships_gained"] > 5, "{counters:?}");
+}
