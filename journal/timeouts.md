@@ -16,8 +16,32 @@ because they heard no follower. But long timeouts make a failover slow.
 
 One long step, such as freezing the memtables, is not evidence of overload, yet it had nearly tripled the timeout for seconds.
 
+## Where a failover's time goes
+
+`--log debug` shows each phase. `bench failover` on 5 nodes with 10,000 programs, on a busy VM, one run each, in ms:
+
+| Phase | Before | After | Change |
+|---|---|---|---|
+| Kill, until the first pre-vote | 110 to 140 | 65 to 90 | None intended. The kernel frees the process's memory before it closes its sockets. |
+| Pause or cut, until the first pre-vote | 300 to 450 | 290 to 330 | A follower campaigns at once if a candidate's log is behind its own, instead of 40 ms later |
+| Pre-vote, until the leader serves | 25 to 240 | 10 to 245 | It sorts its deferred writes while its first entry commits |
+| Until the benchmark sees a stop | 60 to 270 | 30 to 105 | It announces itself when elected and keeps early offers (`elected_leader.rs`). Before, it refused them, and the senders polled. |
+
+Two more causes made single failovers much slower:
+
+- **Inflated timeouts.** Freezing the memtables took 105 to 120 ms on all three replicas at about the same time, and a node that had been cut off
+  saw all its peers late. Timeouts of 0.7 to 1 s followed, and such a node also refused the other follower's pre-vote. A voter now requires at
+  most 300 ms of silence. The freeze reuses the tree of the links that stay in the log, and took 57 to 95 ms before its keys were copied in
+  one step. Rebuilding that tree in bulk was no faster (74 ms), and needed more memory.
+- **Checkpoints.** While 27 nodes wrote one, an empty log sync took 371 ms, against 10 to 15 ms under full load. The store now starts the
+  write-back of its pages every 3 ms, and waits for the previous part (`store/writeback.rs`). On 6 nodes, log syncs above 50 ms fell from 52
+  and 36 to 15 and 17, and those above 100 ms from 9 and 8 to 0 and 3. Checkpoints took 1.35 and 1.76 s instead of 1.07 and 1.46 s.
+
 ## What remains
 
-Under full load the detection is not the largest part. An election and the first stop need four syncs in a row: the candidate's vote, the
-follower's vote, the leader's first entry, and the stop. In one trace the campaign began 12 ms after a kill, and the leader served 380 ms later.
-Sending the vote request before the candidate's own vote is durable would save one sync, but the rejoin rule relies on that order.
+An election and the first stop need four syncs in a row: the candidate's vote, the follower's vote, the leader's first entry, and the stop. When
+28 nodes share one saturated disk, each can take 30 to 150 ms.
+
+- A bound on the log batch in front of a vote would not help: candidates had at most 350 KB unsynced. The queue is the device's.
+- Sending the vote request before the candidate's own vote is durable would save one sync, but the rejoin rule relies on that order.
+- Not built: a window for launches that follows the sync latency. The first 50,000 launches raise it to about 150 ms for two seconds.
