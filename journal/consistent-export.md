@@ -1,0 +1,46 @@
+# Consistent export
+
+**Problem.** `export` read page by page, so it could show half of an atomic program. `backup` compared write counters
+before and after its copy, and so never succeeded while a job ran.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| The export as an atomic program with shared locks | It blocks all writers until the slowest consumer has read everything. |
+| Pause all shards, pin a clone of each table, resume | One unavailable shard or a dead client stops the whole cluster for a timeout. A clone copies the memtable, pins an LMDB transaction, and is lost with its leader. |
+| Timestamps on all records | Every job would pay for versions, also when nobody exports. |
+| Cut numbers from the metadata shard | A backup is most needed when that shard is lost. |
+| **A logical clock on transfers, and replicated before-images** | A stop pays one byte of log and two comparisons while no cut is open. |
+
+## Details that were not obvious
+
+- The clock alone gives a causal cut. An atomic program needs more, because its writes are applied by decisions that may
+  be in flight at the cut. Waiting for the holders of locks would make an export wait for any long program. Instead the
+  client waits until the homes' outboxes have no decision from before the cut, which takes one delivery.
+- With shared `add` locks, a decision from after the cut can overtake one from before it. So the late one is applied to
+  the before-image too. This occurred in 5 of 2,000 seeds.
+- A causal cut can have program B without program A, although B was launched after A's result: the client is a channel
+  that carries no clock. So a shard defers launches, imports and reads between *Open* and *Start*.
+- No round is needed to confirm that all shards are prepared. Any shard may advance its clock at any time, because a
+  shard that has passed a cut refuses to open it, and the client then starts over.
+- Followers cannot read records, so the leader logs the before-images, as a command ahead of the stop.
+
+## Do the checks fail without the mechanism?
+
+| Planted bug | First failing seed |
+|---|---|
+| No before-images | 1 |
+| Fetched stops log no before-images | 1 |
+| A cut never times out | 9 |
+| Late decisions count as after the cut | 17 |
+| Transfers carry no clock | 21 |
+| A cut is opened below the shard's clock | 113 |
+| Late adds miss the before-images | 333 |
+| Reads begin before the decisions have arrived | 1,011 |
+| Requests are not deferred while a cut starts | None of 10,000. `write_that_follows_one_after_the_cut_is_not_in_the_cut` constructs the case with real processes, and fails. |
+
+With real processes, 400,000 accounts on 4 nodes and 20,000 atomic transfers/s, the total was right in 10 of 10 exports
+(0.63 to 0.72 s each), and wrong in 10 of 10 with `--allow-inconsistent` (0.55 to 0.76 s). The machine was busy.
