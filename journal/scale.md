@@ -62,7 +62,7 @@ a paused relay keeps its connections open. The two relays take turns because a p
 - `cluster status` opened 3,940 connections at once, and 3,853 and 3,937 of the nodes timed out. With at most 128
   handshakes at a time all answered, in 14 s.
 
-## Why 985 machines reach 22% of the rate per machine of 10
+## The first large run: 985 machines at 22% of the rate per machine of 10
 
 The target was 70%. The table is measured, and the causes below it are inferred, not isolated.
 
@@ -79,14 +79,76 @@ The target was 70%. The table is measured, and the causes below it are inferred,
   same time as the others. Saturated machines lose their leaderships, which adds load to their neighbours.
 - Link collection asks 16 homes per node and second, through relays, for minutes after a job.
 
-Worth trying next: start programs by measured hop latency instead of by free memory, so that queues stay short enough for
-heartbeats; move leaders away from slow machines; spread the finished serials along the grid instead of asking each
-home.
+## Where the time goes
+
+We sampled every machine's `/proc/stat` and packet counters once a second, and counted messages by kind. On 10 machines a
+stop took 1.68 ms of a machine, of which the nodes had 0.44 ms; the rest was the tunnel, the virtual disk and the
+hypervisor. `tiny-state` took 0.64 ms with 2 packets, against 4.5 packets and 40 KB. So a packet costs about 0.2 ms and a
+kilobyte about 12 µs. The client (two of its eight cores), TLS handshakes and module requests (0.002 messages per stop without elections) were minor.
+
+100 machines, 50,000 uniform programs. Each row adds to the one above, and is a single run on a new cluster, with a
+second job in brackets. The first row was also the first job on those VMs, which made other runs up to 80% slower, so it
+overstates the first gain. "Writes" are socket writes on the transfer lane.
+
+| Change | Wall time | Writes per stop | Packets per stop | Leader queries and answers per stop |
+|---|---|---|---|---|
+| Start | 55.6 s | 3.8 | 12.4 | 1.34 |
+| Deferred acknowledgements; compression | 37.3 s | 2.2 | 7.5 | 0.62 |
+| Relays chosen by reported latency; link collection starts no leader search | 31.5 s (23.4 s) | 1.95 (1.74) | 6.4 (5.4) | 0.47 (0.25) |
+| A leader query asks one replica | 27.6 s (25.2 s) | 1.69 (1.71) | 5.7 | 0.12 (0.08) |
+
+- **The slowest machine ends the job.** After the second row the median program took 17 s of the 37. In the last 12 s of such a run, the median
+  machine was idle for 59% of the time and the busiest for 8%, partly with relaying for others. Now each node adds its hop latency to
+  frames that it sends anyway, and senders take the other relay. The idle tail shrank from about 10 s to 4 s.
+- **Deferral had a side effect.** A deferred question with a deferred answer took longer than the routing timeout, and each
+  started a leader search. Now at most one of the two is deferred.
+- **Compression gains little here.** The invoices shrink only to two thirds. With relays, alone: 24.7 s, against 34.2 and
+  25.2 s without it; 50 KB instead of 75 KB per stop; 641 µs of node CPU instead of 549. It stays on for the bytes. On direct
+  connections (10 machines, alternating) it lost: 19.4, 18.2, 19.0 s against 17.8, 17.4, 17.6 s. So only relayed messages are
+  compressed. Commit `9cb1c6c` compresses all. A minimum match of 7 bytes was chosen from zstd's design, and not compared.
+- **Failed: a minimum interval between a node's steps**, to force batches. On 10 machines 0, 10, 25 and 45 ms gave 17.5, 18.7, 18.8 and
+  20.0 s. On 100, 30 ms gave 40.3 s against 37.3 s: syncs per stop fell from 0.35 to 0.22, but the tail grew.
+
+## Flapping leaders under skew
+
+`main` on 100 machines had twice not ended after about two minutes, when we stopped it. The hot machine's heartbeats were late every
+few seconds. Its shards elected new leaders, rebuilt their outboxes, and returned after 2 s: 107 elections in 14 s. The
+timeout did not adapt, because only one node was late, which looks like a pause.
+
+| | Wall time |
+|---|---|
+| `--election-timeout-ms 3000`, as a control | 91.2 s, 4 elections |
+| A peer that is late three times in 10 s extends the timeout (chosen) | 94.0 s, 182 elections |
+
+## The second large run: 750 machines
+
+The machine time allowed no more. The figures are in `docs/scale.md`: 24% of the rate per machine of 10 for the first job,
+and 35% for the second. The target of 70% is missed. The machines were idle for 16% and 10% of the time, so the cause is the
+cost per stop: packets and syncs that nothing shares, and a relayed input. The first job also opened 259,000 connections and
+had 5,800 elections, against 660 in the second. Ten machines got faster meanwhile, by leaving the input at its home.
+
+Not built: one connection per pair of hosts in the grid, which would leave a machine 55 connections instead of 350, at
+the price of a local hop at each end; and moving leaders off slow machines.
+
+## Rebuild rate and shard count
+
+The receiver paces its snapshot requests, with one limit for all its downloads. The sender needs no state for it, and a
+dead node's replicas go to many receivers at once. A node with 7.5 million records took 46 s at the default and 189 s at 8 MiB/s.
+
+Ten shards per node would give each of ten times as many nodes a leader. It cost 2% on 10 machines and 24% on 100 (one
+run each; twice the log entries per stop). So the default stays at four, with which each of those nodes gets a replica.
+
+## Following the operations page on real machines
+
+`node remove` of a dead node stalled, with 48 of 49 replicas left. Its successor had joined first, and balancing had begun
+two moves off live nodes. Those waited for the silent node, and held the successor's two slots until the rebuild timeout.
+A move now does not wait for a node that is draining or being removed; the removal took 12 s. The simulator had missed it,
+probably because its rebuild timeouts are a few seconds.
 
 ## Open
 
-In the run with more data than memory, a node's anonymous memory reached 642 MB against a budget of 537 MB. Which pool
-or buffer exceeded its share was not determined. The simulator was not run with hundreds of nodes.
+The simulator has no relays, and was not run with hundreds of nodes. Asking one replica at a time is therefore tested only
+by the runs with faults on many machines.
 
-After a partition had healed, one client could not reach two machines for about 40 s more. Their nodes led shards, so
-the client waited: a client's request is never relayed.
+After a partition had healed, one client could not reach two machines for about 40 s more in the first large run, and one
+ended 15 s after the others in the second. A client's request is never relayed.

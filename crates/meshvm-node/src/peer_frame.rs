@@ -12,7 +12,7 @@ use zstd::zstd_safe::{CParameter, get_frame_content_size};
 
 /// Below this size, a message costs its packet and not its bytes.
 const COMPRESSIBLE_BYTES_MIN: usize = 4 << 10;
-/// Short matches in high-entropy text cost more time than they save bytes (journal/scale.md).
+/// Short matches in high-entropy text save few bytes, and slow the search down.
 const MATCH_BYTES_MIN: u32 = 7;
 
 thread_local! {
