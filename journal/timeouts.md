@@ -23,7 +23,7 @@ One long step, such as freezing the memtables, is not evidence of overload, yet 
 | Phase | Before | After | Change |
 |---|---|---|---|
 | Kill, until the first pre-vote | 110 to 140 | 65 to 90 | None intended. The kernel frees the process's memory before it closes its sockets. |
-| Pause or cut, until the first pre-vote | 300 to 450 | 290 to 330 | A follower campaigns at once if a candidate's log is behind its own, instead of 40 ms later |
+| Pause or cut, until the first pre-vote | 300 to 450 | 290 to 330 | A follower skips its stagger of 40 ms if a candidate's log is behind its own |
 | Pre-vote, until the leader serves | 25 to 240 | 10 to 245 | It sorts its deferred writes while its first entry commits |
 | Until the benchmark sees a stop | 60 to 270 | 30 to 105 | It announces itself when elected and keeps early offers (`elected_leader.rs`). Before, it refused them, and the senders polled. |
 
@@ -31,11 +31,15 @@ Two more causes made single failovers much slower:
 
 - **Inflated timeouts.** Freezing the memtables took 105 to 120 ms on all three replicas at about the same time, and a node that had been cut off
   saw all its peers late. Timeouts of 0.7 to 1 s followed, and such a node also refused the other follower's pre-vote. A voter now requires at
-  most 300 ms of silence. The freeze reuses the tree of the links that stay in the log, and took 57 to 95 ms before its keys were copied in
+  most 450 ms of silence. The freeze reuses the tree of the links that stay in the log, and took 57 to 95 ms before its keys were copied in
   one step. Rebuilding that tree in bulk was no faster (74 ms), and needed more memory.
 - **Checkpoints.** While 27 nodes wrote one, an empty log sync took 371 ms, against 10 to 15 ms under full load. The store now starts the
   write-back of its pages every 3 ms, and waits for the previous part (`store/writeback.rs`). On 6 nodes, log syncs above 50 ms fell from 52
   and 36 to 15 and 17, and those above 100 ms from 9 and 8 to 0 and 3. Checkpoints took 1.35 and 1.76 s instead of 1.07 and 1.46 s.
+
+The table was measured with more eager rules: a voter required at most 300 ms, and a stale candidate cancelled the other follower's whole timeout.
+On 40 nodes at a load average of 65, the first launches then caused 22 elections without a fault, up to five in a row for one shard: the
+deposed leader got pre-votes before the winner was heard. So a replica now also refuses pre-votes just after it has voted.
 
 ## What remains
 

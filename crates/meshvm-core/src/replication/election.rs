@@ -34,6 +34,10 @@ pub(super) struct Election {
     failed_campaign_count: u32,
     /// The epoch in which this replica has waited for a pre-candidate, since it last heard from a leader.
     deferred_epoch: Option<Epoch>,
+    /// When this replica last voted, for itself or another.
+    last_vote: Option<Timestamp>,
+    /// Since the last contact with a leader, a replica with an older log has campaigned.
+    has_stale_rival: bool,
     next_handover: Timestamp,
     handover_deadline: Option<Timestamp>,
 }
@@ -44,6 +48,7 @@ impl Election {
         self.next_campaign = context.now;
         self.failed_campaign_count = 0;
         self.deferred_epoch = None;
+        (self.last_vote, self.has_stale_rival) = (None, false);
     }
 }
 
@@ -96,16 +101,16 @@ impl Group {
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
         // A node that has just been cut off or paused has a long timeout, which must not delay the other follower.
-        let silence_min = (context.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout);
-        let has_live_leader = self.is_leader() || self.get_leader_silence(context.now) < silence_min;
+        let silence_min = (context.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout * 3 / 2);
+        // Under load, the winner of the last vote may take that long to be heard.
+        let has_just_voted = self.election.last_vote.is_some_and(|time| context.now - time < silence_min);
+        let has_live_leader = self.is_leader() || has_just_voted || self.get_leader_silence(context.now) < silence_min;
         request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && has_live_leader)
     }
 
-    /// Skips the rest of the timeout if the sender of a pre-vote has lost the leader too, but lacks entries.
+    /// Skips the stagger if the sender of a pre-vote has lost the leader too, but lacks entries.
     pub(super) fn replace_stale_candidate(&mut self, request: &RaftMessage) {
-        if request.position < self.get_last_entry() {
-            self.election.last_leader_contact = None;
-        }
+        self.election.has_stale_rival |= request.position < self.get_last_entry();
     }
 
     /// Gives a candidate that this replica has supported the time to win.
@@ -116,6 +121,9 @@ impl Group {
             return;
         }
         let timeout = context.liveness.get_timeout();
+        if kind == RaftKind::Vote {
+            self.election.last_vote = Some(context.now);
+        }
         let delay = if kind == RaftKind::Vote { 2 * timeout } else { timeout / 2 };
         self.election.next_campaign = self.election.next_campaign.max(context.now + delay);
         let is_outranked = self.get_rank(candidate, context) < self.get_rank(context.node, context);
@@ -141,7 +149,8 @@ impl Group {
             self.tick_handover(is_drained, context);
             return self.check_leader_health(context);
         }
-        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * self.get_successor_rank(context);
+        let rank = if self.election.has_stale_rival { 0 } else { self.get_successor_rank(context) };
+        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * rank;
         if self.get_leader_silence(context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)
@@ -169,6 +178,7 @@ impl Group {
                 let timeout = context.liveness.get_timeout() * factor;
                 self.election.next_campaign = context.now + timeout + context.draw_jitter(timeout);
                 self.election.failed_campaign_count += 1;
+                self.election.last_vote = Some(context.now);
             }
             StateRole::Leader => {
                 // A whole election can pass between two ticks.
