@@ -160,6 +160,9 @@ BUGS = {
     "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| batch.batch_index == next_index", "|_| false"),
     "atomic-scan-command-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
     "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner)", "true"),
+    "atomic-read-skips-committed-holder": plant(
+        "leader/coordinator.rs", "if !self.is_finished(query.attempt.serial, shard)? {", "if true {"
+    ),
     "cut-no-before-images": plant("leader/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"),
     "cut-transfers-carry-no-clock": plant("leader/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
     "cut-omits-late-decisions": plant("leader/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),

@@ -140,6 +140,13 @@ pub(crate) enum CustodyMessage {
     },
     /// The home has committed that the attempt will abort.
     AttemptDoomed(AttemptId),
+    /// To a home: clients' reads at `reply_to` wait for the attempt, in case it has committed.
+    CommitQuery {
+        query: CommitQuery,
+        reply_to: ShardId,
+    },
+    /// The attempt had not committed when the query arrived, as a quorum has confirmed.
+    NotCommitted(CommitQuery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,6 +184,14 @@ pub(crate) enum PayloadId {
         range: InputRange,
     },
     JobDefinition(JobNumber),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CommitQuery {
+    pub attempt: AttemptId,
+    /// The answer applies to the reads of the leader of `epoch` up to this serial, which arrived before the query.
+    pub read_serial: u64,
+    pub epoch: Epoch,
 }
 
 /// `destination` has committed the transfer `id`.
@@ -259,6 +274,8 @@ impl PeerMessage {
             Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",
             Body::Custody(_, CustodyMessage::AttemptQuery { .. }) => "attempt_query",
             Body::Custody(_, CustodyMessage::AttemptDoomed(_)) => "attempt_doomed",
+            Body::Custody(_, CustodyMessage::CommitQuery { .. }) => "commit_query",
+            Body::Custody(_, CustodyMessage::NotCommitted(_)) => "not_committed",
             Body::Receipts { .. } => "receipts",
             Body::FindFinished(_) => "find_finished",
             Body::Finished(..) => "finished",

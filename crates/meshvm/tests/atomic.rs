@@ -106,6 +106,10 @@ fn status_shows_who_waits_for_whom_and_cancel_rolls_back() {
     let report = run_command(&cluster, "job status reader").stdout;
     assert!(report.contains(r#"for key "a" of partition "p39", locked by job holder"#), "{report}");
 
+    // Reads by clients do not wait for a program that has not committed.
+    assert_eq!(run_command(&cluster, "scan p39").assert_success().stdout, "");
+    assert_eq!(export_records(&cluster), [] as [Value; 0]);
+
     run_command(&cluster, "job cancel holder").assert_success();
     let result = run_command(&cluster, "job results holder").parse_json();
     assert_eq!((&result["status"], &result["aborted"]), (&json!("cancelled"), &json!(true)));

@@ -15,7 +15,7 @@ use super::Leader;
 use super::proposals::{Completion, Inbound};
 use crate::context::Context;
 use crate::error::{FatalError, Result, decode, encode};
-use crate::message::CustodyMessage;
+use crate::message::{CommitQuery, CustodyMessage};
 use crate::state::{Command, Decision, Shard};
 use crate::stop::{Attempt, Tracer, strip_trace};
 use crate::store::{Memtable, TableReader, encode_writes, keys};
@@ -102,6 +102,26 @@ impl Leader {
         })
     }
 
+    /// Includes the uncommitted tail.
+    fn is_finished(&self, serial: u64, shard: &Shard) -> Result<bool> {
+        Ok(self.coordinator.finishing_serials.contains(&serial)
+            || shard.table.read().get(&keys::program_id(serial))?.is_none())
+    }
+
+    /// Does not answer for a finished program, whose decision is on its way.
+    pub(super) fn handle_commit_query(
+        &mut self,
+        query: CommitQuery,
+        reply_to: ShardId,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<()> {
+        if !self.is_finished(query.attempt.serial, shard)? {
+            self.proposals.add_writes(Memtable::default(), Completion::NotCommitted(query, reply_to), context);
+        }
+        Ok(())
+    }
+
     /// Answers only if the attempt is doomed, or when it becomes so. Any other end reaches `reply_to` as a decision.
     pub(super) fn handle_attempt_query(
         &mut self,
@@ -116,9 +136,7 @@ impl Leader {
             context.send_to_leader(reply_to, CustodyMessage::AttemptDoomed(attempt));
             return Ok(());
         }
-        if self.coordinator.finishing_serials.contains(&attempt.serial)
-            || shard.table.read().get(&keys::program_id(attempt.serial))?.is_none()
-        {
+        if self.is_finished(attempt.serial, shard)? {
             return Ok(());
         }
         let is_wounded = is_doomed(self.read_attempt_record(attempt.serial, shard)?, attempt);

@@ -27,6 +27,13 @@ const INITIAL_WINDOW: u64 = 4;
 /// A window grows by one for each attempt that met no lock, and shrinks by this for each other one. So it settles
 /// where a third of the attempts wait, beyond which two-phase locking thrashes (see `journal/atomic.md`).
 const WINDOW_DECREMENT: u64 = 2;
+/// The growth until the first attempt waits, so that a short job without conflicts is not spent on opening its window.
+const INITIAL_WINDOW_INCREMENT: u64 = 3;
+
+struct Window {
+    size: u64,
+    increment: u64,
+}
 
 #[derive(Default)]
 struct Backlog {
@@ -39,7 +46,7 @@ pub(super) struct Launcher {
     backlogs: BTreeMap<JobNumber, Backlog>,
     queued_count: u64,
     /// By atomic job, the limit on its running programs, if it differs from `INITIAL_WINDOW`.
-    windows: FxHashMap<JobNumber, u64>,
+    windows: FxHashMap<JobNumber, Window>,
     cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
     last_read: UnpackedCommands,
     /// Jobs take turns.
@@ -81,11 +88,12 @@ impl Launcher {
 
     /// Call when an attempt of `job` has ended.
     pub(super) fn adjust_window(&mut self, job: JobNumber, was_contended: bool, shard: &Shard) {
-        let window = self.windows.entry(job).or_insert(INITIAL_WINDOW);
+        let window =
+            self.windows.entry(job).or_insert(Window { size: INITIAL_WINDOW, increment: INITIAL_WINDOW_INCREMENT });
         if was_contended {
-            *window = window.saturating_sub(WINDOW_DECREMENT).max(1);
+            *window = Window { size: window.size.saturating_sub(WINDOW_DECREMENT).max(1), increment: 1 };
         } else if self.backlogs.contains_key(&job) {
-            *window += 1;
+            window.size += window.increment;
         }
         let progress = shard.ledger.jobs.get(&job).map(|job| &job.progress);
         if progress.is_none_or(|progress| progress.finished_count() == progress.launched_count) {
@@ -115,7 +123,7 @@ impl Launcher {
             let is_admitted = !is_atomic
                 || running_count == 0
                 || shard.ledger.job_flags.is_cancelled(job)
-                || (running_count < *self.windows.get(&job).unwrap_or(&INITIAL_WINDOW)
+                || (running_count < self.windows.get(&job).map_or(INITIAL_WINDOW, |window| window.size)
                     && context.memory.locks.has_room());
             if is_admitted
                 && (has_room || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.has_room()))

@@ -144,7 +144,7 @@ impl Leader {
                 Completion::Stop(_) | Completion::Result(_) | Completion::Decision(_) => {
                     context.counters.fenced_stops += 1
                 }
-                Completion::Nothing | Completion::Wound(_) | Completion::Release(_) => {}
+                Completion::Nothing | Completion::Wound(_) | Completion::NotCommitted(..) | Completion::Release(_) => {}
             }
         }
         for request in requests {
@@ -246,6 +246,10 @@ impl Leader {
                 self.handle_attempt_query(attempt, wounds, reply_to, shard, context)?;
             }
             CustodyMessage::AttemptDoomed(attempt) => self.handle_doomed_attempt(attempt, context),
+            CustodyMessage::CommitQuery { query, reply_to } => {
+                self.handle_commit_query(query, reply_to, shard, context)?
+            }
+            CustodyMessage::NotCommitted(query) => self.participant.unblock_reads(query, self.epoch),
         }
         Ok(())
     }
@@ -353,6 +357,9 @@ impl Leader {
                     context.counters.results_committed += u64::from(outcome != Applied::Fenced);
                     self.acknowledge_inbound(inbound, context);
                 }
+                (Completion::NotCommitted(query, reply_to), Applied::Other) => {
+                    context.send_to_leader(reply_to, CustodyMessage::NotCommitted(query))
+                }
                 (Completion::Wound(attempt), Applied::Other) => self.complete_wound(attempt, context),
                 (Completion::Decision(decision), Applied::Decision { sequences }) => {
                     self.complete_decision(decision, sequences, shard, context);
@@ -371,7 +378,7 @@ impl Leader {
         self.tick_executor(shard.id, context);
         self.tick_waiters(context);
         self.tick_cuts(shard, context)?;
-        self.participant.expire_reads(context);
+        self.tick_blocked_reads(context);
         self.outbox.tick(context);
         self.rebuilder.tick(context);
         self.tick_remote_inputs(shard, context);

@@ -1,11 +1,11 @@
 //! A shard's part in atomic programs: it turns their stops into locks, and applies or drops them when told to.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Outcome, ProgramError, RecordQuery, Status};
+use meshvm_protocol::{Epoch, Outcome, ProgramError, RecordQuery, Status};
 
 use smallvec::SmallVec;
 
@@ -17,6 +17,7 @@ use crate::error::Result;
 use crate::io::{RequestId, Timestamp};
 use crate::locks::{Access, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
 use crate::memory::Reservation;
+use crate::message::{CommitQuery, CustodyMessage};
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
 use crate::store::{Memtable, UnpackedCommands, encode_writes, keys};
@@ -26,6 +27,11 @@ use crate::token::{AttemptId, QueueKey};
 const FOOTPRINT_BYTES_MAX: usize = 16 << 20;
 /// After this, a blocked read is refused with the reason, and its client tries again.
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Most locks end sooner. After this, the homes are asked whether their holders have committed, and again as often.
+const COMMIT_QUERY_INTERVAL: Duration = Duration::from_millis(50);
+/// The limit on the queries of one interval.
+const COMMIT_QUERY_COUNT_MAX: usize = 256;
 
 /// The end of an attempt, as a participant learns it.
 pub(super) struct Release {
@@ -41,7 +47,8 @@ struct BlockedRead {
     request: RequestId,
     query: RecordQuery,
     attempts: Vec<AttemptId>,
-    deadline: Timestamp,
+    serial: u64,
+    arrival_time: Timestamp,
     _reservation: Reservation,
 }
 
@@ -49,6 +56,8 @@ struct BlockedRead {
 pub(super) struct Participant {
     pub releases: VecDeque<Release>,
     blocked_reads: Vec<BlockedRead>,
+    last_read_serial: u64,
+    next_queries: Timestamp,
 }
 
 impl Participant {
@@ -56,12 +65,12 @@ impl Participant {
         !self.blocked_reads.is_empty()
     }
 
-    pub(super) fn expire_reads(&mut self, context: &mut Context) {
-        let now = context.now;
-        for read in self.blocked_reads.extract_if(.., |read| read.deadline <= now) {
-            let reason =
-                "an atomic program that is still running has locked records of this read; see `meshvm job list`";
-            context.refuse(read.request, create_busy_error(reason));
+    /// Nobody can have seen the attempt's writes before the reads that preceded `query` began, so they may omit them.
+    pub(super) fn unblock_reads(&mut self, query: CommitQuery, epoch: Epoch) {
+        for read in
+            self.blocked_reads.iter_mut().filter(|read| query.epoch == epoch && read.serial <= query.read_serial)
+        {
+            read.attempts.retain(|&attempt| attempt != query.attempt);
         }
     }
 
@@ -102,6 +111,24 @@ fn create_size_failure(ending: &Ending, footprint_bytes: usize, partition: Optio
 }
 
 impl Leader {
+    pub(super) fn tick_blocked_reads(&mut self, context: &mut Context) {
+        let (now, participant) = (context.now, &mut self.participant);
+        for read in participant.blocked_reads.extract_if(.., |read| now - read.arrival_time >= READ_TIMEOUT) {
+            let reason = "an atomic program has locked records of this read, and its home shard has not answered";
+            context.refuse(read.request, create_busy_error(reason));
+        }
+        if now < participant.next_queries {
+            return;
+        }
+        let reads = participant.blocked_reads.iter().filter(|read| now - read.arrival_time >= COMMIT_QUERY_INTERVAL);
+        let attempts = reads.flat_map(|read| &read.attempts).filter(|&&id| self.locks.get_holder(id).is_some());
+        for &attempt in attempts.take(COMMIT_QUERY_COUNT_MAX).collect::<BTreeSet<_>>() {
+            let query = CommitQuery { attempt, read_serial: participant.last_read_serial, epoch: self.epoch };
+            context.send_to_leader(attempt.home, CustodyMessage::CommitQuery { query, reply_to: self.shard });
+            participant.next_queries = now + COMMIT_QUERY_INTERVAL;
+        }
+    }
+
     /// Grants the locks of an atomic stop, and returns the footprint to log, if any. `ending` becomes a failure if the
     /// attempt has outgrown its limit.
     pub(super) fn grant_locks(
@@ -207,11 +234,13 @@ impl Leader {
         }
         let bytes = size_of::<BlockedRead>() + prefix.len() + size_of_val(&attempts[..]);
         let reservation = context.memory.uncommitted_requests.reserve(bytes);
+        self.participant.last_read_serial += 1;
         self.participant.blocked_reads.push(BlockedRead {
             request,
             query,
             attempts,
-            deadline: context.now + READ_TIMEOUT,
+            serial: self.participant.last_read_serial,
+            arrival_time: context.now,
             _reservation: reservation,
         });
         Ok(None)

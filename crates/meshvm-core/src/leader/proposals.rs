@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::RequestId;
 use crate::memory::Reservation;
+use crate::message::CommitQuery;
 use crate::state::{Command, EntryBuilder, Shard};
 use crate::store::{Key, Memtable, TableReader, encode_writes};
 use crate::token::{AttemptId, LinkLocation, Transfer, TransferId};
@@ -51,6 +52,7 @@ pub(super) enum Completion {
     Stop(StopCompletion),
     Result(Inbound),
     Wound(AttemptId),
+    NotCommitted(CommitQuery, ShardId),
     Decision(DecisionCompletion),
     Release(Inbound),
 }
