@@ -24,8 +24,10 @@ Only the last was built; the others were rejected by reasoning.
   the before-image too. This occurred in 5 of 2,000 seeds.
 - A causal cut can have program B without program A, although B was launched after A's result: the client is a channel
   that carries no clock. So a shard defers launches, imports and reads between *Open* and *Start*.
-- No round is needed to confirm that all shards are prepared. Any shard may advance its clock at any time, because a
-  shard that has passed a cut refuses to open it, and the client then starts over.
+- Any shard may advance its clock at any time, because a shard that has passed a cut refuses to open it, and the client
+  then starts over. I wrongly concluded that one round of *Open* suffices. Simulator seed 2,034,999 had one shard advance
+  by its timeout while another, without a leader, had not opened the cut yet; the cut was causal but broke real-time
+  order. So *Open* is sent twice, and the second round shows that all shards were deferring before any advanced.
 - Followers cannot read records, so the leader logs the before-images, as a command ahead of the stop.
 
 ## Do the checks fail without the mechanism?

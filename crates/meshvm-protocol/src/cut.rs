@@ -63,15 +63,18 @@ pub struct CutOpener {
     pub request: CutRequest,
     start_timeout: Duration,
     timeout: Duration,
+    /// Whether the last round has opened the cut on all shards.
+    has_opened: bool,
 }
 
 impl CutOpener {
     pub fn new(id: CutId, timeout: Duration) -> Self {
-        Self { id, request: CutRequest::Renew, start_timeout: INITIAL_START_TIMEOUT, timeout }
+        Self { id, request: CutRequest::Renew, start_timeout: INITIAL_START_TIMEOUT, timeout, has_opened: false }
     }
 
     /// Takes the answers of all data shards, and returns whether the cut can be read.
     pub fn finish_round(&mut self, statuses: &[CutStatus]) -> bool {
+        let had_opened = std::mem::take(&mut self.has_opened);
         self.request = match self.request {
             CutRequest::Renew | CutRequest::Close => {
                 if self.request == CutRequest::Close {
@@ -83,9 +86,35 @@ impl CutOpener {
                 CutRequest::Open(CutSettings { clock, start_timeout: self.start_timeout, timeout: self.timeout })
             }
             _ if statuses.iter().any(|status| !status.is_open) => CutRequest::Close,
+            // A shard may have passed the cut while another had not opened it, and so was not deferring requests.
+            CutRequest::Open(settings) if statuses.iter().any(|status| status.clock >= settings.clock) => {
+                CutRequest::Close
+            }
+            // The repetition shows that none had when the last one opened it.
+            CutRequest::Open(settings) if !had_opened => {
+                self.has_opened = true;
+                CutRequest::Open(settings)
+            }
             CutRequest::Start if statuses.iter().all(|status| status.is_settled) => return true,
             _ => CutRequest::Start,
         };
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cut_starts_only_if_no_shard_has_passed_it_after_all_have_opened_it() {
+        let create_status = |clock| CutStatus { clock, is_open: true, is_settled: false };
+        for (last_clock, expected) in [(4, CutRequest::Start), (5, CutRequest::Close)] {
+            let mut opener = CutOpener::new(CutId(0), CUT_TIMEOUT_MAX);
+            for clocks in [[4, 2], [4, 2], [last_clock, 2]] {
+                assert!(!opener.finish_round(&clocks.map(create_status)));
+            }
+            assert_eq!(opener.request, expected);
+        }
     }
 }
