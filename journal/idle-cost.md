@@ -31,3 +31,12 @@ An earlier checkpoint was not tried: it would write every link to the store just
 | All four | 0.49 | 0.80 | 32.1, 19.4 |
 
 With 8 nodes, the heartbeats alone took the cost after a job from 0.88 to 1.06% down to 0.72 to 0.79%, and a new node used 0.33 to 0.40%.
+
+The same command on a quiet VM at `ae68aaa`, three runs:
+
+| | % of a core | RSS (MB) | Anonymous (MB) |
+|---|---|---|---|
+| New | 0.33, 0.27, 0.27 | 14.3 | 2.7 |
+| The 10 s after the job | 0.50, 0.45, 0.46 | 33.2 to 33.3 | 20.3 to 20.4 |
+
+The CPU target is met, narrowly. **The RSS after a job is 1.7 MiB above the target** of 30 MiB (31.5 MB). The jobs had 10, 3 and 3 elections.

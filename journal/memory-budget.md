@@ -40,7 +40,12 @@ seventh of the simulator's seeds run under a changing pressure.
 | Case | Before (MiB) | After |
 |---|---|---|
 | `failover`, 16 nodes | 496, 511 with the profiler; 505, 512 without | 376, 379, 393 |
-| `failover`, 28 nodes, with inputs left at the home | | 328, 351, 352 |
+| `failover`, 28 nodes, with inputs left at the home | | 328, 351, 352; later 341, 334, 317 |
+| `pauses --duration 20`, busy VM | 444 (25 s, quiet VM) | 306 |
+| `full shard`, cold cache, 1.8 GB of memory | 612 | 330 in the job, 315 in the import, 295 in a rebuild |
+
+The last three rows include the gain from leaving inputs at the home. The 612 MiB were not reproduced under the profiler: with delays added to
+the store, the active and frozen memtables took up to 240 MiB, and the pools came on top of that.
 
 ## Not bounded
 

@@ -41,6 +41,21 @@ The table was measured with more eager rules: a voter required at most 300 ms, a
 On 40 nodes at a load average of 65, the first launches then caused 22 elections without a fault, up to five in a row for one shard: the
 deposed leader got pre-votes before the winner was heard. So a replica now also refuses pre-votes just after it has voted.
 
+With that rule, two runs of `main` on 40 nodes of the same busy VM had no election.
+
+## Measured
+
+`bench failover --duration 17` or `18` on a 32-core VM that ran nothing else, but whose host was shared. All had 0 violations.
+
+| Commit | Nodes | p50 of three runs (ms) | Worst (ms) | Stops per second |
+|---|---|---|---|---|
+| `2b93419`, contended CPUs | 16 | 596, 596, 477 | 856, 843, 2,331 | 93,000 to 103,000 |
+| `0772329`, before the paced write-back | 28 | 920, 1,076, 831 | 1,253, 1,234, 1,524 | 136,000 to 173,000 |
+| `ae68aaa` | the default | 1,118, 493, 823 | 1,598, 734, 1,785 | 123,000, 169,000, 136,000 |
+
+The target was met in one of these nine runs, so **the changes above did not make it reliable**. These runs were not traced. At `ae68aaa` the
+slow runs had less throughput, and a local trace was dominated by syncs, which points to the one disk that all nodes share.
+
 ## What remains
 
 An election and the first stop need four syncs in a row: the candidate's vote, the follower's vote, the leader's first entry, and the stop. When
