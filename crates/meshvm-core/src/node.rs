@@ -234,6 +234,7 @@ impl Node {
                 Response::RecoveryState(NodeRecoveryState {
                     boot_id: context.boot_id,
                     map_version: context.map.version,
+                    last_observed_node: self.membership.last_observed_node,
                     replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
                 })
             }

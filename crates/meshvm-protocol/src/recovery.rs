@@ -28,6 +28,8 @@ impl Incarnation {
 pub struct NodeRecoveryState {
     pub boot_id: u64,
     pub map_version: u64,
+    /// The highest id that a message has named, whether or not the map has it.
+    pub last_observed_node: NodeId,
     pub replicas: Vec<ReplicaRecoveryState>,
 }
 

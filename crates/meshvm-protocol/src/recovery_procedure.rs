@@ -27,6 +27,11 @@ pub enum RecoveryError {
          stop all clients that could repeat one, then add --forget-jobs"
     )]
     ForgottenJobs,
+    #[error(
+        "node {0} has joined the cluster, but the nodes at --address have lost the map that lists it, so nothing was \
+         changed; pass the address of that node instead"
+    )]
+    UnknownNode(NodeId),
     #[error("the recovery is unfinished, so run it again: {0}")]
     Interrupted(String),
 }
@@ -70,6 +75,10 @@ impl RecoveryPlan {
     /// Asks all members of `map`, or of the latest map that one of them has, and changes nothing.
     pub async fn create(transport: &impl RecoveryTransport, map: ClusterMap) -> Result<Self, RecoveryError> {
         let (map, states) = fetch_states(transport, map).await;
+        // Such a node may hold the only copies of the map and of some shards.
+        if let Some(node) = states.values().map(|state| state.last_observed_node).find(|&node| node > map.last_node) {
+            return Err(RecoveryError::UnknownNode(node));
+        }
         let replicas = || states.values().flat_map(|state| &state.replicas);
         let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();
         let incarnation = Incarnation(latest.0.saturating_add(1));

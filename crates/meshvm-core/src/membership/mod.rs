@@ -60,6 +60,8 @@ pub(crate) struct Membership {
     next_poll: Option<Timestamp>,
     /// A message has named a node that joined after the current map.
     is_outdated: bool,
+    /// The highest id that any message has named.
+    pub last_observed_node: NodeId,
 }
 
 impl Membership {
@@ -94,6 +96,7 @@ impl Membership {
 
     /// Takes note of a node id in a message.
     pub(crate) fn observe_node(&mut self, node: NodeId, context: &Context) {
+        self.last_observed_node = self.last_observed_node.max(node);
         self.is_outdated |= node > context.map.last_node;
     }
 

@@ -47,10 +47,11 @@ impl RecoveryTransport for Context {
 impl Context {
     /// Repeats `cluster recover` until it has nothing left to do. Returns whether it has done anything.
     pub(crate) async fn recover_cluster(&self) -> bool {
-        let mut has_recovered = false;
+        let (mut has_recovered, mut map) = (false, self.map.clone());
         loop {
+            let first_map = map.clone();
             let attempt = pin!(async {
-                let plan = RecoveryPlan::create(self, self.map.clone()).await?;
+                let plan = RecoveryPlan::create(self, first_map).await?;
                 has_recovered = true;
                 let may_forget_jobs = self.history.borrow().has_forgotten_jobs;
                 plan.execute(self, may_forget_jobs).await
@@ -64,6 +65,12 @@ impl Context {
             match result {
                 Some(Err(RecoveryError::NothingToRecover)) => break,
                 Some(Err(RecoveryError::ForgottenJobs)) => self.history.borrow_mut().has_forgotten_jobs = true,
+                Some(Err(RecoveryError::UnknownNode(node))) => {
+                    let response = self.call_nodes(&map, vec![(node, Request::GetClusterMap)]).await.remove(&node);
+                    if let Some(Ok(Response::ClusterMap(later_map))) = response {
+                        map = later_map;
+                    }
+                }
                 _ => self.sleep_until(self.get_time() + RETRY_INTERVAL).await,
             }
         }
