@@ -38,16 +38,71 @@ seconds and the repeated attempts. A window starts at 4 per home and grows by 1 
 - Shrinking the window saves most of the repeated work with few homes, but costs time with two. Most of the protection
   comes from not growing it, and from waiters that hold nothing.
 - The minimum of one program per home is a floor on the concurrency. Real runs with 512 homes did not collapse
-  (119 and 185 transfers/s with 4,096 in flight, against a best of 158 and 225). A window below 1 was not tried.
+  (119 and 185 transfers/s with 4,096 in flight, against a best of 158 and 225). With 128 homes, 50,000 in flight
+  reached 0.48, 0.71 and 0.80 of the peak, which was at 16, on a busy machine; attempts per transfer rose from 1.5 to 2.1.
+  A window below 1, that is a pause between a home's starts, is the likely fix and was not tried.
 
 ## Cost without conflicts
 
 A transfer has two stops that do almost nothing, so it is the worst case: to the plain program's launch, three stop
 records and result, it adds two footprints and two decisions, each with its transfer and acknowledgement. The CPU ratio
 of plain to atomic was 0.56 to 0.64 in 13 of 15 rounds, and 0.45 and 0.71 in the others. The median ratios of throughput in
-five runs were 0.59, 0.51, 0.45, 0.53 and, at the lowest load, 0.63. So the goal of 0.6 is not met reliably. The profile is flat: granting and releasing locks is 3% of the samples
-of a run of both kinds, and the rest of the difference is in applying, encoding and sending the additional records.
-Not tried: one message for all decisions to a node, and keeping footprints out of the followers' memtables.
+five runs were 0.59, 0.51, 0.45, 0.53 and, at the lowest load, 0.63. So the goal of 0.6 was not met reliably. That was the first version.
+
+A flat profile had suggested that locks cost only 3%. Profiling the two kinds separately, with call graphs, showed
+otherwise. These are the samples that 200,000 atomic transfers added, as a share of all samples of the plain job, from
+one profile before and one after on a busy machine. The changes were made together, so only the profile separates them.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Applying entries | 16% | 9% | Footprints stay in a hash map until a checkpoint or an election, instead of the memtable's tree. |
+| Lock table, footprint encoding, release | 19% | 9% | The only footprint of a partition stays encoded until something else comes there. |
+| Attempt records at the home | 2% | 0% | Only wounded programs read them. |
+| The rest, mostly sending, logging and acknowledging the decisions | 49% | 33% | None of its own; the job is shorter. |
+| Total | 86% | 51% | |
+
+The median ratios of throughput were then 0.61 and, with the next change, 0.67, 0.78 and 0.67.
+
+A window now grows by 3 per attempt until its first lock wait, which halves the round trips until it is open; its gain
+was not measured separately. Not built: one message for all decisions to a node, because a round has about one decision
+per peer; and presumed commit, which would keep commit decisions out of the outbox and save an estimated 10 points, but
+needs another way to settle a [cut](consistent-export.md).
+
+## Plain stops at a hot lock
+
+`chaos --programs 50000 --nodes 8 --seed 4` ran on long after its last fault. I had blamed the rebuilds of dropped states,
+but the cause was starvation. A plain waiter drew its priority from the hot node's Lamport clock and advanced it, and no
+message carried that clock to a home. So the waiter was younger than every atomic program yet to start. Now it is the next
+in age after the holder, and ignores claims. An import batch, which used to retry until it found no lock, waits likewise.
+
+| On a quiet 32-core machine | After the last fault | Plain programs per 4 s, seconds 16 to 32 | Rebuilds |
+|---|---|---|---|
+| Before, 1 run | 34.6 s | 469 to 750 | 140,000 |
+| After, 2 runs | 21.3 s, 17.6 s | 1,531 to 3,336 | 57,000, 53,000 |
+
+Other changes to the hop lie between the two commits. What remains is mostly the hot partition's capacity: the old
+version ran 1,600 plain programs/s once no atomic program was left, which is also the offered load, so the time lost in
+faults is never made up. The new one drains at about 1,400/s beside the atomic programs.
+
+Taking turns makes the duration of each lock count, which took further changes. These are seconds for 16,000 plain and 500
+atomic programs of that workload without faults, on 8 nodes of a machine at a load average of 30 to 65:
+
+| Version | Seconds | States requested again |
+|---|---|---|
+| Plain stops starve | 6.4 to 14.1 | 55,000 to 59,000 |
+| Turns | 7.5 to 24.3 | 70,000 to 86,000 |
+| Atomic stops overtake queued plain ones | 7.3, 20.3 | 81,000, 87,000 |
+| Blocked states count against the partition's share | 6.9, 12.6 | 61,000, 62,000 |
+| With [remote inputs](remote-input.md) and [batching rounds](batching.md) | 24.7 | 41,000 |
+| A stop on a partition with locks fetches its whole input before it waits | 16.7, 18.5 | 59,000, 54,000 |
+| No rounds for 500 ms after a lock wait | 7.7, 7.9 | 62,000, 61,000 |
+| The plain programs alone | 5.3 | 42,000 |
+
+The noise hides the effect of the third and fourth rows on time. Rounds cost most: a holder pays up to 4 ms for each of its
+messages, and a hot record passes one holder at a time.
+
+A client's read had a similar flaw: it waited up to 4 s for the holders at its arrival, and its retry met new ones. It now
+asks their homes whether they have committed.
 
 ## Failures
 
@@ -60,7 +115,8 @@ Not tried: one message for all decisions to a node, and keeping footprints out o
   stops. Each release woke thousands of plain waiters without state, which were rebuilt only to meet the next lock, whose
   holder queued behind them. Now a woken waiter that is blocked again is not requested, and atomic and plain tokens take
   turns. That is not enough: `chaos --programs 50000 --nodes 8 --seed 4` had committed 890,000 stops, with 206,000 lock
-  waits and 138,000 rebuilds, and had not finished 70 s after its last round. Half the programs and rounds finish in 25 s.
+  waits and 138,000 rebuilds, and had not finished 70 s after its last round. Half the programs and rounds finished in 25 s.
+  The previous section has the cause.
 - **The first model was infinite** (29 GB before it was stopped). A holder may overtake a claim on its key, so under an
   unfair scheduler it can be wounded any number of times. In the model only first attempts overtake. With that, one
   workload of three atomic programs still did not finish in 30 s, and was reduced to two.
