@@ -99,15 +99,17 @@ mod tests {
 
     #[test]
     fn free_memory_is_released_only_under_pressure_or_when_idle() {
-        let touched_pages = std::hint::black_box(vec![1u8; 32 << 20]);
+        let touched_pages = std::hint::black_box(vec![1u8; 128 << 20]);
+        // The kernel sums its page counts from the cores lazily.
+        let measured_bytes_min = touched_pages.len() / 2;
         for (memory_budget_bytes, elapsed, expected_count) in [
             (usize::MAX, SAMPLE_INTERVAL, 0),
-            (touched_pages.len(), SAMPLE_INTERVAL, 1),
+            (measured_bytes_min, SAMPLE_INTERVAL, 1),
             (usize::MAX, 1000 * IDLE_INTERVAL, 1),
         ] {
             let mut monitor = open_monitor(memory_budget_bytes);
             let now = monitor.next_sample + elapsed;
-            assert!(monitor.poll(now).unwrap() >= touched_pages.len());
+            assert!(monitor.poll(now).unwrap() >= measured_bytes_min);
             assert_eq!(monitor.poll(now), None);
             assert_eq!(RELEASE_COUNT.swap(0, Relaxed), expected_count, "{memory_budget_bytes} bytes, {elapsed:?}");
         }
