@@ -212,13 +212,16 @@ fn find_survivor(
     let best = members.iter().max_by_key(|(node, state)| (state.last_entry, configuration.voters.contains(node)));
     // Without any two members there is no quorum, of three voters or of four.
     let can_win = |candidate: &ReplicaRecoveryState| {
-        let refuses = |state: &ReplicaRecoveryState| {
-            state.has_seen_loss || candidate.last_entry < state.floor.max(state.last_entry)
+        let refuses = |(node, state): &&(NodeId, &ReplicaRecoveryState)| {
+            let has_longer_log = configuration.has_voter(*node) && candidate.last_entry < state.last_entry;
+            state.has_seen_loss || candidate.last_entry < state.floor || has_longer_log
         };
-        let refusal_count = members.iter().filter(|(_, state)| refuses(state)).count();
-        !candidate.has_seen_loss && candidate.last_entry >= candidate.floor && refusal_count < 2
+        !candidate.has_seen_loss
+            && candidate.last_entry >= candidate.floor
+            && members.iter().filter(refuses).count() < 2
     };
-    let is_lost = !members.iter().any(|(_, state)| can_win(state));
+    // A learner cannot campaign, even if only it has the entries that the voters wait for.
+    let is_lost = !members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
     if !is_lost && members.len() >= 2 && members.iter().any(|(_, state)| state.is_leader) {
         return Ok(None);
     }
