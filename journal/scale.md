@@ -81,10 +81,11 @@ The target was 70%. The table is measured, and the causes below it are inferred,
 
 ## Where the time goes
 
-We sampled every machine's `/proc/stat` and packet counters once a second, and counted messages by kind. On 10 machines a
-stop took 1.68 ms of a machine, of which the nodes had 0.44 ms; the rest was the tunnel, the virtual disk and the
-hypervisor. `tiny-state` took 0.64 ms with 2 packets, against 4.5 packets and 40 KB. So a packet costs about 0.2 ms and a
-kilobyte about 12 µs. The client (two of its eight cores), TLS handshakes and module requests (0.002 messages per stop without elections) were minor.
+We sampled every machine's `/proc/stat` and packet counters once a second, and counted messages by kind. On 10 machines
+a stop took 1.68 ms of a machine, of which the nodes had 0.44 ms; the rest was the tunnel, the virtual disk and the
+hypervisor. `tiny-state` took 0.64 ms with 2 packets, against 4.5 packets and 40 KB. So a packet costs about 0.2 ms and
+a kilobyte about 12 µs. The client (two of its eight cores), TLS handshakes and module requests (0.002 messages per stop
+without elections) were minor.
 
 100 machines, 50,000 uniform programs. Each row adds to the one above, and is a single run on a new cluster, with a
 second job in brackets. The first row was also the first job on those VMs, which made other runs up to 80% slower, so it
@@ -97,17 +98,20 @@ overstates the first gain. "Writes" are socket writes on the transfer lane.
 | Relays chosen by reported latency; link collection starts no leader search | 31.5 s (23.4 s) | 1.95 (1.74) | 6.4 (5.4) | 0.47 (0.25) |
 | A leader query asks one replica | 27.6 s (25.2 s) | 1.69 (1.71) | 5.7 | 0.12 (0.08) |
 
-- **The slowest machine ends the job.** After the second row the median program took 17 s of the 37. In the last 12 s of such a run, the median
-  machine was idle for 59% of the time and the busiest for 8%, partly with relaying for others. Now each node adds its hop latency to
-  frames that it sends anyway, and senders take the other relay. The idle tail shrank from about 10 s to 4 s.
-- **Deferral had a side effect.** A deferred question with a deferred answer took longer than the routing timeout, and each
-  started a leader search. Now at most one of the two is deferred.
-- **Compression gains little here.** The invoices shrink only to two thirds. With relays, alone: 24.7 s, against 34.2 and
-  25.2 s without it; 50 KB instead of 75 KB per stop; 641 µs of node CPU instead of 549. It stays on for the bytes. On direct
-  connections (10 machines, alternating) it lost: 19.4, 18.2, 19.0 s against 17.8, 17.4, 17.6 s. So only relayed messages are
-  compressed. Commit `9cb1c6c` compresses all. A minimum match of 7 bytes was chosen from zstd's design, and not compared.
-- **Failed: a minimum interval between a node's steps**, to force batches. On 10 machines 0, 10, 25 and 45 ms gave 17.5, 18.7, 18.8 and
-  20.0 s. On 100, 30 ms gave 40.3 s against 37.3 s: syncs per stop fell from 0.35 to 0.22, but the tail grew.
+- **The slowest machine ends the job.** After the second row the median program took 17 s of the 37. In the last 12 s of
+  such a run, the median machine was idle for 59% of the time and the busiest for 8%, partly with relaying for others.
+  Now each node adds its hop latency to frames that it sends anyway, and senders take the other relay. The idle tail
+  shrank from about 10 s to 4 s.
+- **Deferral had a side effect.** A deferred question with a deferred answer took longer than the routing timeout, and
+  each started a leader search. Now at most one of the two is deferred.
+- **Compression gains little here.** The invoices shrink only to two thirds. With relays, alone: 24.7 s, against 34.2
+  and 25.2 s without it; 50 KB instead of 75 KB per stop; 641 µs of node CPU instead of 549. It stays on for the bytes.
+  On direct connections (10 machines, alternating) it lost: 19.4, 18.2, 19.0 s against 17.8, 17.4, 17.6 s. So only
+  relayed messages are compressed. Commit `9cb1c6c` compresses all. A minimum match of 7 bytes was chosen from zstd's
+  design, and not compared.
+- **Failed: a minimum interval between a node's steps**, to force batches. On 10 machines 0, 10, 25 and 45 ms gave 17.5,
+  18.7, 18.8 and 20.0 s. On 100, 30 ms gave 40.3 s against 37.3 s: syncs per stop fell from 0.35 to 0.22, but the tail
+  grew.
 
 ## Flapping leaders under skew
 
