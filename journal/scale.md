@@ -124,6 +124,9 @@ timeout did not adapt, because only one node was late, which looks like a pause.
 | `--election-timeout-ms 3000`, as a control | 91.2 s, 4 elections |
 | A peer that is late three times in 10 s extends the timeout (chosen) | 94.0 s, 182 elections |
 
+The rule costs a little in `bench failover` (4 nodes, 8 cores; a run with it between two without it). After a pause or a
+cut, shards committed again in 473 to 695 ms with it, and in 443 to 655 ms without it.
+
 ## The second large run: 750 machines
 
 The machine time allowed no more. The figures are in `docs/scale.md`: 24% of the rate per machine of 10 for the first job,
