@@ -14,7 +14,7 @@ mod scope;
 pub mod workload;
 
 pub use cluster::{
-    ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, choose_node_count, find_private_addresses,
+    ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, bind_probe, choose_node_count, find_private_addresses,
 };
 pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};

@@ -2,11 +2,10 @@
 
 mod support;
 
-use std::net::TcpListener;
 use std::process::Child;
 
 use meshvm_harness::workload::{Dataset, DatasetOptions, generate_dataset, get_workload_directory, verify_run};
-use meshvm_harness::{ClusterHealth, ClusterOptions, NodeHealth, wait_until};
+use meshvm_harness::{ClusterHealth, ClusterOptions, NodeHealth, bind_probe, wait_until};
 use meshvm_protocol::NodeId;
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -87,7 +86,7 @@ fn spawn_job(test: &TestCluster, arguments: &[&str]) -> Child {
 /// Returns a free address on the cluster's own loopback host.
 fn find_free_address(test: &TestCluster) -> String {
     let (host, _) = test.cluster.nodes()[0].address.rsplit_once(':').unwrap();
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+    bind_probe(host.parse().unwrap(), 0).unwrap().local_addr().unwrap().to_string()
 }
 
 fn start_joining_node(test: &TestCluster, seeds: &str, directory: &str, address: &str) -> Child {

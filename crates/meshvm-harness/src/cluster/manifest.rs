@@ -1,6 +1,6 @@
 //! What a local cluster keeps outside its nodes' directories, so that it can restart a node that lost its data.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result, ensure};
 use meshvm_protocol::{ClusterId, ClusterMap, Member, REPLICA_COUNT};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 
 use crate::{Machine, replace_file};
 
@@ -96,12 +97,21 @@ impl ClusterManifest {
 /// 127.0.0.1 exists, as on macOS, returns that.
 pub(super) fn choose_private_host() -> Ipv4Addr {
     let host = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), rand::random_range(1..=254));
-    if TcpListener::bind((host, 0)).is_ok() { host } else { Ipv4Addr::LOCALHOST }
+    if bind_probe(host, 0).is_ok() { host } else { Ipv4Addr::LOCALHOST }
 }
 
 /// Returns `address_count` free addresses on a random loopback host, for nodes that a test starts itself.
 pub fn find_private_addresses(address_count: usize) -> Result<Vec<String>> {
     find_free_addresses(choose_private_host(), address_count)
+}
+
+/// Fails if a socket listens on the address. The probe itself never listens: a process that another thread spawns
+/// holds a copy of it until `exec`, and a listening copy would make the node's own `bind` fail.
+pub fn bind_probe(host: Ipv4Addr, port: u16) -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((host, port).into())?;
+    Ok(socket)
 }
 
 /// Takes consecutive ports where possible, which makes an overlap with a stopped cluster least likely.
@@ -110,8 +120,22 @@ fn find_free_addresses(host: Ipv4Addr, address_count: usize) -> Result<Vec<Strin
     ensure!(address_count <= ports.len(), "{address_count} nodes need more than the ports {PORT_RANGE:?}");
     ports.rotate_left(rand::random_range(0..PORT_RANGE.len()));
     let free_addresses =
-        ports.into_iter().filter_map(|port| Some(TcpListener::bind((host, port)).ok()?.local_addr().ok()?.to_string()));
+        ports.into_iter().filter_map(|port| Some(bind_probe(host, port).ok()?.local_addr().ok()?.to_string()));
     let addresses: Vec<_> = free_addresses.take(address_count).collect();
     ensure!(addresses.len() == address_count, "only {} of {address_count} loopback ports are free", addresses.len());
     Ok(addresses)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probe_detects_a_listener_and_does_not_block_one() {
+        let host = choose_private_host();
+        let probe = bind_probe(host, 0).unwrap();
+        let address = probe.local_addr().unwrap();
+        let _listener = std::net::TcpListener::bind(address).unwrap();
+        assert_eq!(bind_probe(host, address.port()).unwrap_err().kind(), std::io::ErrorKind::AddrInUse);
+    }
 }

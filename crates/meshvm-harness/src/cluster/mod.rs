@@ -18,7 +18,7 @@ use meshvm_transport::Credentials;
 use rustix::process::Signal;
 
 use self::manifest::{ClusterManifest, MEMBERS_FILE, choose_private_host};
-pub use self::manifest::{ClusterOptions, choose_node_count, find_private_addresses};
+pub use self::manifest::{ClusterOptions, bind_probe, choose_node_count, find_private_addresses};
 pub use self::node::LocalNode;
 use crate::{ClusterHealth, Initializer, InitializerProgress, Monitor, TemporaryScope, wait_until};
 
