@@ -29,6 +29,8 @@ it. Then it retries every launch, runs a new job against the replay, deletes all
 | 6 of 500 seeds never recovered | The survivor was a joiner, which the empty nodes did not know to ask. | A heartbeat from a later incarnation is answered with a rejoin query. |
 | 1 of 3,000 | A voter had no replica, because the map that added it was lost. | Any three nodes with a replica become the voters. |
 | 1 of 1,500 | Three floors excluded every candidate, although only one was beyond all logs. | The command checks whether any replica could win an election. |
+| 1 of 8,000 dropped a joined node | All founding nodes were wiped and knew only the first map. | The command is refused if a node has heard from an id that the map lacks. |
+| 1 of 2,000 never recovered | Only a learner had the awaited entry, and counted as a candidate. | Only voters count. |
 
 ## Old copies
 

@@ -38,8 +38,13 @@ All on 8 threads of a 32-core machine that other work had overloaded.
 | `a794792` | 500,000 to 509,999 | 0 | 37 h | 139 s |
 | `a794792`, `--beyond-promise` | 600,000 to 602,999; 1,186 stalled | 0 | 33 h | 100 s on 6 threads |
 | `6871b9e`, with membership changes | 1,000,000 to 1,099,999 | 2 | 397 h | 943 s on 14 threads |
+| `b3a264f`, with exports and faults that follow a move | 2,000,000 to 2,099,999 | 2 | 432 h | 1,146 s on 10 threads |
+| `b3a264f`, `--beyond-promise` | 3,000,000 to 3,007,999; 3,490 stalled and were recovered | 1 | 65 h | 534 s on 3 threads |
+| `f098299` | 5,000,000 to 5,049,999 | 0 | 216 h | 634 s on 10 threads |
 
 The two failures at `6871b9e` were stalls after two overlapping faults, which the simulator had counted as one (lost-shards.md).
+The two at `b3a264f` were exports that broke real-time order (consistent-export.md), and the one beyond the promise was a recovery
+from an outdated map (lost-shards.md).
 
 The failure of seed 469573 is the serializability checker's: the VM cuts an exception's message at 4,096 bytes, and the checker parses
 that message.
