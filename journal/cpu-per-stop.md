@@ -17,7 +17,7 @@ Measured with small C loops and `dd` on 32-vCPU AMD EPYC VMs. The host is shared
 | The first touch of memory (busy machine) | 0.7 ms per MB, or 3.9 ms with huge pages |
 | 16 writers with `O_DSYNC` | 2.6 GB/s |
 
-## Roofline
+## Roofline with carried inputs
 
 The job moves 40 GB of state. A socket copies each byte twice, which is 2.4 s at 33 GB/s before any other work. Framing copied it twice more.
 The 4.6 GB of log take 1.8 s, in parallel. So **no design that sends the state through sockets at every hop reaches 2.2 s here.** Valkey's
@@ -54,6 +54,41 @@ Single runs of `main` on a quiet machine.
 
 Fewer shards batch better, but leave no room to grow, so the default stays at four per node. Fetching instead of moving is in `placement.md`.
 
-## Next steps
+## Roofline with inputs at the home
 
 [Leaving the input at the home](remote-input.md) removes the 40 GB, and [batching rounds](batching.md) most system calls.
+That brought `main` level with Valkey. Twice its speed is 2.1 s, and two limits remain:
+
+| Limit | Seconds |
+|---|---|
+| 4.6 GB of log, of which 3.9 GB are three copies of the compressed inputs, at the 2.6 to 3.1 GB/s that the disk reached | 1.5 to 1.8 |
+| 92 µs of CPU per stop on all 32 vCPUs, without any idle time | 3.2 |
+
+The measured 4.3 s are about 1.7 s in which the disk is saturated, 2 s in which 22 to 28 vCPUs run stops, and 0.6 s in which
+the last long programs finish. For 2.1 s, a stop could take at most 60 µs with every vCPU busy from start to end. One
+profile, on 28 nodes of a busy machine, has no part that is large enough:
+
+| Part | Share of the CPU time |
+|---|---|
+| The kernel's work for the log, mostly the first touch of page cache | 17% |
+| The VM, for two runs of each stop | 15% |
+| Applying entries on three replicas | 13% |
+| Encoding and decoding messages, launches included | 9% |
+| Socket system calls | 8% |
+| Building the link and the log record | 7% |
+| The client: parsing and compressing 1.7 GB | 6% |
+| Admission, acknowledgements, partition copies, Raft and the rest, each below 3% | 25% |
+
+Valkey's driver needs 45 µs because it runs native code, keeps every state in one process and sends nothing between stops.
+A design that commits the custody of each hop on three replicas pays the third, fourth, fifth and sixth rows on top.
+
+In `hot`, a fifth of the stops pass through one thread at about 30 µs each, which is the whole wall time. In `scan`, the VM
+alone takes 73 µs per stop for 256 records, more than Valkey's total of 66 µs.
+
+## Considered and not built
+
+| Option | Reason |
+|---|---|
+| Erasure coding of inputs | It would halve the first limit, not the second. Replicas would no longer have identical entries, and a home could not serve a part alone. |
+| `O_DIRECT` for the log, or dropping its pages | It would save up to the first row. But links and inputs are read back from the log after a failover, and would then come from the disk. |
+| Vectored frames without copies | Estimated at 5%, mostly for launches. |
