@@ -40,7 +40,10 @@ seconds and the repeated attempts. A window starts at 4 per home and grows by 1 
 - The minimum of one program per home is a floor on the concurrency. Real runs with 512 homes did not collapse
   (119 and 185 transfers/s with 4,096 in flight, against a best of 158 and 225). With 128 homes, 50,000 in flight
   reached 0.48, 0.71 and 0.80 of the peak, which was at 16, on a busy machine; attempts per transfer rose from 1.5 to 2.1.
-  A window below 1, that is a pause between a home's starts, is the likely fix and was not tried.
+- A window below 1, that is a pause between a home's starts while attempts keep failing, is commit `8821a49`. In three
+  alternating pairs on an idle VM, attempts per transfer at 50,000 in flight fell from 2.07 to 2.14 to 1.66 to 1.68. But
+  throughput was 591, 576 and 614 per second against 499, 554 and 699, and the ratio to the peak 0.98, 0.76 and 0.88
+  against 0.82, 0.85 and 0.91. It was removed.
 
 ## Cost without conflicts
 

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Leader;
-use super::atomic_window::AttemptEnd;
 use super::proposals::{Completion, Inbound};
 use crate::context::Context;
 use crate::error::{FatalError, Result, decode, encode};
@@ -239,11 +238,6 @@ impl Leader {
         } else {
             self.launcher.enqueue_serial(program.job, program.serial);
         }
-        let end = match (is_final, has_waited) {
-            (false, _) => AttemptEnd::Repeated,
-            (true, true) => AttemptEnd::Waited,
-            (true, false) => AttemptEnd::Uncontended,
-        };
-        self.launcher.adjust_window(program.job, end, shard, context.now);
+        self.launcher.adjust_window(program.job, has_waited || !is_final, shard);
     }
 }

@@ -9,11 +9,9 @@ use meshvm_vm::State;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 
-use super::atomic_window::{AttemptEnd, Window};
 use super::inbox::{Arrival, Inbox, Origin};
 use crate::context::Context;
 use crate::error::{FatalError, Result};
-use crate::io::Timestamp;
 use crate::memory::{Pool, Reservation};
 use crate::state::{HomeJob, Shard};
 use crate::store::{UnpackedCommands, keys};
@@ -24,6 +22,18 @@ const RUNNABLE_COUNT_MAX: usize = 32;
 /// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
 const ATTEMPTS_PER_STEP: usize = 16;
+/// The number of programs of an atomic job that a home runs at first.
+const INITIAL_WINDOW: u64 = 4;
+/// A window grows by one for each attempt that met no lock, and shrinks by this for each other one. So it settles
+/// where a third of the attempts wait, beyond which two-phase locking thrashes (see `journal/atomic.md`).
+const WINDOW_DECREMENT: u64 = 2;
+/// The growth until the first attempt waits, so that a short job without conflicts is not spent on opening its window.
+const INITIAL_WINDOW_INCREMENT: u64 = 3;
+
+struct Window {
+    size: u64,
+    increment: u64,
+}
 
 #[derive(Default)]
 struct Backlog {
@@ -35,7 +45,7 @@ struct Backlog {
 pub(super) struct Launcher {
     backlogs: BTreeMap<JobNumber, Backlog>,
     queued_count: u64,
-    /// By atomic job, the limit on its running programs.
+    /// By atomic job, the limit on its running programs, if it differs from `INITIAL_WINDOW`.
     windows: FxHashMap<JobNumber, Window>,
     cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
     last_read: UnpackedCommands,
@@ -77,8 +87,14 @@ impl Launcher {
     }
 
     /// Call when an attempt of `job` has ended.
-    pub(super) fn adjust_window(&mut self, job: JobNumber, end: AttemptEnd, shard: &Shard, now: Timestamp) {
-        self.windows.entry(job).or_default().record_end(end, self.backlogs.contains_key(&job), now);
+    pub(super) fn adjust_window(&mut self, job: JobNumber, was_contended: bool, shard: &Shard) {
+        let window =
+            self.windows.entry(job).or_insert(Window { size: INITIAL_WINDOW, increment: INITIAL_WINDOW_INCREMENT });
+        if was_contended {
+            *window = Window { size: window.size.saturating_sub(WINDOW_DECREMENT).max(1), increment: 1 };
+        } else if self.backlogs.contains_key(&job) {
+            window.size += window.increment;
+        }
         let progress = shard.ledger.jobs.get(&job).map(|job| &job.progress);
         if progress.is_none_or(|progress| progress.finished_count() == progress.launched_count) {
             self.windows.remove(&job);
@@ -105,13 +121,13 @@ impl Launcher {
                 && context.memory.can_start_program()
                 && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
+                || running_count == 0
                 || shard.ledger.job_flags.is_cancelled(job)
-                || (self.windows.entry(job).or_default().has_room(running_count, context.now)
-                    && (running_count == 0 || context.memory.locks.has_room()));
+                || (running_count < self.windows.get(&job).map_or(INITIAL_WINDOW, |window| window.size)
+                    && context.memory.locks.has_room());
             if is_admitted
                 && (has_room || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.has_room()))
             {
-                self.windows.entry(job).and_modify(|window| window.record_start(context.now));
                 let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
                 let state = State { input: self.take_input(program, shard, context)?, ..State::default() };
                 inbox.enqueue(Arrival::new(Origin::Launch(program), state, context));

@@ -7,7 +7,6 @@
 //! A hop passes through `inbox`, `executor`, `stop_record`, `proposals` and, once committed, `outbox`. Atomic
 //! programs add `participant` and `waiters` at the data, and `coordinator` at the home.
 
-mod atomic_window;
 mod before_images;
 mod catalog;
 mod collector;
