@@ -84,6 +84,35 @@ Three local nodes, each case under `meshvm chaos --address` with 4,000 programs.
 | A full disk (tmpfs) | The node exits and names the file and the error. The others go on. It rejoins once there is room. |
 | Two of three directories emptied | Every shard stalls and `cluster status` says why. With one directory put back, all programs finish. |
 
+## An independent check
+
+A model that wrote none of meshvm checked commit `8821a49` with its own programs, load driver and checker, through the
+command line and the HTTP API. They share no code with `meshvm chaos`, and are not in this repository.
+
+Each stop takes a ticket and reads a slice, chosen by the data, of an input of up to 500 KB. The load also has 2,500 or
+5,000 programs with 80% of their stops on one partition, `@atomic` walks and transfers, small budgets, cancelled and
+deleted jobs, killed clients, reads, exports and backups. The checker puts all stops, atomic programs, reads and exports
+in one order that must agree with real time, and replays it under CPython. Gas is compared only for programs with
+partitions of their own, against `--dry-run`. The checker reported each of ten kinds of doctored history.
+
+| Cluster | Load | Faults | Violations |
+|---|---|---|---|
+| 3 to 7 local nodes, 5 runs | 157,555 programs, 1.6 million stops, 18,897 reads, 131 exports | 83: kills of one, two and all nodes, pauses, partitions, empty and old disks, replacements | 0 |
+| 9 machines with 2 cores, TLS, 2 runs | 204,410 programs, 2.0 million stops, 2,563 reads, 54 exports | Power loss on one machine 9 times and on all 7 times, 23 partitions (6 one-way), 7 pauses, a machine destroyed and replaced | 0 |
+| The same, 2 runs | 50,000 programs of `reconcile.py` each, checked by `check_run.py` | Power loss on one machine and on all, an emptied disk, 4 pauses, 3 partitions (2 one-way) | 0 |
+| 3 to 6 local nodes, 6 runs | 1,000 programs each | An interrupted `cluster init`; two or three lost disks, `cluster recover`, an old directory put back; `restore` | 0 |
+
+- The five local runs requested 220,508 input parts and 67,731 whole inputs, and prefetched 1,736 parts.
+- Leader shedding has no counter of its own. Without faults, the hot job caused 2 transfers of leadership with
+  `--hot-stop-rate 200`, which one of those runs used, and none with shedding out of reach.
+- Two old or empty disks stalled their shards in 7 of 7 trials, and nothing was lost once the directories were back.
+- On an earlier commit, `node remove` of a dead node stalled in 2 runs, after a new node had joined. `99a850b` had
+  already fixed that, and it did not recur.
+- `cluster recover`, repeated right after an interruption, can meet an election. It then changes nothing and asks to be
+  run again, which works.
+- A power loss closes no connection, so an HTTP client without a timeout waits for ever. In the first run on machines,
+  that left 122 of 170 s without client reads. The second run gave them a timeout of 4 s.
+
 ## Not checked
 
 A failing `fsync`, clock jumps, a loss of data on a second node during a recovery, and the serializability of what an
