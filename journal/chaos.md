@@ -104,7 +104,9 @@ partitions of their own, against `--dry-run`. The checker reported each of ten k
 
 - The five local runs requested 220,508 input parts and 67,731 whole inputs, and prefetched 1,736 parts.
 - Leader shedding has no counter of its own. Without faults, the hot job caused 2 transfers of leadership with
-  `--hot-stop-rate 200`, which one of those runs used, and none with shedding out of reach.
+  `--hot-stop-rate 200`, and none with 1,000,000. One of the five runs used 200.
+- `34b486f` then changed how a home starts atomic attempts. Two more local runs on it (71,105 programs, 42 faults) had no
+  violation.
 - Two old or empty disks stalled their shards in 7 of 7 trials, and nothing was lost once the directories were back.
 - On an earlier commit, `node remove` of a dead node stalled in 2 runs, after a new node had joined. `99a850b` had
   already fixed that, and it did not recur.
