@@ -64,3 +64,21 @@ CPU-seconds of `main`. Importing 1.6 million records took 0.5 s.
 
 `dense` was tried once, with 5,000 programs on a busy machine, before timeouts adapted to the load. The 400 nodes started
 and imported the records, but the job had not finished when it was stopped after about 3 minutes.
+
+## One node per core
+
+`peers/compare.py CASE --rounds 1`, three times per series, each series on its own 32-vCPU VM, with 32 nodes. Wall times in
+seconds; the series in `docs/performance.md` is not repeated here.
+
+| Commit | Case | meshvm | Valkey |
+|---|---|---|---|
+| `87b656e`, quiet host | `main` | 5.15, 4.35, 4.25 | 4.51, 4.22, 4.13 |
+| | `scan` | 2.05, 1.82, 2.18 | 1.34, 1.48, 1.49 |
+| | `hot` | 7.05, 8.60, 6.86 | 4.67, 5.31, 5.68 |
+| `8821a49`, host contended in the first two rounds | `main` | 5.97, 6.27, 4.84 | 4.88, 5.84, 4.75 |
+| | `scan` | 2.94, 3.19, 2.43 | 1.96, 2.00, 1.66 |
+| | `hot` | 13.08, 9.07, 7.25 | 10.35, 6.25, 5.11 |
+
+Before inputs stayed at the home, `6871b9e` took a median of 7.24, 2.47 and 9.44 s on 16 nodes, against 4.26, 1.48 and 4.88 s.
+Its failovers were faster: p50 0.40 to 0.74 s and at worst 1.25 s, against 0.6 to 1.4 s and 2.8 s now. Twice as many nodes
+share the disk, and all 50,000 programs are in motion instead of a tenth of them. Which of the two matters was not measured.

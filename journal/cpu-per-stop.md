@@ -83,7 +83,7 @@ Valkey's driver needs 45 µs because it runs native code, keeps every state in o
 A design that commits the custody of each hop on three replicas pays the third, fourth, fifth and sixth rows on top.
 
 In `hot`, a fifth of the stops pass through one thread at about 30 µs each, which is the whole wall time. In `scan`, the VM
-alone takes 73 µs per stop for 256 records, more than Valkey's total of 66 µs.
+alone takes 73 µs per stop for 256 records, more than Valkey's total of 62 µs.
 
 ## Considered and not built
 
