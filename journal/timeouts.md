@@ -64,3 +64,5 @@ An election and the first stop need four syncs in a row: the candidate's vote, t
 - A bound on the log batch in front of a vote would not help: candidates had at most 350 KB unsynced. The queue is the device's.
 - Sending the vote request before the candidate's own vote is durable would save one sync, but the rejoin rule relies on that order.
 - Not built: a window for launches that follows the sync latency. The first 50,000 launches raise it to about 150 ms for two seconds.
+- Not built: staggered checkpoints. Under an even load, 30 of 32 nodes finished theirs within 6 s, each taking up to 2.1 s. In that run the
+  eight failovers took 301 to 767 ms, so it does not show that checkpoints cause the outliers of 2 to 3 s on other VMs.
