@@ -53,6 +53,9 @@ With the prefetch, on 28 nodes, `hot` took 7.55 s against 8.41 s without it. A s
 9.23 and 8.55 s. About 60% of the hot stops are prefetched; the others come from the hot node itself, or arrive while its
 queue has room.
 
+Three smaller changes were not timed by themselves: keeping the parts that a stop has read, building no traceback for a
+void stop (0.7 µs per stop in a profile), and asking the home's followers when its leader is silent.
+
 ## Considered and not built
 
 - **Cache inputs at the nodes that a program has visited.** It saves 48% of the bytes on 16 nodes and almost nothing on 400.

@@ -19,7 +19,7 @@ use crate::io::Timestamp;
 use crate::message::{Body, FetchMessage};
 use crate::state::Shard;
 use crate::stop::PreparedStop;
-use crate::store::{PartitionCopy, decode_writes, keys};
+use crate::store::decode_writes;
 use crate::token::{FencingToken, QueueKey};
 
 /// For this long, a fetch keeps other fetches away from its partition. It never delays a stop that has moved here.
@@ -75,9 +75,7 @@ impl Leader {
             && !self.fetches.current_copies.contains_key(&queue)
             && partition.len() <= PARTITION_BYTES_MAX
         {
-            let prefix = keys::record(partition, "");
-            let reader = self.proposals.read_partition(&prefix, 0, shard, context)?;
-            message = match PartitionCopy::read(&reader, &prefix, bytes_max, &mut PartitionCopy::default())? {
+            message = match self.proposals.copy_partition(partition, bytes_max, shard, context)? {
                 None => FetchMessage::TooLarge,
                 Some(records) => {
                     self.fetches.copy_count += 1;

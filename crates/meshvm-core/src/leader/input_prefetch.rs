@@ -21,7 +21,7 @@ use crate::io::Timestamp;
 use crate::message::{Body, CustodyMessage, PayloadId};
 use crate::state::Shard;
 use crate::stop::{RunningStop, strip_trace};
-use crate::store::{PartitionCopy, TableReader, keys};
+use crate::store::{PartitionCopy, TableReader};
 use crate::token::{ProgramKey, QueueKey};
 
 const SAMPLE_BYTES_MAX: usize = 64 << 10;
@@ -96,9 +96,9 @@ impl Leader {
         let Some(key) = self.prefetcher.queue.pop_front() else { return Ok(0) };
         let Some((transfer, state)) = self.outbox.get_ghost(key) else { return Ok(1) };
         let ProgramKey { job, home, serial } = transfer.program;
+        let Some(job) = context.modules.get(job).filter(|job| job.has_requested_input.get()) else { return Ok(1) };
         let state = State { image: strip_trace(&state.image), ..state.clone() };
-        let job = context.modules.get(job).filter(|job| job.has_requested_input.get());
-        let (Some(job), Ok(summary)) = (job, read_summary(&state.image)) else { return Ok(1) };
+        let Ok(summary) = read_summary(&state.image) else { return Ok(1) };
         let Some(records) = self.prefetcher.get_sample(summary.partition, key.0, self.shard, context) else {
             return Ok(1);
         };
@@ -132,9 +132,7 @@ impl Leader {
         if partition.len() > PARTITION_BYTES_MAX {
             return Ok(());
         }
-        let prefix = keys::record(partition, "");
-        let reader = self.proposals.read_partition(&prefix, 0, shard, context)?;
-        if let Some(records) = PartitionCopy::read(&reader, &prefix, SAMPLE_BYTES_MAX, &mut PartitionCopy::default())? {
+        if let Some(records) = self.proposals.copy_partition(partition, SAMPLE_BYTES_MAX, shard, context)? {
             let sample = CustodyMessage::Sample(QueueKey::hash(partition.as_bytes()), Box::new(records));
             context.send(sender, Body::Custody(reply_to, sample));
         }

@@ -16,7 +16,7 @@ use crate::io::RequestId;
 use crate::memory::Reservation;
 use crate::message::CommitQuery;
 use crate::state::{Command, EntryBuilder, Shard};
-use crate::store::{Key, Memtable, TableReader, encode_writes};
+use crate::store::{Key, Memtable, PartitionCopy, TableReader, encode_writes, keys};
 use crate::token::{AttemptId, LinkLocation, Transfer, TransferId};
 
 /// The size at which a batch is proposed whatever else is in flight.
@@ -107,6 +107,19 @@ impl Proposals {
         let open_reader = || read_tail(&self.batches, shard);
         let copy = self.cache.get(prefix, scanned_bytes, open_reader, &context.memory.partition_copies)?;
         Ok(copy.map_or_else(open_reader, TableReader::from_copy))
+    }
+
+    /// Copies the records of `partition` as `read` shows them, unless they take more than `bytes_max`.
+    pub(super) fn copy_partition(
+        &mut self,
+        partition: &str,
+        bytes_max: usize,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Option<PartitionCopy>> {
+        let prefix = keys::record(partition, "");
+        let reader = self.read_partition(&prefix, 0, shard, context)?;
+        PartitionCopy::read(&reader, &prefix, bytes_max, &mut PartitionCopy::default())
     }
 
     /// Makes the writes of the command that was just added visible to later commands.

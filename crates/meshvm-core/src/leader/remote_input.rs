@@ -172,22 +172,17 @@ impl Leader {
     }
 
     pub(super) fn handle_input_part(&mut self, home: ShardId, serial: u64, range: InputRange, bytes: Bytes) {
-        let arrival = match self.remote_inputs.waits.entry((home, serial)) {
-            Entry::Occupied(entry) if entry.get().range == range => Some(entry.remove().arrival),
-            _ => None,
-        };
-        match (arrival, range) {
-            (Some(mut arrival), range) => {
-                match range {
-                    Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
-                    None => arrival.set_input(bytes),
-                }
-                self.inbox.enqueue_first(arrival);
+        if let Entry::Occupied(entry) = self.remote_inputs.waits.entry((home, serial))
+            && entry.get().range == range
+        {
+            let mut arrival = entry.remove().arrival;
+            match range {
+                Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
+                None => arrival.set_input(bytes),
             }
-            (None, Some((start, _))) => {
-                self.handle_prefetched_part(home, serial, InputPart { offset: start as usize, bytes })
-            }
-            (None, None) => {}
+            self.inbox.enqueue_first(arrival);
+        } else if let Some((start, _)) = range {
+            self.handle_prefetched_part(home, serial, InputPart { offset: start as usize, bytes });
         }
     }
 
