@@ -91,7 +91,7 @@ BUGS = {
     "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
     "voting-before-catching-up": plant("replication/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
-        "leader/requests.rs",
+        "leader/reads.rs",
         "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
         "context.respond(id, Response::Records { records, has_more });",
     ),
@@ -121,7 +121,7 @@ BUGS = {
     "recovery-accepts-old-transfers": plant_in_recovery(
         "state/incarnation.rs", "(self.is_abandoned(transfer.program.job) &&", "(false &&"
     ),
-    "recovery-accepts-old-launches": plant_in_recovery("leader/requests.rs", "shard.ledger.is_abandoned(job)", "false"),
+    "recovery-accepts-old-launches": plant_in_recovery("leader/launches.rs", "shard.ledger.is_abandoned(job)", "false"),
     "recovery-reuses-sequence-numbers": plant_in_recovery(
         "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
     ),
@@ -158,7 +158,7 @@ BUGS = {
     ),
     "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
     "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| batch.batch_index == next_index", "|_| false"),
-    "atomic-scan-command-ignores-locks": plant("leader/participant.rs", "if attempts.is_empty() {", "if true {"),
+    "atomic-scan-command-ignores-locks": plant("leader/reads.rs", "if attempts.is_empty() {", "if true {"),
     "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner)", "true"),
     "atomic-read-skips-committed-holder": plant(
         "leader/coordinator.rs", "if !self.is_finished(query.attempt.serial, shard)? {", "if true {"

@@ -10,8 +10,9 @@ use std::{io, mem};
 use meshvm_protocol::{ClusterMap, Response, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::encode;
 use crate::context::Context;
-use crate::error::{FatalError, encode};
+use crate::error::FatalError;
 use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
 use crate::replica::{Durability, Replica};
 use crate::replication::{EntryId, Vote};

@@ -60,7 +60,7 @@ pub(crate) struct Delegate {
 /// Asks the job's planner about a committed transfer. Returns the largest partition to fetch, or `None` to move.
 pub(crate) fn plan_fetch(destination: ShardId, token: &FencingToken, context: &mut Context) -> Option<usize> {
     let transfer = &token.transfer;
-    let is_remote = context.routes.get(destination, &context.map).leader != context.node;
+    let is_remote = context.get_presumed_leader(destination) != context.node;
     let is_plain_hop = matches!(transfer.kind, TransferKind::Hop { .. }) && !transfer.get_attempt_id().is_atomic();
     if !is_remote || !is_plain_hop || !context.memory.delegated_states.has_room() {
         return None;

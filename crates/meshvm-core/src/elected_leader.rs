@@ -28,7 +28,7 @@ impl ElectedLeader {
     pub(crate) fn announce(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
         tracing::debug!(shard = %shard.id, %epoch, "elected");
         let queues = shard.ledger.outbox.iter().filter(|(_, queue)| !queue.unacknowledged.is_empty());
-        let nodes = queues.map(|(&destination, _)| context.routes.get(destination, &context.map).leader);
+        let nodes = queues.map(|(&destination, _)| context.get_presumed_leader(destination));
         for node in nodes.collect::<BTreeSet<_>>() {
             context.send(node, Body::Redirect { shard: shard.id, epoch, leader: Some(context.node) });
         }

@@ -1,6 +1,10 @@
-//! Errors that stop a node, and the encoding of what it stores.
+//! Errors that stop a node, and the error that makes a client repeat its request.
 
-use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+use meshvm_protocol::RequestError;
+
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The node must stop, because continuing could make its replicas diverge.
 #[derive(Debug, thiserror::Error)]
@@ -14,24 +18,6 @@ pub enum FatalError {
 
 pub(crate) type Result<T, E = FatalError> = std::result::Result<T, E>;
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    encode_into(value, &mut bytes);
-    bytes
-}
-
-pub(crate) fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a vector cannot fail");
-}
-
-/// Decodes one value from the start of `bytes` and advances past it.
-pub(crate) fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes)
-        .map_err(|error| FatalError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>())))?;
-    *bytes = rest;
-    Ok(value)
-}
-
-pub(crate) fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T> {
-    decode_next(&mut bytes)
+pub(crate) fn create_busy_error(reason: impl Into<String>) -> RequestError {
+    RequestError::Busy { reason: reason.into(), retry_after_ms: BUSY_RETRY_DELAY.as_millis() as u32 }
 }

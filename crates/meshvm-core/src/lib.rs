@@ -1,24 +1,40 @@
 //! The protocol core of meshvm: replication, custody transfer and fencing.
 //!
 //! The core has no clock, socket, file or thread. A driver (the real node or the simulator) opens a [`Node`] with
-//! [`Recovery`], feeds it [`Input`]s and carries out its [`Effects`].
+//! [`Startup`], feeds it [`Input`]s and carries out its [`Effects`].
+//!
+//! The main modules, from the outside in:
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `store` | A shard's keys and values: memtables over the driver's checkpointed store. |
-//! | `state` | The replicated state machine of a shard, and the commands that change it. |
-//! | `replication` | Raft groups on the shared log, elections, rejoining after a start, snapshots. |
+//! | `node` | Dispatches inputs to replicas and schedules their work. |
+//! | `context` | What the replicas of a node share, and their outgoing messages. |
+//! | `replica` | Joins the next four for one shard. |
 //! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild. |
-//! | `replica` | Joins the four for one shard. |
+//! | `replication` | Raft groups on the shared log, elections, rejoining after a start, snapshots. |
+//! | `state` | The replicated state machine of a shard, and the commands that change it. |
+//! | `store` | A shard's keys and values: memtables over the driver's checkpointed store. |
 //! | `stop` | Runs one stop and builds its record. |
 //! | `locks` | The locks and provisional writes of atomic programs. |
-//! | `planner`, `delegate` | Choose between moving a state and fetching a partition, and carry out a fetch. |
 //! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves. |
-//! | `node` | Dispatches inputs to replicas and schedules their work. |
+//!
+//! The others, by topic:
+//!
+//! | Topic | Modules |
+//! |---|---|
+//! | The driver's interface | `io`, `config`, `error`, `metrics` |
+//! | Shared types | `message`, `token`, `codec` |
+//! | Durability | `checkpoint` writes the store, and `startup` reads it and the log |
+//! | Failover | `liveness`, `idle`, `elected_leader`, `routes` |
+//! | Lost entries | `audit` detects them, and `shard_override` restarts the shard |
+//! | Move or fetch | `planner` chooses, and `delegate` carries out a fetch |
+//! | Load | `memory`, `pacing`, `balancer`, `throttle` |
+//! | A node's caches | `modules`, `finished_programs` |
 
 mod audit;
 mod balancer;
 mod checkpoint;
+mod codec;
 mod config;
 mod context;
 mod delegate;
@@ -38,11 +54,11 @@ mod modules;
 mod node;
 mod pacing;
 mod planner;
-mod recovery;
 mod replica;
 mod replication;
 mod routes;
 mod shard_override;
+mod startup;
 mod state;
 mod stop;
 mod store;
@@ -56,7 +72,7 @@ pub use io::{Effects, Input, Log, LogPosition, LogReader, RequestId, StoreCursor
 pub use memory::MEMORY_PRESSURE_PERCENT;
 pub use message::{Lane, PeerMessage};
 pub use node::Node;
-pub use recovery::Recovery;
+pub use startup::Startup;
 
 /// The version of the log records, commands, keys and checkpoints that the core writes.
 pub const DISK_FORMAT_VERSION: u32 = 1;

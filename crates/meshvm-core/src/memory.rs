@@ -11,6 +11,8 @@ pub const MEMORY_PRESSURE_PERCENT: usize = 60;
 /// The part of the budget at which they reach `SCALE_MIN`.
 const FULL_PRESSURE_PERCENT: usize = 80;
 const SCALE_MIN: f64 = 0.2;
+/// The memory that one link takes in a memtable.
+const LINK_MEMTABLE_BYTES: u64 = 120;
 
 /// A byte count with a limit. The limit is soft: one item may exceed it, so an item of any size makes progress.
 pub(crate) struct Pool {
@@ -186,7 +188,7 @@ impl Memory {
 
     /// Whether links take about a third of the memtables.
     pub(crate) fn has_many_links(&self) -> bool {
-        self.link_count * 360 >= self.memtable_limit as u64
+        self.link_count * 3 * LINK_MEMTABLE_BYTES >= self.memtable_limit as u64
     }
 
     /// Whether writes must wait for a checkpoint.

@@ -10,7 +10,7 @@ use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
-use crate::error::encode;
+use crate::codec::encode;
 use crate::memory::Pool;
 use crate::planner::Planner;
 

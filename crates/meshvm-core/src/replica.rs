@@ -5,9 +5,9 @@ use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId,
 use crate::audit::Audit;
 use crate::context::Context;
 use crate::elected_leader::ElectedLeader;
-use crate::error::Result;
+use crate::error::{Result, create_busy_error};
 use crate::io::RequestId;
-use crate::leader::{Leader, create_busy_error, read_input_part};
+use crate::leader::{Leader, read_input_part};
 use crate::message::{Body, CustodyMessage, GroupMessage, PayloadId};
 use crate::replication::{Group, SnapshotChunk, Snapshots};
 use crate::state::{Applied, Shard};

@@ -8,9 +8,10 @@ use meshvm_protocol::{
     Response, ShardId, ShardOverride,
 };
 
+use crate::codec::decode;
 use crate::context::Context;
-use crate::error::{Result, decode};
-use crate::leader::{create_busy_error, read_last_job};
+use crate::error::{Result, create_busy_error};
+use crate::leader::read_last_job;
 use crate::membership::encode_map;
 use crate::replica::{Durability, Replica};
 use crate::replication::EntryId;

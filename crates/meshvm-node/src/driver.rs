@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, Recovery, RequestId, Timestamp};
+use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::Response;
 use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
@@ -49,10 +49,10 @@ impl Driver {
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
         let config = Config { clock_origin: UNIX_EPOCH.elapsed().unwrap_or_default(), ..options.config.clone() };
-        let mut recovery = Recovery::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
-        let mut replay = LogReplay::open(&directory.log_path(), recovery.replay_position())?;
+        let mut startup = Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
+        let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
-            recovery.replay_record(position, record)?;
+            startup.replay_record(position, record)?;
         }
         let log_inbox = inbox.clone();
         let appender = replay.finish(SEGMENT_BYTES, move |result| {
@@ -66,7 +66,7 @@ impl Driver {
             responders: FxHashMap::default(),
             next_request_id: 0,
             checkpoint_writer,
-            node: recovery.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
+            node: startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
             log,
             clock_origin,
             metrics,

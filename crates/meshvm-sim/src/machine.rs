@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_core::{Checkpoint, Effects, FatalError, Identity, Input, Log, Node, Recovery, RequestId, Timestamp};
+use meshvm_core::{Checkpoint, Effects, FatalError, Identity, Input, Log, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{ClusterMap, Configuration, NodeId, NodeStatus, ReplicaRole, Request, ShardId};
 use rand::Rng;
 
@@ -125,16 +125,16 @@ impl Machine {
     pub(crate) fn start_process(&mut self, scheduler: &mut Scheduler, scenario: &Scenario) -> Result<(), FatalError> {
         let boot_id = scheduler.random.random();
         let identity = Identity { node: self.id, boot_id, map: self.first_map.clone() };
-        let mut recovery = Recovery::new(identity, scenario.config.clone(), self.disk.open_store())?;
+        let mut startup = Startup::new(identity, scenario.config.clone(), self.disk.open_store())?;
         if std::mem::take(&mut self.has_corrupt_log) {
-            self.disk.corrupt_log(recovery.replay_position(), &mut scheduler.random);
+            self.disk.corrupt_log(startup.replay_position(), &mut scheduler.random);
         }
-        for (position, record) in self.disk.list_records(recovery.replay_position()).map_err(FatalError::Io)? {
-            recovery.replay_record(position, record)?;
+        for (position, record) in self.disk.list_records(startup.replay_position()).map_err(FatalError::Io)? {
+            startup.replay_record(position, record)?;
         }
         let sync_position = self.disk.end();
         self.clock_offset = scheduler.draw_duration(Duration::from_secs(100));
-        let node = recovery.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
+        let node = startup.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
         let process = self.process.insert(Process {
             node,
             boot_id,

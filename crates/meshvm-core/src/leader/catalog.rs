@@ -5,8 +5,9 @@ use std::ops::ControlFlow;
 use meshvm_protocol::{JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest};
 use twox_hash::XxHash3_128;
 
-use super::requests::{Failure, check_length, create_invalid_failure};
-use crate::error::{FatalError, decode, encode};
+use super::failure::{Failure, check_length, create_invalid_failure};
+use crate::codec::{decode, encode};
+use crate::error::FatalError;
 use crate::state::Shard;
 use crate::store::{Memtable, TableReader, keys};
 

@@ -13,8 +13,9 @@ use smallvec::SmallVec;
 
 use super::Leader;
 use super::proposals::{Completion, Inbound};
+use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::{FatalError, Result, decode, encode};
+use crate::error::{FatalError, Result};
 use crate::message::{CommitQuery, CustodyMessage};
 use crate::state::{Command, Decision, Shard};
 use crate::stop::{Attempt, Tracer, strip_trace};

@@ -15,10 +15,12 @@ use smallvec::SmallVec;
 
 use super::Leader;
 use super::before_images::{collect_before_images, patch_before_images, read_cut_page};
+use super::failure::{Failure, create_invalid_failure};
 use super::proposals::Completion;
-use super::requests::{Failure, check_cursor, create_busy_error, create_invalid_failure, measure_record};
+use super::reads::{check_cursor, measure_record};
+use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::{Result, decode, encode};
+use crate::error::{Result, create_busy_error};
 use crate::io::{RequestId, Timestamp};
 use crate::locks::Footprint;
 use crate::state::Shard;

@@ -4,31 +4,24 @@
 //! any point and run again.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use meshvm_protocol::{JobDefinition, JobNumber, Outcome, ProgramError, ShardId, Status, StopWait};
+use meshvm_protocol::{Outcome, ProgramError, Status, StopWait};
 use meshvm_vm::{State, read_output, read_summary};
-use rustc_hash::FxHashMap;
 
 use super::Leader;
 use super::inbox::{Arrival, Origin};
 use super::proposals::Inbound;
 use crate::context::Context;
-use crate::error::{Result, decode};
-use crate::io::Timestamp;
+use crate::error::Result;
 use crate::locks::{Footprint, Owner};
 use crate::memory::Reservation;
-use crate::message::PayloadId;
 use crate::modules::LoadedJob;
 use crate::state::Shard;
 use crate::stop::{AccessTracker, Attempt, Ending, RunningStop, Tracer, split_trace, strip_trace};
-use crate::store::keys;
 use crate::token::{QueueKey, TransferId, TransferKind};
 
 /// The work of a stop outside the interpreter, in gas.
 pub(super) const STOP_OVERHEAD_GAS: u64 = 4000;
-const MODULE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const MODULE_RETRY_COUNT_MAX: u32 = 10;
 
 struct Execution {
     arrival: Arrival,
@@ -41,20 +34,12 @@ struct Execution {
     reservation: Option<Reservation>,
 }
 
-/// Arrivals whose module is being fetched from a home shard.
-struct ModuleWait {
-    arrivals: Vec<Arrival>,
-    next_request: Timestamp,
-    request_count: u32,
-}
-
 #[derive(Default)]
 pub(super) struct Executor {
     /// Long stops. Each holds its partition.
     suspended: VecDeque<Execution>,
     /// Long stops that were abandoned because too many others were suspended. They hold no partition.
     postponed: VecDeque<Arrival>,
-    module_waits: FxHashMap<JobNumber, ModuleWait>,
 }
 
 impl Executor {
@@ -68,14 +53,11 @@ impl Executor {
         if let Some(execution) = self.suspended.iter().find(|execution| execution.arrival.is_transfer(id)) {
             return Some(StopWait::Execution(execution.stop.gas_used));
         }
-        let postponed = self.postponed.iter().map(|arrival| (arrival, StopWait::Memory));
-        let unloaded = self.module_waits.values().flat_map(|wait| &wait.arrivals);
-        let mut waits = postponed.chain(unloaded.map(|arrival| (arrival, StopWait::Module)));
-        waits.find_map(|(arrival, wait)| arrival.is_transfer(id).then_some(wait))
+        self.postponed.iter().any(|arrival| arrival.is_transfer(id)).then_some(StopWait::Memory)
     }
 
     pub(super) fn needs_tick(&self) -> bool {
-        !self.suspended.is_empty() || !self.postponed.is_empty() || !self.module_waits.is_empty()
+        !self.suspended.is_empty() || !self.postponed.is_empty()
     }
 }
 
@@ -129,9 +111,7 @@ impl Leader {
                 }
             }
         } else {
-            let new_wait = ModuleWait { arrivals: Vec::new(), next_request: context.now, request_count: 0 };
-            self.executor.module_waits.entry(program.job).or_insert(new_wait).arrivals.push(arrival);
-            self.request_modules(shard.id, context);
+            self.await_module(arrival, context);
         }
         self.inbox.release(queue);
         Ok(STOP_OVERHEAD_GAS)
@@ -191,14 +171,14 @@ impl Leader {
             let Execution { arrival, stop, tracker, .. } = execution;
             let is_contended = tracker.is_some();
             let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
-            drop(stop.into_writes(context));
+            stop.discard(context);
             self.inbox.release(arrival.get_queue_key());
             self.request_input(arrival, missing, stop_gas, is_contended, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         }
         if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
             let Execution { arrival, stop, attempt, .. } = execution;
-            drop(stop.into_writes(context));
+            stop.discard(context);
             self.inbox.release(arrival.get_queue_key());
             let has_locks = attempt.is_some_and(|attempt| !attempt.participants.is_empty());
             self.block_stop(arrival, tracker.owner, has_locks, tracker.conflicts, context);
@@ -259,51 +239,8 @@ impl Leader {
         }
     }
 
-    pub(super) fn find_job(
-        &self,
-        number: JobNumber,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<Option<LoadedJob>> {
-        if let Some(job) = context.modules.get(number) {
-            return Ok(Some(job));
-        }
-        let definition = shard.table.read().get_inline(&keys::job_definition(number))?;
-        Ok(definition.and_then(|definition| load_job(number, definition, context)))
-    }
-
-    fn request_modules(&mut self, shard: ShardId, context: &mut Context) {
-        self.executor.module_waits.retain(|&job, wait| {
-            if context.now < wait.next_request {
-                return true;
-            }
-            // Any home of the job has the definition, so each attempt tries another arrival's.
-            let home = wait.arrivals[wait.request_count as usize % wait.arrivals.len()].get_program().home;
-            context.request_payload(home, PayloadId::JobDefinition(job), shard);
-            (wait.next_request, wait.request_count) = (context.now + MODULE_RETRY_INTERVAL, wait.request_count + 1);
-            if wait.request_count > MODULE_RETRY_COUNT_MAX {
-                // The memory goes to programs that can run. The custodians will offer these again.
-                for arrival in wait.arrivals.extract_if(.., |arrival| matches!(arrival.origin, Origin::Transfer { .. }))
-                {
-                    if let Origin::Transfer { token, .. } = arrival.origin {
-                        self.inbox.forget(token.id);
-                    }
-                }
-            }
-            !wait.arrivals.is_empty()
-        });
-    }
-
-    pub(super) fn handle_job_definition(&mut self, job: JobNumber, definition: &[u8], context: &mut Context) {
-        if (context.modules.get(job).is_some() || load_job(job, definition, context).is_some())
-            && let Some(wait) = self.executor.module_waits.remove(&job)
-        {
-            wait.arrivals.into_iter().for_each(|arrival| self.inbox.enqueue(arrival));
-        }
-    }
-
-    pub(super) fn tick_executor(&mut self, shard: ShardId, context: &mut Context) {
-        self.request_modules(shard, context);
+    /// Queues a postponed stop again once there is room to suspend it.
+    pub(super) fn resume_postponed_stop(&mut self, context: &Context) {
         let pool = &context.memory.suspended_stops;
         if pool.used() <= pool.limit / 2
             && let Some(arrival) = self.executor.postponed.pop_front()
@@ -311,12 +248,4 @@ impl Leader {
             self.inbox.enqueue(arrival);
         }
     }
-}
-
-/// A definition that the home accepted and this node cannot load stalls the job; it does not fail it.
-fn load_job(number: JobNumber, definition: &[u8], context: &mut Context) -> Option<LoadedJob> {
-    let definition = decode::<JobDefinition>(definition).map_err(|error| error.to_string());
-    let job =
-        definition.and_then(|definition| context.modules.load(number, &definition).map_err(|error| error.to_string()));
-    job.inspect_err(|error| tracing::error!(job = %number, %error, "cannot load the job's module")).ok()
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, Response, ShardId};
 
 use super::Leader;
-use super::requests::{
-    Failure, REQUEST_BYTES_MAX, check_length, check_shard, create_busy_error, create_invalid_failure, measure_record,
-};
+use super::failure::{Failure, check_length, check_shard, create_invalid_failure};
+use super::reads::measure_record;
+use super::requests::REQUEST_BYTES_MAX;
+use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::{Result, decode, encode};
+use crate::error::{Result, create_busy_error};
 use crate::io::{RequestId, Timestamp};
 use crate::locks::{Access, Owner};
 use crate::memory::Reservation;

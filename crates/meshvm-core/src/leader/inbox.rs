@@ -316,21 +316,23 @@ impl Inbox {
     }
 
     pub(super) fn enqueue(&mut self, arrival: Arrival) {
-        let key = arrival.get_queue_key();
-        let queue = self.queues.entry(key).or_default();
-        queue.ready_bytes += measure_state(&arrival.state);
-        queue.ready.insert(queue.find_position(&arrival), arrival);
-        if !queue.is_active {
-            queue.is_active = true;
-            self.runnable.push_back(key);
-        }
+        self.insert_arrival(arrival, Queue::find_position);
     }
 
     /// Like `enqueue`, for a stop that has already had its turn.
     pub(super) fn enqueue_first(&mut self, arrival: Arrival) {
+        self.insert_arrival(arrival, |_, _| 0);
+    }
+
+    fn insert_arrival(&mut self, arrival: Arrival, find_position: impl FnOnce(&Queue, &Arrival) -> usize) {
         let key = arrival.get_queue_key();
-        self.enqueue(arrival);
-        self.queues.get_mut(&key).expect("the queue has the arrival").ready.rotate_right(1);
+        let queue = self.queues.entry(key).or_default();
+        queue.ready_bytes += measure_state(&arrival.state);
+        queue.ready.insert(find_position(queue, &arrival), arrival);
+        if !queue.is_active {
+            queue.is_active = true;
+            self.runnable.push_back(key);
+        }
     }
 
     /// Takes the next stop to run. Its queue runs nothing else until `release`.
@@ -371,6 +373,14 @@ impl Inbox {
             queue.requested_bytes -= admission.state_bytes;
             self.remove_if_unused(admission.queue);
         }
+    }
+
+    /// Leaves `arrival` to its custodian's next probe, so that the caller can give its memory to programs that can run.
+    /// Returns `false` for a launch, which nobody would offer again.
+    pub(super) fn give_up(&mut self, arrival: &Arrival) -> bool {
+        let Origin::Transfer { token, .. } = arrival.origin else { return false };
+        self.forget(token.id);
+        true
     }
 
     /// Requests the states of waiting tokens, one per queue in turn, while there is room. Returns the stops that were

@@ -105,7 +105,7 @@ impl Leader {
         let Ok(mut stop) = RunningStop::resume(&job, &state, context) else { return Ok(1) };
         stop.run_slice(TableReader::from_copy(records), None, context)?;
         let (missing, gas) = (stop.get_missing_input(), stop.slice_gas_used);
-        drop(stop.into_writes(context));
+        stop.discard(context);
         if let Some(range) = missing.and_then(|missing| choose_range(missing, 0, gas, context)) {
             context.counters.input_parts_prefetched += 1;
             self.prefetcher.requests.insert((home, serial), key);

@@ -4,8 +4,17 @@
 //! all entries of earlier epochs, until that epoch ends. Dropping it discards all uncommitted work; nothing in it
 //! is needed for correctness.
 //!
-//! A hop passes through `inbox`, `executor`, `stop_record`, `proposals` and, once committed, `outbox`. Atomic
-//! programs add `participant` and `waiters` at the data, and `coordinator` at the home.
+//! | Topic | Modules |
+//! |---|---|
+//! | A hop, in order | `inbox`, `executor`, `stop_record`, `proposals` and, once it is committed, `outbox` |
+//! | What a stop may lack | `module_waits`, `remote_input`, `input_prefetch`; `retry` repeats their requests |
+//! | Copies of partitions | `partition_cache` for local stops, `fetch` for a delegate |
+//! | The custody chain | `rebuild` reads links, and `collector` deletes them |
+//! | A job at its home | `launches`, `launcher`, `results`, `purge` |
+//! | Atomic programs | `participant` and `waiters` at the data, `coordinator` at the home |
+//! | Client requests | `requests`, `failure`, `reads`, `partition_list`, `imports`, `trace_requests` |
+//! | Exports | `cuts`, `before_images` |
+//! | The metadata shard | `catalog` |
 
 mod before_images;
 mod catalog;
@@ -13,25 +22,31 @@ mod collector;
 mod coordinator;
 mod cuts;
 mod executor;
+mod failure;
 mod fetch;
 mod imports;
 mod inbox;
 mod input_prefetch;
 mod launcher;
+mod launches;
+mod module_waits;
 mod outbox;
 mod participant;
 mod partition_cache;
 mod partition_list;
 mod proposals;
 mod purge;
+mod reads;
 mod rebuild;
 mod remote_input;
 mod requests;
 mod results;
+mod retry;
 mod stop_record;
 mod trace_requests;
 mod waiters;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, JobProgress, NodeId, RequestError, Response, ShardId};
@@ -48,14 +63,16 @@ use self::imports::Imports;
 use self::inbox::Inbox;
 use self::input_prefetch::InputPrefetcher;
 use self::launcher::Launcher;
+use self::module_waits::ModuleWaits;
 use self::outbox::Outbox;
-use self::participant::{Participant, Release, load_locks};
+use self::participant::{Release, load_locks};
 use self::proposals::{Completion, Inbound, Proposals};
 use self::purge::Purges;
+use self::reads::BlockedReads;
 use self::rebuild::Rebuilder;
 use self::remote_input::RemoteInputs;
 pub(crate) use self::remote_input::read_input_part;
-pub(crate) use self::requests::create_busy_error;
+
 use self::results::ResultReaders;
 use self::waiters::Waiters;
 use crate::context::Context;
@@ -75,6 +92,7 @@ pub(crate) struct Leader {
     pub epoch: Epoch,
     inbox: Inbox,
     executor: Executor,
+    module_waits: ModuleWaits,
     fetches: Fetches,
     proposals: Proposals,
     outbox: Outbox,
@@ -85,7 +103,9 @@ pub(crate) struct Leader {
     result_readers: ResultReaders,
     locks: LockTable,
     waiters: Waiters,
-    participant: Participant,
+    /// The ends of attempts that this shard has learned of, and not yet proposed.
+    releases: VecDeque<Release>,
+    blocked_reads: BlockedReads,
     coordinator: Coordinator,
     cuts: Cuts,
     imports: Imports,
@@ -108,6 +128,7 @@ impl Leader {
             epoch,
             inbox: Inbox::default(),
             executor: Executor::default(),
+            module_waits: ModuleWaits::default(),
             fetches: Fetches::default(),
             proposals: Proposals::default(),
             outbox: Outbox::revive(shard, epoch, context),
@@ -118,7 +139,8 @@ impl Leader {
             result_readers: ResultReaders::default(),
             locks: load_locks(shard, context)?,
             waiters: Waiters::default(),
-            participant: Participant::default(),
+            releases: VecDeque::new(),
+            blocked_reads: BlockedReads::default(),
             coordinator: Coordinator::load(shard)?,
             imports: Imports::default(),
             cuts: Cuts::load(shard, context.now)?,
@@ -134,7 +156,7 @@ impl Leader {
     pub(crate) fn resign(self, successor: Option<NodeId>, context: &mut Context) {
         tracing::info!(shard = %self.shard, epoch = %self.epoch, "no longer leading");
         let mut requests: Vec<_> =
-            self.result_readers.into_requests().chain(self.participant.into_requests()).collect();
+            self.result_readers.into_requests().chain(self.blocked_reads.into_requests()).collect();
         requests.extend(self.imports.into_requests());
         for completion in self.proposals.into_completions() {
             match completion {
@@ -185,9 +207,10 @@ impl Leader {
             || self.cuts.count_stored() > 0
             || self.inbox.needs_tick()
             || self.executor.needs_tick()
+            || self.module_waits.needs_tick()
             || self.rebuilder.needs_tick()
             || self.remote_inputs.needs_tick()
-            || self.participant.needs_tick()
+            || self.blocked_reads.needs_tick()
             || self.imports.needs_tick()
             || self.waiters.needs_tick()
             || self.launcher.queued_count() > 0
@@ -249,7 +272,7 @@ impl Leader {
             CustodyMessage::CommitQuery { query, reply_to } => {
                 self.handle_commit_query(query, reply_to, shard, context)?
             }
-            CustodyMessage::NotCommitted(query) => self.participant.unblock_reads(query, self.epoch),
+            CustodyMessage::NotCommitted(query) => self.blocked_reads.unblock_reads(query, self.epoch),
         }
         Ok(())
     }
@@ -271,7 +294,7 @@ impl Leader {
                 self.inbox.admit_without_state(token, holder);
                 let (attempt, inbound) = (token.transfer.get_attempt_id(), Some(Inbound { id: token.id, holder }));
                 let commit_clock = commits.then_some(token.transfer.clock);
-                self.participant.releases.push_back(Release { attempt, commit_clock, inbound });
+                self.releases.push_back(Release { attempt, commit_clock, inbound });
             }
         } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
             context.counters.fenced_states += 1;
@@ -375,7 +398,8 @@ impl Leader {
     pub(crate) fn tick(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
         self.inbox.expire_requests(context.now);
         self.fetches.expire(context.now);
-        self.tick_executor(shard.id, context);
+        self.request_modules(context);
+        self.resume_postponed_stop(context);
         self.tick_waiters(context);
         self.tick_cuts(shard, context)?;
         self.tick_blocked_reads(context);

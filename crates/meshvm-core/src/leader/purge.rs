@@ -9,9 +9,10 @@ use meshvm_protocol::{JobNumber, RequestError, Response};
 use rustc_hash::FxHashMap;
 
 use super::Leader;
+use super::failure::Failure;
 use super::proposals::Completion;
-use super::requests::{Failure, create_busy_error};
 use crate::context::Context;
+use crate::error::create_busy_error;
 use crate::io::RequestId;
 use crate::state::{Command, Shard};
 use crate::store::{Key, Memtable, keys};

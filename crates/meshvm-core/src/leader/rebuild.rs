@@ -4,6 +4,7 @@
 //! shard is unavailable; in both cases the next probe decides what happens.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{INPUT_BYTES_MAX, ShardId, unpack};
@@ -11,8 +12,8 @@ use meshvm_vm::State;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::outbox::{Outbox, OutboxKey};
+use super::retry::RetryTimer;
 use crate::context::Context;
-use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::PayloadId;
 use crate::state::link::{apply_link, get_previous_link};
@@ -29,8 +30,7 @@ struct Rebuild {
     /// `None` once the checkpoint is fetched.
     next_link: Option<LinkLocation>,
     input: Option<Bytes>,
-    next_retry: Timestamp,
-    retry_count: u32,
+    timer: RetryTimer,
     _reservation: Reservation,
 }
 
@@ -101,8 +101,7 @@ impl Rebuilder {
                 links: Vec::new(),
                 next_link: Some(LinkLocation { shard: self.shard, index: transfer.link_index }),
                 input: (transfer.kind != TransferKind::Hop { has_input: true }).then(Bytes::new),
-                next_retry: context.now + 2 * context.routes.get_timeout(),
-                retry_count: 0,
+                timer: RetryTimer::start(context.now, get_retry_timeout(context)),
                 _reservation: context.memory.rebuilds.reserve(bytes),
             };
             request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
@@ -126,7 +125,7 @@ impl Rebuilder {
         if is_expected(rebuild.get_next_link()) {
             rebuild.next_link = get_previous_link(&data);
             rebuild.links.push(data);
-            (rebuild.next_retry, rebuild.retry_count) = (context.now + 2 * context.routes.get_timeout(), 0);
+            rebuild.timer = RetryTimer::start(context.now, get_retry_timeout(context));
             request_payloads([rebuild.get_next_link()], self.shard, context);
         } else if is_expected(rebuild.get_missing_input()) {
             rebuild.input = unpack(&data, INPUT_BYTES_MAX).ok();
@@ -138,7 +137,7 @@ impl Rebuilder {
         let (key, transfer) = (rebuild.key, rebuild.transfer);
         let Some(state) = rebuild.assemble() else {
             context.counters.fenced_states += 1;
-            tracing::error!(shard = %self.shard, ?transfer, "the custody chain does not yield the committed state hash");
+            tracing::error!(shard = %self.shard, ?transfer, "the custody chain does not yield the state's hash");
             return None;
         };
         context.counters.states_rebuilt += 1;
@@ -147,14 +146,16 @@ impl Rebuilder {
 
     pub(super) fn tick(&mut self, context: &mut Context) {
         self.running.retain(|_, rebuild| {
-            if context.now >= rebuild.next_retry {
-                (rebuild.next_retry, rebuild.retry_count) =
-                    (context.now + 2 * context.routes.get_timeout(), rebuild.retry_count + 1);
+            if rebuild.timer.take_due_request(context.now, get_retry_timeout(context)).is_some() {
                 request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
             }
-            rebuild.retry_count < RETRY_COUNT_MAX
+            !rebuild.timer.is_exhausted(RETRY_COUNT_MAX)
         });
     }
+}
+
+fn get_retry_timeout(context: &Context) -> Duration {
+    2 * context.routes.get_timeout()
 }
 
 fn request_payloads<const N: usize>(

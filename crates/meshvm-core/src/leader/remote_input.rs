@@ -17,7 +17,8 @@ use meshvm_vm::{InputPart, MissingInput};
 use rustc_hash::FxHashMap;
 
 use super::Leader;
-use super::inbox::{Arrival, Origin};
+use super::inbox::Arrival;
+use super::retry::RetryTimer;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
@@ -38,14 +39,13 @@ const PART_ALIGNMENT: usize = 128;
 const PART_COUNT_MAX: usize = 7;
 /// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
 const BYTES_PER_GAS: usize = 3;
-const REQUEST_COUNT_MAX: u32 = 6;
+const RETRY_COUNT_MAX: u32 = 6;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Wait {
     arrival: Arrival,
     range: InputRange,
-    next_request: Timestamp,
-    request_count: u32,
+    timer: RetryTimer,
 }
 
 #[derive(Default)]
@@ -87,8 +87,8 @@ impl RemoteInputs {
     /// Repeats the requests to `homes`, whose leaders have changed.
     pub(super) fn repeat_requests(&mut self, homes: &[ShardId], reply_to: ShardId, context: &mut Context) {
         for (_, wait) in self.waits.iter_mut().filter(|((home, _), _)| homes.contains(home)) {
-            wait.request_count = 0;
-            wait.send_request(reply_to, context);
+            wait.timer = RetryTimer::default();
+            wait.send_due_request(reply_to, context);
         }
     }
 
@@ -166,8 +166,8 @@ impl Leader {
         context.counters.inputs_requested += u64::from(range.is_none());
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
-        let mut wait = Wait { arrival, range, next_request: context.now, request_count: 0 };
-        wait.send_request(self.shard, context);
+        let mut wait = Wait { arrival, range, timer: RetryTimer::default() };
+        wait.send_due_request(self.shard, context);
         self.remote_inputs.waits.insert((home, serial), wait);
     }
 
@@ -193,29 +193,24 @@ impl Leader {
             self.remote_inputs.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
         }
         self.remote_inputs.waits.retain(|_, wait| {
-            if context.now >= wait.next_request {
-                wait.send_request(self.shard, context);
-            }
-            let is_given_up = wait.request_count > REQUEST_COUNT_MAX;
-            // The memory goes to programs that can run. The custodian will offer this one again.
-            if is_given_up && let Origin::Transfer { token, .. } = wait.arrival.origin {
-                self.inbox.forget(token.id);
-            }
-            !is_given_up
+            wait.send_due_request(self.shard, context);
+            !(wait.timer.is_exhausted(RETRY_COUNT_MAX) && self.inbox.give_up(&wait.arrival))
         });
     }
 }
 
 impl Wait {
-    fn send_request(&mut self, reply_to: ShardId, context: &mut Context) {
+    fn send_due_request(&mut self, reply_to: ShardId, context: &mut Context) {
+        let Some(request_index) = self.timer.take_due_request(context.now, context.routes.get_timeout()) else {
+            return;
+        };
         let ProgramKey { home, serial, .. } = self.arrival.get_program();
         let payload = PayloadId::InputPart { home, serial, range: self.range };
-        // Every other attempt asks one of the replicas, in case only the link to their leader is down.
+        // Every other request asks one of the replicas, in case only the link to their leader is down.
         let replicas = context.map.get_replicas(home);
-        match replicas.get(self.request_count as usize / 2).filter(|_| self.request_count % 2 == 1) {
+        match replicas.get(request_index / 2).filter(|_| request_index % 2 == 1) {
             Some(&replica) => context.send(replica, Body::PayloadRequest { shard: home, reply_to, payload }),
             None => context.request_payload(home, payload, reply_to),
         }
-        (self.next_request, self.request_count) = (context.now + context.routes.get_timeout(), self.request_count + 1);
     }
 }

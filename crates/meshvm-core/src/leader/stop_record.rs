@@ -93,7 +93,7 @@ impl Leader {
             Successor::Local(state) => {
                 if stop.outbound.kind == (TransferKind::Hop { has_input: false })
                     && context.congested_queues.contains_key(&stop.outbound.queue)
-                    && context.routes.get(stop.destination, &context.map).leader != context.node
+                    && context.get_presumed_leader(stop.destination) != context.node
                 {
                     self.prefetcher.enqueue(key);
                 }
@@ -134,7 +134,7 @@ impl Leader {
     pub(super) fn acknowledge_inbound(&mut self, inbound: Inbound, context: &mut Context) {
         self.inbox.forget(inbound.id);
         let acknowledgement = Acknowledgement { destination: self.shard, id: inbound.id };
-        let custodian = context.routes.get(inbound.id.source, &context.map).leader;
+        let custodian = context.get_presumed_leader(inbound.id.source);
         context.receipts.entry(custodian).or_default().acknowledgements.push(acknowledgement);
         if inbound.holder != custodian {
             context.receipts.entry(inbound.holder).or_default().acknowledgements.push(acknowledgement);

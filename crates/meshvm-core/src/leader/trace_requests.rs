@@ -48,6 +48,7 @@ impl Leader {
 
     fn describe_wait(&self, id: TransferId) -> StopWait {
         let wait = self.find_lock_wait(id).map(StopWait::Lock).or_else(|| self.executor.describe_wait(id));
+        let wait = wait.or_else(|| self.module_waits.is_waiting(id).then_some(StopWait::Module));
         let wait = wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input));
         wait.unwrap_or_else(|| self.inbox.describe_wait(id))
     }
@@ -103,7 +104,8 @@ fn find_result(
 
 fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) -> Option<TransferLocation> {
     let queues = shard.ledger.outbox.iter();
-    let transfers = queues.flat_map(|(&destination, queue)| queue.unacknowledged.iter().map(move |t| (destination, t)));
+    let transfers =
+        queues.flat_map(|(&destination, queue)| queue.unacknowledged.iter().map(move |entry| (destination, entry)));
     let locations = transfers.filter_map(|(destination, (&sequence, transfer))| {
         let program = transfer.program;
         let is_match = (program.job, program.home) == (job, home) && serials.contains(&program.serial);

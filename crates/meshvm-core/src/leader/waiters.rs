@@ -210,7 +210,7 @@ impl Leader {
 
     /// The home has committed that `attempt` will abort.
     pub(super) fn handle_doomed_attempt(&mut self, attempt: AttemptId, context: &mut Context) {
-        self.participant.releases.push_back(Release { attempt, commit_clock: None, inbound: None });
+        self.releases.push_back(Release { attempt, commit_clock: None, inbound: None });
         if let Some(waiter) = self.waiters.waiters.get_mut(&attempt) {
             waiter.is_doomed = true;
             self.examine_waiter(attempt, context);

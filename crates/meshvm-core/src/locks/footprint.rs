@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::access::INDEX_ENTRY_BYTES;
 use super::{Access, Owner};
-use crate::error::{FatalError, Result, decode, encode_into};
+use crate::codec::{decode, encode_into};
+use crate::error::{FatalError, Result};
 use crate::store::{Key, Memtable, TableReader, decode_writes, encode_writes};
 use crate::token::QueueKey;
 

@@ -10,7 +10,7 @@ use meshvm_protocol::{
 
 use super::{Report, encode_map, placement};
 use crate::context::Context;
-use crate::leader::create_busy_error;
+use crate::error::create_busy_error;
 use crate::replica::Replica;
 use crate::state::ControlEntry;
 

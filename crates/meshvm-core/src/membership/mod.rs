@@ -15,8 +15,9 @@ use meshvm_protocol::{ClusterMap, Configuration, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use self::authority::Authority;
+use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::{Result, decode, encode};
+use crate::error::Result;
 use crate::io::Timestamp;
 use crate::message::Body;
 use crate::replica::Replica;

@@ -22,7 +22,7 @@ struct Load {
     peers: BTreeSet<NodeId>,
 }
 
-struct Planner<'a> {
+struct MovePlanner<'a> {
     map: &'a mut ClusterMap,
     /// Of the nodes that may hold replicas.
     loads: BTreeMap<NodeId, Load>,
@@ -30,7 +30,7 @@ struct Planner<'a> {
 
 pub(super) fn plan_moves(map: &mut ClusterMap) {
     remove_empty_nodes(map);
-    let mut planner = Planner::new(map);
+    let mut planner = MovePlanner::new(map);
     for shard in planner.map.all_shards() {
         planner.repair_shard(shard);
     }
@@ -54,7 +54,7 @@ fn remove_empty_nodes(map: &mut ClusterMap) {
     }
 }
 
-impl<'a> Planner<'a> {
+impl<'a> MovePlanner<'a> {
     fn new(map: &'a mut ClusterMap) -> Self {
         let usable_nodes = map.members.keys().copied().filter(|&node| map.may_hold_replicas(node));
         let loads = usable_nodes.map(|node| (node, Load::default())).collect();

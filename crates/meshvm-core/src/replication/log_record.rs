@@ -5,8 +5,8 @@ use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::EntryId;
+use crate::codec::encode;
 use crate::context::SharedLog;
-use crate::error::encode;
 use crate::io::LogPosition;
 
 /// What a replica has promised in elections.

@@ -1,12 +1,12 @@
 //! The effect of each command on a shard.
 
 use meshvm_protocol::{JobNumber, ShardId, Status};
-
 use smallvec::SmallVec;
 
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, StopRecord};
 use super::{ControlEntry, Shard};
-use crate::error::{FatalError, Result, decode_next};
+use crate::codec::decode_next;
+use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
 use crate::store::{LinkId, Value, keys};

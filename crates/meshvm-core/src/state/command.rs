@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::ControlEntry;
-use crate::error::{FatalError, Result, decode_next, encode_into};
+use crate::codec::{decode_next, encode_into};
+use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
 use crate::store::{LinkId, LogSlice, LoggedValue, Slice, Value, unpack_commands};
 use crate::token::{AttemptId, ChainSize, ProgramKey, Transfer, TransferId, TransferKind};

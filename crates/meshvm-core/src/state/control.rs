@@ -4,7 +4,8 @@ use bytes::Bytes;
 use meshvm_protocol::{Configuration, Incarnation, RecoveryStep};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, decode, encode};
+use crate::codec::{decode, encode};
+use crate::error::Result;
 
 /// An entry with commands starts with its epoch, which is never 0.
 const MARKER: u8 = 0;

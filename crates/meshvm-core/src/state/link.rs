@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meshvm_protocol::{pack_quickly, unpack};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{decode_next, encode_into};
+use crate::codec::{decode_next, encode_into};
 use crate::stop::{close_trace, split_trace};
 use crate::store::Slice;
 use crate::token::{ChainSize, LinkLocation};

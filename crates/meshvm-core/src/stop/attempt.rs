@@ -7,7 +7,8 @@ use meshvm_protocol::ShardId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::error::{FatalError, Result, decode, encode_into};
+use crate::codec::{decode, encode_into};
+use crate::error::{FatalError, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Attempt {

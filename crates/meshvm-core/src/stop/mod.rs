@@ -124,6 +124,12 @@ impl RunningStop {
         size_of::<Machine>() + self.machine.memory_bytes() + self.writes.memory_bytes()
     }
 
+    /// Ends the stop without effect.
+    pub(crate) fn discard(self, context: &mut Context) {
+        self.into_writes(context);
+    }
+
+    /// Ends the stop, and keeps its machine for the next one.
     pub(crate) fn into_writes(self, context: &mut Context) -> Memtable {
         if self.machine.memory_bytes() <= SPARE_MACHINE_BYTES_MAX {
             context.spare_machine = Some(self.machine);

@@ -116,7 +116,7 @@ impl Memtable {
 
     fn set_slot(&mut self, key: Key, slot: Slot) {
         if let Some(Value::Logged(LoggedValue { slice, .. })) = &slot.value {
-            self.first_log_position = Some(self.first_log_position.map_or(slice.position, |p| p.min(slice.position)));
+            self.first_log_position = Some(slice.position.min(self.first_log_position.unwrap_or(LogPosition::MAX)));
         }
         let key_length = key.len();
         match self.slots.entry(key) {

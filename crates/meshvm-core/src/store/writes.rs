@@ -5,7 +5,8 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 
 use super::{Memtable, ValueRef};
-use crate::error::{Result, decode_next, encode_into};
+use crate::codec::{decode_next, encode_into};
+use crate::error::Result;
 
 /// A borrowed byte string that serializes with one copy, not byte by byte.
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -7,7 +7,6 @@ use crate::library::format::float::{estimate_gas, write_positional};
 use crate::library::format::specification::Specification;
 use crate::library::number::parse::convert_to_ascii;
 use crate::library::text::unicode;
-
 use crate::objects::Number;
 use crate::value::{Kind, Value};
 

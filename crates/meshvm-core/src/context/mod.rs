@@ -1,36 +1,36 @@
-//! The resources that all replicas of a node share, and the buffering of their outgoing messages.
+//! The resources that all replicas of a node share.
+
+mod outgoing;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
-use std::{io, mem};
 
 use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, NodeId, RequestError, Response, ShardId};
-use meshvm_vm::{Machine, State};
+use meshvm_protocol::{ClusterMap, NodeId, ShardId};
+use meshvm_vm::Machine;
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
+use self::outgoing::Receipts;
 use crate::balancer::Balancer;
 use crate::config::{Config, Identity};
 use crate::delegate::FetchPlan;
 use crate::finished_programs::FinishedPrograms;
-use crate::io::{Effects, Log, LogPosition, LogReader, RequestId, StoreView, Timestamp};
+use crate::io::{Effects, Log, LogPosition, LogReader, StoreView, Timestamp};
 use crate::liveness::Liveness;
 use crate::locks::draw_next_priority;
 use crate::memory::Memory;
-use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, PayloadId, PeerMessage};
+use crate::message::{Body, GroupMessage};
 use crate::metrics::Counters;
 use crate::modules::ModuleCache;
 use crate::pacing::Pacer;
 use crate::routes::Routes;
 use crate::store::{Table, TableId};
 use crate::throttle::Throttle;
-use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
-
-/// The size at which a batch of consensus messages is closed.
-const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
+use crate::token::QueueKey;
 
 /// A contended lock queries the homes of its holders, so every node hears of it about this often.
 const LOCK_WAIT_MEMORY: Duration = Duration::from_millis(500);
@@ -65,12 +65,6 @@ impl Tables {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Receipts {
-    pub acknowledgements: Vec<Acknowledgement>,
-    pub congested_queues: BTreeSet<QueueKey>,
-}
-
 pub(crate) struct Context {
     pub node: NodeId,
     pub boot_id: u64,
@@ -86,7 +80,7 @@ pub(crate) struct Context {
     pub memory: Memory,
     pub counters: Counters,
     pub liveness: Liveness,
-    /// The node skips heartbeats (see `liveness`).
+    /// The node skips heartbeats (see `idle`).
     pub is_idle: bool,
     pub balancer: Balancer,
     pub pacer: Pacer,
@@ -154,6 +148,11 @@ impl Context {
         !self.map.get_replicas(shard).is_empty()
     }
 
+    /// `shard` must exist.
+    pub(crate) fn get_presumed_leader(&self, shard: ShardId) -> NodeId {
+        self.routes.get(shard, &self.map).leader
+    }
+
     pub(crate) fn record_sync(&mut self, position: LogPosition) {
         self.synced_position = self.synced_position.max(position);
         self.last_sync_progress = self.now;
@@ -198,120 +197,5 @@ impl Context {
 
     pub(crate) fn observe_priority(&mut self, priority: u64) {
         self.last_priority = self.last_priority.max(priority);
-    }
-
-    pub(crate) fn send(&mut self, node: NodeId, body: Body) {
-        if node == self.node {
-            self.local_messages.push_back(body);
-        } else {
-            self.effects.messages.push((node, PeerMessage(body)));
-        }
-    }
-
-    /// Sends `message` to the presumed leader of `shard`, and looks for another leader if that node stays silent.
-    pub(crate) fn send_to_leader(&mut self, shard: ShardId, message: CustodyMessage) {
-        self.route(shard, Body::Custody(shard, message));
-    }
-
-    /// Offers a transfer, and returns `false` if its queue is congested and only the token was sent.
-    pub(crate) fn offer(&mut self, destination: ShardId, token: FencingToken, state: &State) -> bool {
-        // An atomic program holds locks, so it does not spend a round trip to ask for room.
-        let has_room =
-            token.transfer.get_attempt_id().is_atomic() || !self.congested_queues.contains_key(&token.transfer.queue);
-        if has_room {
-            self.send_state(destination, token, state.clone());
-        } else {
-            self.send_to_leader(destination, CustodyMessage::Probe(vec![token]));
-        }
-        has_room
-    }
-
-    pub(crate) fn send_state(&mut self, destination: ShardId, token: FencingToken, state: State) {
-        let job = token.transfer.program.job;
-        if matches!(token.transfer.kind, TransferKind::Hop { .. })
-            && let Some(data) = self.modules.take_forwarded_definition(job)
-        {
-            self.send_to_leader(
-                destination,
-                CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data },
-            );
-        }
-        self.counters.states_sent += 1;
-        self.counters.state_bytes_sent += measure_state(&state) as u64;
-        self.send_to_leader(destination, CustodyMessage::Offer(token, state));
-    }
-
-    pub(crate) fn request_payload(&mut self, shard: ShardId, payload: PayloadId, reply_to: ShardId) {
-        self.route(shard, Body::PayloadRequest { shard, reply_to, payload });
-    }
-
-    pub(crate) fn route(&mut self, shard: ShardId, body: Body) {
-        if !self.has_shard(shard) {
-            return;
-        }
-        // A `DropLink` has no answer, and a sweep makes up for its loss.
-        if !matches!(body, Body::Custody(_, CustodyMessage::DropLink(_))) {
-            self.watch_leader(shard);
-        }
-        self.send(self.routes.get(shard, &self.map).leader, body);
-    }
-
-    /// Looks for another leader of `shard` if the presumed one stays silent.
-    pub(crate) fn watch_leader(&mut self, shard: ShardId) {
-        if self.routes.get(shard, &self.map).leader != self.node {
-            self.routes.watch(shard, self.now);
-        }
-    }
-
-    pub(crate) fn send_to_group(&mut self, node: NodeId, shard: ShardId, message: GroupMessage) {
-        let (messages, bytes) = self.consensus_batches.entry(node).or_default();
-        *bytes += message.estimate_bytes();
-        messages.push((shard, message));
-        if *bytes >= CONSENSUS_BATCH_BYTES {
-            *bytes = 0;
-            let messages = mem::take(messages);
-            self.send(node, self.build_consensus_batch(messages));
-        }
-    }
-
-    fn build_consensus_batch(&self, messages: Vec<(ShardId, GroupMessage)>) -> Body {
-        let is_shedding = self.balancer.is_shedding();
-        Body::Consensus {
-            boot_id: self.boot_id,
-            map_version: self.map.version,
-            is_shedding,
-            is_idle: self.is_idle,
-            messages,
-        }
-    }
-
-    pub(crate) fn send_receipts(&mut self) {
-        for (node, Receipts { acknowledgements, congested_queues }) in mem::take(&mut self.receipts) {
-            self.send(node, Body::Receipts { acknowledgements, congested_queues: Vec::from_iter(congested_queues) });
-        }
-    }
-
-    pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
-        self.effects.responses.push((id, response));
-    }
-
-    pub(crate) fn refuse(&mut self, id: RequestId, error: RequestError) {
-        self.counters.requests_refused_busy += u64::from(matches!(error, RequestError::Busy { .. }));
-        self.respond(id, Response::Error(error));
-    }
-
-    /// Moves the buffered messages and responses to `effects`, consensus first.
-    pub(crate) fn drain_effects(&mut self, effects: &mut Effects) {
-        let own_messages = mem::take(&mut self.effects.messages);
-        let (full_batches, transfers): (Vec<_>, Vec<_>) =
-            own_messages.into_iter().partition(|(_, message)| matches!(message.0, Body::Consensus { .. }));
-        effects.messages.extend(full_batches);
-        for (node, (messages, _)) in mem::take(&mut self.consensus_batches) {
-            if !messages.is_empty() {
-                effects.messages.push((node, PeerMessage(self.build_consensus_batch(messages))));
-            }
-        }
-        effects.messages.extend(transfers);
-        effects.responses.append(&mut self.effects.responses);
     }
 }

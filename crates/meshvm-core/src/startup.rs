@@ -8,9 +8,10 @@ use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, ShardId};
 
 use crate::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica};
+use crate::codec::{decode, decode_next};
 use crate::config::{Config, Identity};
 use crate::context::{Context, SharedLog, Tables};
-use crate::error::{FatalError, decode, decode_next};
+use crate::error::FatalError;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
 use crate::replica::Replica;
@@ -19,27 +20,28 @@ use crate::state::Shard;
 use crate::store::{Memtable, Table};
 use crate::{DISK_FORMAT_VERSION, Node};
 
-struct RecoveringReplica {
+struct ReplayedReplica {
     shard: Shard,
     entries: RaftLog,
     vote: Option<Vote>,
 }
 
-impl RecoveringReplica {
+impl ReplayedReplica {
     fn new(shard: Shard, vote: Option<Vote>) -> Self {
         Self { entries: RaftLog::new(shard.applied), shard, vote }
     }
 }
 
-pub struct Recovery {
+/// A node that is being opened: create it, pass it the log with [`Startup::replay_record`], then [`Startup::finish`].
+pub struct Startup {
     identity: Identity,
     config: Config,
     tables: Tables,
     replay_position: LogPosition,
-    replicas: BTreeMap<ShardId, RecoveringReplica>,
+    replicas: BTreeMap<ShardId, ReplayedReplica>,
 }
 
-impl Recovery {
+impl Startup {
     /// An empty `store` means a new or wiped node.
     pub fn new(mut identity: Identity, config: Config, store: Rc<dyn StoreView>) -> Result<Self, FatalError> {
         let manifest = read_manifest(&*store)?;
@@ -52,7 +54,7 @@ impl Recovery {
             let mut table = Table::new(table, tables.store.clone());
             table.active = Memtable::from_logged(&logged_values);
             replicas
-                .insert(id, RecoveringReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote));
+                .insert(id, ReplayedReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote));
         }
         Ok(Self { identity, config, tables, replay_position: manifest.log_position, replicas })
     }
@@ -101,8 +103,8 @@ impl Recovery {
         Ok(())
     }
 
-    fn open_replica(&mut self, shard: ShardId) -> &mut RecoveringReplica {
-        let create = || RecoveringReplica::new(Shard::create_empty(shard, self.tables.create()), None);
+    fn open_replica(&mut self, shard: ShardId) -> &mut ReplayedReplica {
+        let create = || ReplayedReplica::new(Shard::create_empty(shard, self.tables.create()), None);
         self.replicas.entry(shard).or_insert_with(create)
     }
 
@@ -113,7 +115,7 @@ impl Recovery {
         }
         let mut context =
             Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
-        let replicas = self.replicas.into_iter().map(|(id, RecoveringReplica { shard, entries, vote })| {
+        let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote })| {
             (id, Replica::new(Group::new(id, entries, vote, &mut context), Shard { stop_count: 0, ..shard }))
         });
         let mut replicas = replicas.collect();

@@ -1,0 +1,150 @@
+//! Dispatches the messages of peers, and those that the node sends to itself.
+
+use std::time::Duration;
+
+use meshvm_protocol::NodeId;
+
+use super::Node;
+use crate::audit::Evidence;
+use crate::error::FatalError;
+use crate::message::{Body, GroupMessage};
+use crate::replica::Replica;
+use crate::replication::RejoinAnswer;
+
+/// How long a congested queue gets tokens instead of states after its last complaint.
+const CONGESTION_DURATION: Duration = Duration::from_millis(100);
+
+impl Node {
+    pub(super) fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
+        let (replicas, context) = (&mut self.replicas, &mut self.context);
+        match body {
+            Body::Custody(shard, _) | Body::PayloadRequest { shard, .. } | Body::FindLeader(shard)
+                if !replicas.contains_key(&shard) =>
+            {
+                self.membership.redirect_sender(sender, shard, context)
+            }
+            Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,
+            Body::Consensus { boot_id, map_version, is_shedding, is_idle, messages } => {
+                context.balancer.record_peer(sender, is_shedding);
+                self.membership.compare_versions(sender, map_version, context);
+                if context.liveness.record_message(sender, boot_id, is_idle, context.now) {
+                    replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
+                }
+                for (shard, message) in messages {
+                    if let Some(replica) = replicas.get_mut(&shard) {
+                        replica.handle_group_message(sender, message, context);
+                    } else if let GroupMessage::RejoinQuery { nonce, .. } = message
+                        && context.has_shard(shard)
+                    {
+                        let answer =
+                            RejoinAnswer::describe_absence(nonce, context.map.get_replica_set(shard).configuration);
+                        context.send_to_group(sender, shard, GroupMessage::RejoinAnswer(Box::new(answer)));
+                    }
+                }
+            }
+            Body::Custody(shard, message) => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.handle_custody_message(sender, message, context)?;
+                }
+            }
+            Body::PayloadRequest { shard, reply_to, payload } => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.serve_payload(sender, reply_to, payload, context)?;
+                }
+            }
+            Body::Receipts { acknowledgements, congested_queues } => {
+                for acknowledgement in acknowledgements {
+                    self.delegate.acknowledge(acknowledgement.destination, acknowledgement.id);
+                    if let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&acknowledgement.id.source) {
+                        leader.handle_acknowledgement(acknowledgement, context);
+                    }
+                }
+                let expiry = context.now + CONGESTION_DURATION;
+                context.congested_queues.extend(congested_queues.into_iter().map(|queue| (queue, expiry)));
+            }
+            Body::StateRequest { destination, id, is_forwarded } => {
+                if self.delegate.resend_state(destination, id, context) {
+                    return Ok(());
+                }
+                match replicas.get_mut(&id.source).and_then(|replica| replica.leader.as_mut()) {
+                    Some(leader) => leader.handle_state_request(destination, id.sequence, context),
+                    // This node is a former delegate or custodian. The receiver is keeping room for the state.
+                    None if !is_forwarded => {
+                        context.route(id.source, Body::StateRequest { destination, id, is_forwarded: true })
+                    }
+                    None => {}
+                }
+            }
+            Body::Fetch { shard, id, message } => self.delegate.handle_message(shard, id, message, context)?,
+            Body::FindFinished(homes) => {
+                let mut serials = Vec::new();
+                for home in homes {
+                    let Some(replica) = replicas.get(&home) else {
+                        self.membership.redirect_sender(sender, home, context);
+                        continue;
+                    };
+                    serials.push((home, replica.shard.ledger.finished_serials.clone()));
+                    if replica.leader.is_none() {
+                        context.send(sender, replica.create_redirect(context));
+                    }
+                }
+                context.send(sender, Body::Finished(serials));
+            }
+            Body::Finished(serials) => {
+                serials.into_iter().for_each(|(home, serials)| context.finished_programs.update(home, serials))
+            }
+            Body::AuditRequest(shard) => {
+                let evidence = replicas.values().map(|replica| Evidence::collect(&replica.shard, shard));
+                context.send(sender, Body::AuditResponse(shard, evidence.collect()));
+            }
+            Body::AuditResponse(shard, evidence) => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.handle_evidence(sender, &evidence, context)?;
+                }
+            }
+            Body::FindLeader(shard) => {
+                if let Some(replica) = replicas.get(&shard) {
+                    context.send(sender, replica.create_redirect(context));
+                }
+            }
+            Body::Redirect { shard, .. } if !context.has_shard(shard) => {}
+            Body::Redirect { shard, leader: None, .. } => {
+                context.routes.refute_leader(shard, sender, &context.map, context.now)
+            }
+            Body::Redirect { shard, epoch, leader: Some(leader) } => {
+                self.membership.observe_node(leader, context);
+                context.routes.learn_leader(shard, epoch, leader, &context.map);
+                if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.is_leader()) {
+                    replica.group.observe_epoch(epoch);
+                    replica.check_leadership(context);
+                }
+            }
+            Body::SnapshotRequest { shard, index, start_after } => {
+                if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.has_peer(sender)) {
+                    replica.snapshots.drop_uploads_before(replica.group.entries().compacted());
+                    replica.snapshots.serve_request(sender, index, start_after, &replica.shard, context)?;
+                }
+            }
+            Body::SnapshotChunk(shard, chunk) => {
+                if let Some(replica) = replicas.get_mut(&shard) {
+                    replica.handle_snapshot_chunk(sender, chunk, context);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the messages that the node has sent to itself so far, and the route changes.
+    pub(super) fn handle_local_messages(&mut self) -> Result<(), FatalError> {
+        for body in std::mem::take(&mut self.context.local_messages) {
+            self.handle_message(self.context.node, body)?;
+        }
+        let changed_shards = self.context.routes.take_changed();
+        if !changed_shards.is_empty() {
+            for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+                leader.handle_route_changes(&changed_shards, &mut self.context);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! A node: it dispatches inputs to its replicas and schedules their work.
+
+mod messages;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, Configuration, ShardId};
+
+use crate::balancer::ShardLoad;
+use crate::checkpoint::Checkpointer;
+use crate::context::Context;
+use crate::delegate::Delegate;
+use crate::error::FatalError;
+use crate::idle::IdleDetector;
+use crate::io::{Effects, Input, Timestamp};
+use crate::leader::Leader;
+use crate::membership::{Membership, MembershipMessage};
+use crate::message::{Body, Lane};
+use crate::replica::Replica;
+
+/// The resolution of all timeouts while any is pending.
+const TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// The work that one step spends on queued stops, in gas.
+const STEP_GAS: u64 = 400_000;
+const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
+const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
+
+pub struct Node {
+    replicas: BTreeMap<ShardId, Replica>,
+    checkpointer: Checkpointer,
+    delegate: Delegate,
+    membership: Membership,
+    idle_detector: IdleDetector,
+    context: Context,
+    /// What the last step asked the driver for.
+    deadline: Timestamp,
+    next_tick: Timestamp,
+    next_heartbeat: Timestamp,
+    /// The last shard that was first to run, so that shards take turns at the step's budget.
+    last_first_shard: ShardId,
+}
+
+impl Node {
+    pub(crate) fn new(replicas: BTreeMap<ShardId, Replica>, checkpointer: Checkpointer, context: Context) -> Self {
+        let now = context.now;
+        Self {
+            replicas,
+            checkpointer,
+            delegate: Delegate::default(),
+            membership: Membership::default(),
+            idle_detector: IdleDetector::default(),
+            context,
+            deadline: now,
+            next_tick: now,
+            next_heartbeat: now,
+            last_first_shard: ShardId::METADATA,
+        }
+    }
+
+    /// Takes one input. The driver passes everything that is queued, then calls [`Node::step`].
+    pub fn handle(&mut self, now: Timestamp, input: Input) -> Result<(), FatalError> {
+        self.advance_clock(now);
+        let context = &mut self.context;
+        match input {
+            Input::Message { sender, message } if context.map.members.contains_key(&sender) => {
+                // A message that a timer repeats does not show that its sender receives anything.
+                if message.lane() == Lane::Transfer
+                    && !matches!(message.0, Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest(_))
+                {
+                    context.routes.record_message(sender, now);
+                }
+                self.handle_message(sender, message.0)?;
+            }
+            // The sender has joined in a later version of the map, or was removed.
+            Input::Message { sender, message } => match message.0 {
+                body @ Body::Membership(MembershipMessage::Map(_)) => self.handle_message(sender, body)?,
+                _ if sender <= context.map.last_node => self.membership.send_map(sender, context),
+                _ => self.membership.observe_node(sender, context),
+            },
+            Input::Request { id, request } => self.handle_request(id, request)?,
+            Input::LogSynced(position) => context.record_sync(position),
+            Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
+            Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
+            Input::PeerUnreachable(node) => {
+                self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
+            }
+        }
+        Ok(())
+    }
+
+    /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
+    pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
+        self.advance_clock(now);
+        if now >= self.next_tick || now >= self.next_heartbeat {
+            self.tick()?;
+        }
+        for replica in self.replicas.values_mut() {
+            replica.advance(&mut self.context)?;
+        }
+        self.handle_local_messages()?;
+        let has_more_work = self.run_programs()?;
+        for replica in self.replicas.values_mut() {
+            if let Some(leader) = &mut replica.leader {
+                leader.finish_step(&mut replica.group, &mut self.context);
+            }
+            replica.advance(&mut self.context)?;
+        }
+        let context = &mut self.context;
+        for plan in std::mem::take(&mut context.fetch_plans) {
+            self.delegate.begin_fetch(plan, context);
+        }
+        if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
+            effects.checkpoint = Some(checkpoint);
+        }
+        context.drain_effects(effects);
+
+        self.deadline = if has_more_work || !context.local_messages.is_empty() {
+            now
+        } else if context.needs_tick() || self.replicas.values().any(|replica| replica.needs_tick(context)) {
+            self.next_tick.min(self.next_heartbeat)
+        } else {
+            self.next_heartbeat
+        };
+        Ok(self.deadline)
+    }
+
+    /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
+    /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
+    pub fn get_batching_delay(&self) -> Duration {
+        if self.context.has_recent_lock_wait() {
+            return Duration::ZERO;
+        }
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        let transfer_count: usize = leaders.map(Leader::count_transfers).sum();
+        (BATCHING_DELAY_PER_TRANSFER * transfer_count as u32).min(BATCHING_DELAY_MAX)
+    }
+
+    /// Whether the node has recently led a shard with many times the stops of its others.
+    pub fn leads_hot_shard(&self) -> bool {
+        self.context.balancer.is_shedding()
+    }
+
+    /// The latest version that the node knows. The driver finds the addresses of peers in it.
+    pub fn map(&self) -> &ClusterMap {
+        &self.context.map
+    }
+
+    /// The configuration in effect on each replica, which may not be committed yet.
+    pub fn iter_configurations(&self) -> impl Iterator<Item = (ShardId, Configuration)> {
+        self.replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_effective_configuration()))
+    }
+
+    /// A moving average of the time from an offer to its acknowledgement. It is high on an overloaded machine.
+    pub fn get_hop_latency(&self) -> Duration {
+        self.context.routes.get_hop_latency()
+    }
+
+    fn advance_clock(&mut self, now: Timestamp) {
+        if now > self.context.now {
+            let pause = self.context.liveness.record_step(now, self.deadline);
+            self.context.set_clock(now, pause.unwrap_or_default());
+            if let Some(pause) = pause {
+                self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
+            }
+        }
+    }
+
+    fn tick(&mut self) -> Result<(), FatalError> {
+        let context = &mut self.context;
+        let now = context.now;
+        self.next_tick = now + TICK_INTERVAL;
+        for replica in self.replicas.values_mut() {
+            replica.tick(context)?;
+        }
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now + context.config.heartbeat_interval;
+            if self.idle_detector.is_heartbeat_due(&self.replicas, context) {
+                self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(context));
+            }
+            let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
+                shard: shard.id,
+                stop_count: shard.stop_count,
+                is_led: leader.is_some(),
+            });
+            context.balancer.update(loads, context.config.hot_stop_rate, now);
+            self.delegate.expire(context);
+            self.membership.tick(&mut self.replicas, context)?;
+            context.routes.age_hop_latency();
+            context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
+        }
+        for (shard, node) in context.routes.poll_watches(&context.map, now) {
+            context.send(node, Body::FindLeader(shard));
+        }
+        let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
+        let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());
+        let get_leader = |home| context.routes.get(home, &context.map).leader;
+        for homes in context.finished_programs.poll(homes, get_leader, context.counters.stops_committed, now) {
+            homes.iter().for_each(|&home| context.watch_leader(home));
+            context.route(homes[0], Body::FindFinished(homes));
+        }
+        context.congested_queues.retain(|_, expiry| *expiry > now);
+        context.send_receipts();
+        Ok(())
+    }
+
+    /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
+    fn run_programs(&mut self) -> Result<bool, FatalError> {
+        let context = &mut self.context;
+        context.pacer.begin_step(
+            self.replicas.values_mut().filter_map(|replica| replica.shard.last_stop_job.take()),
+            context.now,
+        );
+        let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
+        let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
+        leaders.rotate_left(first_index);
+        self.last_first_shard = leaders.first().map_or(ShardId::METADATA, |(_, shard)| shard.id);
+
+        let mut has_started_programs = false;
+        for (leader, shard) in &mut leaders {
+            has_started_programs |= leader.start_programs(shard, context)?;
+        }
+        let mut gas = 0;
+        loop {
+            let gas_before_round = gas;
+            for (leader, shard) in &mut leaders {
+                if gas < STEP_GAS && context.memory.can_run_stop() {
+                    gas += leader.run_next_stop(shard, context)?;
+                }
+            }
+            if gas == gas_before_round {
+                break;
+            }
+        }
+        for (leader, shard) in &mut leaders {
+            if !context.memory.can_run_stop() || leader.run_suspended_stop(shard, context)? {
+                break;
+            }
+        }
+        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
+        Ok(has_started_programs || (has_runnable_stops && context.memory.can_run_stop()))
+    }
+}

@@ -1,0 +1,110 @@
+//! Answers the client requests that concern the node as a whole, and passes the others to their shard's replica.
+
+use meshvm_protocol::{
+    Initialization, NodeRecoveryState, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest,
+};
+
+use super::Node;
+use crate::error::FatalError;
+use crate::io::RequestId;
+use crate::leader::Leader;
+use crate::replica::Replica;
+
+impl Node {
+    pub(super) fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
+        let response = match request {
+            Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
+            Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
+            Request::GetInitialization => Response::Initialization(self.get_initialization()),
+            Request::Initialize { boot_id } => {
+                // A delayed request must not reach a later process, whose disk may have been emptied.
+                if boot_id == self.context.boot_id {
+                    self.replicas.values_mut().for_each(|replica| replica.group.permit_initialization());
+                }
+                Response::Initialization(self.get_initialization())
+            }
+            Request::GetRecoveryState => {
+                let (replicas, context) = (self.replicas.values(), &self.context);
+                Response::RecoveryState(NodeRecoveryState {
+                    boot_id: context.boot_id,
+                    map_version: context.map.version,
+                    last_observed_node: self.membership.last_observed_node,
+                    replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
+                })
+            }
+            Request::OverrideShard(request) => match self.replicas.get_mut(&request.shard) {
+                Some(replica) => replica.override_shard(request, &mut self.context)?,
+                None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
+            },
+            Request::Checkpoint => {
+                self.checkpointer.request(id);
+                return Ok(());
+            }
+            Request::Shard(ShardId::METADATA, ShardRequest::ChangeMembership(change))
+                if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) =>
+            {
+                let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
+                self.membership.authority.handle_request(change, replica, &mut self.context)
+            }
+            Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
+                Some(replica) => return replica.handle_request(id, request, &mut self.context),
+                None if self.context.has_shard(shard) => {
+                    let map = &self.context.map;
+                    let leader = Some(self.context.get_presumed_leader(shard))
+                        .filter(|&leader| map.get_replica_set(shard).has_node(leader))
+                        .or(Some(map.get_replicas(shard)[0]));
+                    Response::Error(RequestError::NotLeader { shard, leader })
+                }
+                None => Response::Error(RequestError::Invalid(format!("the cluster has no shard {shard}"))),
+            },
+        };
+        self.context.respond(id, response);
+        Ok(())
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let (context, memory) = (&self.context, &self.context.memory);
+        let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
+        let gauges = [
+            (
+                "ghost_bytes",
+                (memory.moving_ghosts.used() + memory.waiting_ghosts.used() + memory.delegated_states.used()) as u64,
+            ),
+            ("inbox_bytes", (memory.inbox.used() + memory.requested_states.used()) as u64),
+            ("uncommitted_bytes", (memory.uncommitted_stops.used() + memory.uncommitted_requests.used()) as u64),
+            ("suspended_stop_bytes", memory.suspended_stops.used() as u64),
+            ("memtable_bytes", memory.memtable_bytes as u64),
+            ("unsynced_log_bytes", context.log.end() - context.synced_position),
+            ("outbox_length", sum(|replica| replica.shard.ledger.count_unacknowledged())),
+            ("stored_links", sum(|replica| replica.shard.ledger.count_links())),
+            (
+                "waiting_tokens",
+                sum(|replica| replica.leader.as_ref().map_or(0, |leader| leader.count_waiting_tokens() as u64)),
+            ),
+            ("stored_footprints", sum(|replica| replica.shard.ledger.footprint_count)),
+            ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
+            ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
+            ("stored_cuts", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_stored_cuts))),
+            ("map_version", context.map.version),
+            ("led_shards", sum(|replica| replica.leader.is_some().into())),
+        ];
+        NodeStatus {
+            node: context.node,
+            replicas: self.replicas.values().map(|replica| replica.get_status(context)).collect(),
+            counters: context.counters.to_map(),
+            gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
+        }
+    }
+
+    fn get_initialization(&self) -> Initialization {
+        let context = &self.context;
+        let has_data =
+            |replica: &Replica| replica.shard.ledger.has_data() || replica.group.entries().has_unapplied_data();
+        Initialization {
+            cluster_id: context.map.cluster_id,
+            boot_id: context.boot_id,
+            is_complete: self.replicas.values().all(|replica| replica.group.has_durable_vote(context)),
+            has_data: context.map.version > 0 || self.replicas.values().any(has_data),
+        }
+    }
+}
