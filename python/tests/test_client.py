@@ -224,3 +224,11 @@ def test_examples_of_the_manual(address: str, tmp_path: Path, monkeypatch: pytes
     runpy.run_path("test_count_returns.py")["test_returns_are_counted"]()
     runpy.run_path("launch.py")
     assert Client().get_job("returns-monday").get_status()["status_counts"] == {"completed": 2}
+
+
+def test_an_unknown_option_is_refused_before_anything_runs() -> None:
+    client = Client()
+    with pytest.raises(TypeError, match="'detach'"):
+        client.run("program.py", [], detach=True)  # type: ignore[call-arg]
+    with pytest.raises(TypeError, match="'job_id'"):
+        client.dry_run("program.py", [], job_id="nightly")  # type: ignore[call-arg]

@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, TypedDict, Unpack
 
 from meshvm._command import MeshvmError, format_options, stream_lines
 from meshvm._result import Result
@@ -25,6 +25,26 @@ class Record(TypedDict):
     partition: str
     key: str
     value: Any
+
+
+class DryRunOptions(TypedDict, total=False):
+    """The keyword arguments of `Client.dry_run`: the options of `meshvm run` with these names. `None` omits one."""
+
+    gas: int | None
+    max_hops: int | None
+    id_column: str | None
+    column_types: ColumnTypes | None
+
+
+class RunOptions(DryRunOptions, total=False):
+    """The keyword arguments of `Client.run` and `Client.launch`."""
+
+    job_id: str | None
+    max_attempts: int | None
+    rate: int | None
+    placement: Placement | None
+    retry_failed: str | None
+    repeat_writes: bool
 
 
 @dataclass(frozen=True)
@@ -58,6 +78,12 @@ def _open_inputs(inputs: Rows | Partitions) -> Iterator[str]:
 
 def _format_types(column_types: ColumnTypes | None) -> list[str]:
     return [f"--column-type={column}={type_name}" for column, type_name in (column_types or {}).items()]
+
+
+def _format_run_options(options: Mapping[str, Any], accepted: type[DryRunOptions]) -> list[str]:
+    if unknown_names := options.keys() - accepted.__annotations__.keys():
+        raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
+    return format_options(**{**options, "column_types": None}) + _format_types(options.get("column_types"))
 
 
 class Client:
@@ -105,78 +131,28 @@ class Client:
         options = format_options(prefix=prefix, start_after=start_after, limit=limit)
         return ((record["key"], record["value"]) for record in self._stream_json("scan", *options, "--", partition))
 
-    def run(
-        self,
-        program: FilePath,
-        inputs: Rows | Partitions,
-        *,
-        job_id: str | None = None,
-        gas: int | None = None,
-        max_hops: int | None = None,
-        max_attempts: int | None = None,
-        rate: int | None = None,
-        placement: Placement | None = None,
-        retry_failed: str | None = None,
-        repeat_writes: bool = False,
-        id_column: str | None = None,
-        column_types: ColumnTypes | None = None,
-    ) -> Iterator[Result]:
+    def run(self, program: FilePath, inputs: Rows | Partitions, **options: Unpack[RunOptions]) -> Iterator[Result]:
         """Launch one program per `{"id", "input"}` row of `inputs`, and stream the results as they arrive.
 
         Nothing is launched until the iteration starts. After a crash, the same call launches only what is missing
         and yields every result. Without `job_id` it resumes an identical job that was interrupted, if there is one.
-        The keyword arguments are the options of `meshvm run`.
         """
-        options = format_options(
-            job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
-        )
-        options += format_options(retry_failed=retry_failed, repeat_writes=repeat_writes, id_column=id_column)
-        options += _format_types(column_types)
-        with _open_inputs(inputs) as source:
-            yield from self._stream_results("run", os.path.abspath(program), source, "--await-reader", *options)
+        return self._stream_run(program, inputs, "--await-reader", *_format_run_options(options, RunOptions))
 
     def dry_run(
-        self,
-        program: FilePath,
-        inputs: Rows | Partitions,
-        *,
-        gas: int | None = None,
-        max_hops: int | None = None,
-        id_column: str | None = None,
-        column_types: ColumnTypes | None = None,
+        self, program: FilePath, inputs: Rows | Partitions, **options: Unpack[DryRunOptions]
     ) -> Iterator[Result]:
         """Run each program against the current records, and stream its result with `writes`. No write is applied."""
-        options = format_options(gas=gas, max_hops=max_hops, id_column=id_column) + _format_types(column_types)
-        with _open_inputs(inputs) as source:
-            yield from self._stream_results("run", os.path.abspath(program), source, "--dry-run", *options)
+        return self._stream_run(program, inputs, "--dry-run", *_format_run_options(options, DryRunOptions))
 
-    def launch(
-        self,
-        program: FilePath,
-        inputs: Rows | Partitions,
-        *,
-        job_id: str | None = None,
-        gas: int | None = None,
-        max_hops: int | None = None,
-        max_attempts: int | None = None,
-        rate: int | None = None,
-        placement: Placement | None = None,
-        retry_failed: str | None = None,
-        repeat_writes: bool = False,
-        id_column: str | None = None,
-        column_types: ColumnTypes | None = None,
-    ) -> "Job":
+    def launch(self, program: FilePath, inputs: Rows | Partitions, **options: Unpack[RunOptions]) -> "Job":
         """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
 
         A call with the same `job_id` launches only what is missing. Without `job_id`, the job is chosen as by `run`.
         """
-        options = format_options(
-            job_id=job_id, gas=gas, max_hops=max_hops, max_attempts=max_attempts, rate=rate, placement=placement
-        )
-        options += format_options(retry_failed=retry_failed, repeat_writes=repeat_writes, id_column=id_column)
-        options += _format_types(column_types)
+        arguments = _format_run_options(options, RunOptions)
         with _open_inputs(inputs) as source:
-            summary = self._execute("run", os.path.abspath(program), source, "--detach", "--json", *options)
+            summary = self._execute("run", os.path.abspath(program), source, "--detach", "--json", *arguments)
         return Job(self, json.loads(summary)["job_id"])
 
     def get_job(self, job_id: str) -> "Job":
@@ -193,6 +169,10 @@ class Client:
 
     def _stream_json(self, *arguments: str) -> Iterator[Any]:
         return (json.loads(line) for line in stream_lines(arguments, self._environment))
+
+    def _stream_run(self, program: FilePath, inputs: Rows | Partitions, *arguments: str) -> Iterator[Result]:
+        with _open_inputs(inputs) as source:
+            yield from self._stream_results("run", os.path.abspath(program), source, *arguments)
 
     def _stream_results(self, *arguments: str) -> Iterator[Result]:
         lines = stream_lines(arguments, self._environment, RESULT_EXIT_CODES)
