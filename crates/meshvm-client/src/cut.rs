@@ -10,7 +10,7 @@ use meshvm_protocol::{CutId, CutOpener, CutRequest, Response, ShardId, ShardRequ
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::export::{EXPORT_CONCURRENCY, format_records};
+use crate::records::{EXPORT_CONCURRENCY, format_records};
 use crate::{Client, ClientError, Result, TaskStream};
 
 /// The number of renewals within one `ClientOptions::cut_timeout`.

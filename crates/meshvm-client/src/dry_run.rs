@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
-    AttemptSummary, Budget, INPUT_BYTES_MAX, JobDefinition, Launch, Outcome, Record, RecordCursor, RecordQuery, unpack,
+    AttemptSummary, Budget, INPUT_BYTES_MAX, JobDefinition, Launch, Outcome, Record, RecordQuery, unpack,
 };
 use meshvm_vm::{Host, Machine, Module, RecordVisitor, Step, read_summary};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::results::{write_document, write_member};
+use crate::json::{write_document, write_member};
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Inputs, Result, ResultBatch, TaskStream};
 
@@ -139,13 +139,7 @@ fn iterate_records<'a>(
         if !has_more {
             return None;
         }
-        let query = RecordQuery {
-            partition: Some(partition.to_owned()),
-            key_prefix: key_prefix.to_owned(),
-            start_after: last_key.take().map(|key| RecordCursor { partition: partition.to_owned(), key }),
-            limit: Some(limit),
-            ..RecordQuery::default()
-        };
+        let query = RecordQuery::for_partition(partition, key_prefix, last_key.as_deref(), Some(limit));
         let page = Handle::current().block_on(client.read_records(client.map().locate_partition(partition), query));
         let records;
         (records, has_more) = page.map_err(|error| *failure = Some(error)).unwrap_or_default();

@@ -72,7 +72,7 @@ impl Inputs {
         Self::from_launches(launches.collect::<Result<_>>()?)
     }
 
-    pub fn from_launches(launches: Vec<Launch>) -> Result<Self> {
+    fn from_launches(launches: Vec<Launch>) -> Result<Self> {
         let mut ids = HashSet::new();
         let mut hasher = XxHash3_128::new();
         for Launch { program_id, input_hash, .. } in &launches {

@@ -15,21 +15,31 @@
 //! run.finish().await?;
 //! # Ok(()) }
 //! ```
+//!
+//! | Topic | Modules |
+//! |---|---|
+//! | Reaching a shard's leader | `routing` |
+//! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `results`; `dry_run` runs it in this process |
+//! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
+//! | Records | `import`, `records`, `cut` |
+//! | Operating a cluster | `membership`, `recovery` |
+//! | Shared | `files`, `batching`, `task_stream`, `json`, `error` |
 
 mod batching;
 mod catalog;
 mod cut;
 mod dry_run;
 mod error;
-mod export;
 mod files;
 mod import;
 mod inputs;
 mod job_control;
 mod job_results;
+mod json;
 mod launcher;
-mod operations;
+mod membership;
 mod partitions;
+mod records;
 mod recovery;
 mod results;
 mod routing;
@@ -39,13 +49,13 @@ mod trace;
 
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};
-pub use export::write_record_line;
 pub use files::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, Source, parse_column_type};
 pub use import::{ImportProgress, ImportSummary};
 pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_results::JobResults;
 pub use meshvm_transport::Credentials;
+pub use records::write_record_line;
 pub use recovery::RecoveryClient;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use routing::{Client, ClientOptions, query_node_status};

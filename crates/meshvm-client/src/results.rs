@@ -9,6 +9,7 @@ use meshvm_protocol::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::json::{write_document, write_member};
 use crate::{Client, ClientError, Result};
 
 /// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
@@ -134,17 +135,6 @@ impl ResultBatch {
 /// Parses the JSON name of a `Status` or a `Placement`, such as `gas_exhausted`.
 pub fn parse_variant<T: DeserializeOwned>(name: &str) -> Result<T> {
     serde_json::from_value(name.into()).map_err(|error| ClientError::InvalidArgument(error.to_string()))
-}
-
-/// Appends the JSON text `prefix`, then `value` as JSON.
-pub(crate) fn write_member(prefix: &[u8], value: &(impl Serialize + ?Sized), output: &mut Vec<u8>) {
-    output.extend_from_slice(prefix);
-    serde_json::to_writer(output, value).expect("the value has only string keys");
-}
-
-/// Appends a document that came from the cluster as JSON.
-pub(crate) fn write_document(document: &[u8], output: &mut Vec<u8>) -> Result<()> {
-    meshvm_document::write_json(document, output).map_err(|error| ClientError::InvalidResponse(error.to_string()))
 }
 
 impl Client {

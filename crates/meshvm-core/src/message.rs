@@ -111,7 +111,8 @@ pub(crate) enum GroupMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CustodyMessage {
     Offer(FencingToken, State),
-    /// Asks for the records of a congested partition, from which the leader of `reply_to` predicts the parts of inputs that stops will read.
+    /// Asks for the records of a congested partition, from which the leader of `reply_to` predicts the parts of inputs
+    /// that stops will read.
     SampleRequest {
         partition: String,
         reply_to: ShardId,

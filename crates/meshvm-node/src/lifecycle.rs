@@ -10,7 +10,6 @@ use meshvm_protocol::NodeId;
 use meshvm_storage::{
     DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
 };
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
@@ -98,9 +97,6 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     let address = options.resolve_listen_address(own_address)?;
     let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
     let directory = DataDirectory::open(&options.data_directory, metadata)?;
-    // A node has up to two sockets per peer and lane. If the limit cannot be raised, `accept` reports it when it matters.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 
     let serve = || serve(options, &directory, address, own_address, stop_request);
     match serve() {

@@ -31,7 +31,8 @@ pub struct NodeOptions {
     pub relay_threshold: usize,
     /// Whether large relayed messages are compressed when they leave their host (journal/scale.md).
     pub compresses_transfers: bool,
-    /// Without credentials, processes of the same user connect through a Unix socket, unless this is set.
+    /// Off by default, so that without credentials, processes of the same user connect through a Unix socket, at half
+    /// the CPU time per message (journal/transport.md). Turn it on to apply firewall rules or delays to local traffic.
     pub is_tcp_only: bool,
     /// Makes the allocator return its free pages to the system. Set it only if the node has the process to itself:
     /// the node then also holds the process's anonymous memory within its budget.

@@ -4,11 +4,11 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use meshvm_core::{Lane, PeerMessage};
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{NodeId, decompress_frame};
 use meshvm_transport::{FRAME_BYTES_MAX, TransportError};
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{CParameter, get_frame_content_size};
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::CParameter;
 
 /// Below this size, a message costs its packet and not its bytes.
 const COMPRESSIBLE_BYTES_MIN: usize = 4 << 10;
@@ -17,7 +17,7 @@ const MATCH_BYTES_MIN: u32 = 7;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(create_compressor());
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+
 }
 
 fn create_compressor() -> Compressor<'static> {
@@ -73,11 +73,9 @@ impl Payload {
             Self::Plain(message) => return Ok(message),
             Self::Compressed(compressed) => compressed,
         };
-        let length = get_frame_content_size(&compressed).ok().flatten().and_then(|length| length.try_into().ok());
-        let length = length.filter(|&length| length <= FRAME_BYTES_MAX).ok_or_else(|| {
-            TransportError::Malformed(format!("a compressed message states no length of at most {FRAME_BYTES_MAX}"))
+        let encoded = decompress_frame(&compressed, FRAME_BYTES_MAX).ok_or_else(|| {
+            TransportError::Malformed(format!("a compressed message is damaged or above {FRAME_BYTES_MAX} bytes"))
         })?;
-        let encoded = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&compressed, length))?;
         postcard::from_bytes(&encoded).map_err(|error| TransportError::Malformed(error.to_string()))
     }
 }

@@ -3,8 +3,8 @@
 //! A connection carries messages in one direction. Messages are dropped when their queue is full or their peer is
 //! unreachable; the protocol repeats what matters.
 //!
-//! In a cluster with relays, a connection carries few messages, and each would cost a packet. So a frame that no program
-//! waits for is deferred until another frame goes the same way (journal/scale.md).
+//! In a cluster with relays, a connection carries few messages, and each would cost a packet. So a frame that no
+//! program waits for is deferred until another frame goes the same way (journal/scale.md).
 
 use std::collections::VecDeque;
 use std::io;

@@ -1,4 +1,6 @@
 //! The types that meshvm clients and nodes exchange. Messages between nodes are in `meshvm-core`.
+//!
+//! [`CutOpener`] and [`RecoveryPlan`] are client logic without I/O. They are here so that the simulator runs them too.
 
 mod cluster_map;
 mod cut;
@@ -25,7 +27,7 @@ pub use meshvm_vm::{
     AttemptSummary, Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status,
     TracebackFrame, Usage,
 };
-pub use packing::{UnpackError, pack, pack_quickly, unpack};
+pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, unpack};
 pub use recovery::{
     Incarnation, NodeRecoveryState, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, ShardOverride,
 };

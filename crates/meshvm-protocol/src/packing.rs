@@ -57,7 +57,8 @@ pub fn unpack(packed: &[u8], length_max: usize) -> Result<Bytes, UnpackError> {
     data.map(Bytes::from).ok_or(UnpackError { packed_length: packed.len(), length_max })
 }
 
-fn decompress_frame(frame: &[u8], length_max: usize) -> Option<Vec<u8>> {
+/// Returns `None` unless `frame` is an intact zstd frame that states a length of at most `length_max`.
+pub fn decompress_frame(frame: &[u8], length_max: usize) -> Option<Vec<u8>> {
     let length = usize::try_from(zstd::zstd_safe::get_frame_content_size(frame).ok()??).ok()?;
     (length <= length_max).then(|| DECOMPRESSOR.with_borrow_mut(|context| context.decompress(frame, length).ok()))?
 }

@@ -144,6 +144,19 @@ pub struct RecordQuery {
     pub partition_prefix: Option<String>,
 }
 
+impl RecordQuery {
+    /// Selects the keys of `partition` that start with `key_prefix` and follow the key `start_after`.
+    pub fn for_partition(partition: &str, key_prefix: &str, start_after: Option<&str>, limit: Option<u64>) -> Self {
+        Self {
+            partition: Some(partition.to_owned()),
+            key_prefix: key_prefix.to_owned(),
+            start_after: start_after.map(|key| RecordCursor { partition: partition.to_owned(), key: key.to_owned() }),
+            limit,
+            partition_prefix: None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordCursor {
     pub partition: String,

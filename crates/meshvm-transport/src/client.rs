@@ -46,7 +46,8 @@ impl Drop for CallGuard {
 }
 
 impl Connection {
-    /// Connects to the node at `address` (`HOST:PORT`), or times out. The connection's tasks run on the current runtime.
+    /// Connects to the node at `address` (`HOST:PORT`), or times out. The connection's tasks run on the current
+    /// runtime.
     pub async fn connect(address: &str, credentials: Option<&Credentials>) -> Result<Self, TransportError> {
         Self::connect_to_cluster(address, None, credentials).await
     }

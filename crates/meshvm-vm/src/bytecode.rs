@@ -20,8 +20,8 @@
 //!
 //! 1. If [`Program::fallbacks`] has an entry with the name of the native function (`sum`, `sorted`, `list.sort`), it
 //!    calls that function instead, with the same arguments (for a method, the receiver first). Fallbacks are required
-//!    for `key` (`sorted`, `min`, `max`, `list.sort`) and for lazy consumers (`next`, `any`, `all`, `enumerate`, `zip`).
-//!    They are advisable where the order of effects or memory matters (`sum`, `list.extend`, `set.update`,
+//!    for `key` (`sorted`, `min`, `max`, `list.sort`) and for lazy consumers (`next`, `any`, `all`, `enumerate`,
+//!    `zip`). They are advisable where the order of effects or memory matters (`sum`, `list.extend`, `set.update`,
 //!    `dict.update`).
 //! 2. Otherwise it runs the generator to its end, buffers the items in it, and executes the instruction again. The
 //!    instructions `Unpack`, `Extend` and `Binary` do the same. `In` stops the generator at the first match, and

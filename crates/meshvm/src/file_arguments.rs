@@ -12,7 +12,8 @@ pub(crate) struct FileArguments {
     /// Text encoding, such as windows-1252 [default: UTF-8, or what a byte order mark says]
     #[arg(long, value_name = "NAME")]
     encoding: Option<String>,
-    /// CSV: replaces the inferred type of a column by str, int, float, decimal (exact, for money), bool or json; repeatable
+    /// CSV: replaces the inferred type of a column by str, int, float, decimal (exact, for money), bool or json;
+    /// repeatable
     #[arg(long, value_name = "COLUMN=TYPE", value_parser = parse_column_type)]
     column_type: Vec<(String, ColumnType)>,
     /// CSV: "." or ","; needed only where numbers are ambiguous

@@ -8,7 +8,7 @@ mod exit_code;
 mod file_arguments;
 mod logging;
 mod options;
-mod plural;
+mod text;
 
 use std::process::ExitCode;
 
@@ -40,7 +40,8 @@ struct CommandLine {
 fn main() -> ExitCode {
     let CommandLine { command, options, logging } = CommandLine::parse();
     logging.install_subscriber(matches!(command, commands::Command::Node(_)));
-    // A command may connect to every node, and the usual soft limit is 1,024 descriptors.
+    // A command may connect to every node, a node has up to two sockets per peer and lane, and the usual soft limit is
+    // 1,024 descriptors.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     command.execute(&options).unwrap_or_else(exit_code::report_error)

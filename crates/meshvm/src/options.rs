@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::{Client, ClientOptions, Credentials};
+use meshvm_harness::Monitor;
 use serde::Serialize;
 
 #[derive(Args, Clone, Debug, Default)]
@@ -46,6 +47,10 @@ impl GlobalOptions {
 
     pub(crate) async fn connect(&self) -> Result<Client> {
         Ok(Client::connect(self.require_addresses()?, self.load_client_options()?).await?)
+    }
+
+    pub(crate) fn create_monitor(&self) -> Result<Monitor> {
+        Monitor::new(self.require_addresses()?.to_vec(), self.load_client_options()?.credentials)
     }
 
     /// Prints `report` to stdout: as one line of JSON with `--json`, else as text.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::results::write_member;
+use crate::json::write_member;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColumnType {
@@ -163,15 +163,18 @@ pub(super) fn find_non_numeric_outlier(cells: &[&str]) -> Option<usize> {
     let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
     let is_number = |cell: &str| separators.iter().any(|&separator| parse_number(cell, separator, true).is_some());
     let number_count = cells.iter().filter(|cell| is_number(cell)).count();
-    let is_outlier = |cell: &&str| !is_number(cell) && !cell.bytes().all(|byte| byte.is_ascii_digit());
+    let is_outlier = |cell: &&str| !is_number(cell) && !is_digits(cell);
     cells.iter().position(is_outlier).filter(|_| 2 * number_count >= cells.len())
 }
 
 /// Whether `cell` has the form `9.40011E+21`, in which spreadsheets save a long number without its last digits.
 pub(super) fn is_rounded_number(cell: &str) -> bool {
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     cell.split_once("E+")
         .is_some_and(|(mantissa, exponent)| is_digits(exponent) && mantissa.splitn(2, ['.', ',']).all(is_digits))
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn parse_bool(cell: &str) -> Option<bool> {
@@ -191,7 +194,7 @@ fn parse_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> O
 /// that a number would not preserve or that is typical of a code (`007`, `+4912`, `12E3`) is refused.
 fn normalize_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> Option<String> {
     let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+
     let (sign, unsigned) = match cell.strip_prefix(['-', '\u{2212}']) {
         Some(unsigned) => ("-", unsigned),
         None => ("", cell.strip_prefix('+').filter(|_| is_declared).unwrap_or(cell)),

@@ -6,7 +6,7 @@ use std::io::{self, BufReader, Chain, Cursor, Read};
 use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier, is_rounded_number};
 use super::csv_rows::{CsvError, Row, RowReader};
 use super::{CsvOptions, RowShape, convert_read_error};
-use crate::results::write_member;
+use crate::json::write_member;
 use crate::{ClientError, Result};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -270,7 +270,8 @@ fn describe_missing_header<const N: usize>(
     let text = String::from_utf8_lossy(prefix);
     let first_line = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
     let message = format!(
-        "no header row in the first {} KiB has the columns {name_columns:?} (the first line is {:?}); name the columns with {}",
+        "no header row in the first {} KiB has the columns {name_columns:?} (the first line is {:?}); name the \
+         columns with {}",
         HEADER_SEARCH_BYTES >> 10,
         truncate_text(first_line),
         shape.names.map(|(field, _)| format!("--{field}-column")).join(" and ")

@@ -150,7 +150,8 @@ impl<'a> Lowerer<'a> {
         Ok(symbol)
     }
 
-    /// Returns the value of `expression` if it folds to a small constant. An invalid expression is refused when its statement is lowered.
+    /// Returns the value of `expression` if it folds to a small constant. An invalid expression is refused when its
+    /// statement is lowered.
     fn evaluate_constant(&mut self, expression: &'a Expr) -> Option<Constant> {
         let opens_scope = any_over_expr(expression, |part| part.is_lambda_expr() || !get_clauses(part).is_empty());
         if opens_scope {

@@ -1,8 +1,8 @@
 //! Spares the leader of a congested partition the first run of each stop that misses a part of its input.
 //!
-//! The state waits at its custodian anyway. The custodian runs the stop on a recent sample of the partition, discards the
-//! outcome, and requests the part that was missing, which then travels with the state. A wrong prediction costs only
-//! time: the stop requests the right part as usual.
+//! The state waits at its custodian anyway. The custodian runs the stop on a recent sample of the partition, discards
+//! the outcome, and requests the part that was missing, which then travels with the state. A wrong prediction costs
+//! only time: the stop requests the right part as usual.
 
 use std::collections::VecDeque;
 use std::time::Duration;

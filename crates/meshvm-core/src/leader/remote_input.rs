@@ -1,8 +1,8 @@
 //! Leaves a large launch input at its home, and reads the parts that a stop needs from there.
 //!
 //! Most of a state is often its input, of which a stop reads a few bytes. Such a program travels as its image alone. A
-//! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does not
-//! pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
+//! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does
+//! not pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
 //!
 //! The input is immutable and committed, so any replica of the home can serve it, at any time. The constants are
 //! explained in journal/remote-input.md.
@@ -108,7 +108,8 @@ fn estimate_request_cost(program: ProgramKey, shard: &Shard, context: &Context) 
     (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
 }
 
-/// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of work.
+/// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of
+/// work.
 pub(super) fn choose_range(missing: MissingInput, part_count: usize, gas: u64, context: &Context) -> InputRange {
     let MissingInput { range, input_length } = missing;
     let request_bytes = context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * BYTES_PER_GAS;

@@ -15,7 +15,8 @@ use crate::store::{LinkId, Memtable, encode_writes};
 use crate::token::{LinkLocation, ProgramKey, TransferKind, measure_state};
 
 impl Leader {
-    /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only writes.
+    /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only
+    /// writes.
     pub(super) fn propose_ending(
         &mut self,
         arrival: Arrival,

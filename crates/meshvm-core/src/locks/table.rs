@@ -58,7 +58,8 @@ pub(crate) struct LockTable {
     held: AccessIndex,
     /// What waiting stops of atomic programs need. A younger stop does not overtake a claim, so no stop starves.
     atomic_claims: AccessIndex,
-    /// The same for plain stops and imports. They take no locks, so they overtake any claim, and a release wakes them all.
+    /// The same for plain stops and imports. They take no locks, so they overtake any claim, and a release wakes them
+    /// all.
     plain_claims: AccessIndex,
     partitions: FxHashMap<QueueKey, PartitionUse>,
     /// By key, the sum of the magnitudes of all pending adds.

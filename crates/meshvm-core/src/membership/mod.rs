@@ -88,7 +88,8 @@ impl Membership {
         Ok(())
     }
 
-    /// Sends the map to `peer` if its `version` is older. A peer with a later one does the same when it hears this node.
+    /// Sends the map to `peer` if its `version` is older. A peer with a later one does the same when it hears this
+    /// node.
     pub(crate) fn compare_versions(&mut self, peer: NodeId, version: u64, context: &mut Context) {
         if version < context.map.version {
             self.send_map(peer, context);

@@ -1,7 +1,8 @@
 //! Commands, and the format of the Raft entry that carries a batch of them.
 //!
 //! An entry is: the epoch in which the batch was built, packed blocks of commands, then the attachments. Commands
-//! compress well together, and a small block makes reading one link back cheap. Attachments are large, already packed, and stay addressable in the log.
+//! compress well together, and a small block makes reading one link back cheap. Attachments are large, already packed,
+//! and stay addressable in the log.
 
 use std::num::NonZeroU32;
 

@@ -1,7 +1,8 @@
 //! The programs in `workload/shapes/`, and a native model of each.
 //!
 //! They run on the data of `reconcile.py` with at least 16 parcels per manifest. Each reads only parcels, which none
-//! changes, and writes only by adding 1 to a partition's visit count, so its answers do not depend on the order of stops.
+//! changes, and writes only by adding 1 to a partition's visit count, so its answers do not depend on the order of
+//! stops.
 
 use std::collections::BTreeMap;
 use std::path::Path;

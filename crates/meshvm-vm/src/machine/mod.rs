@@ -120,8 +120,8 @@ impl Machine {
         self.interpreter.load_image(module, state, None).inspect_err(|_| self.interpreter.frames.clear())
     }
 
-    /// Like [`Machine::resume`], but `state.input` may be left out, with `state.input_parts` instead. The caller must check
-    /// [`Machine::get_missing_input`] after each call of `run`.
+    /// Like [`Machine::resume`], but `state.input` may be left out, with `state.input_parts` instead. The caller must
+    /// check [`Machine::get_missing_input`] after each call of `run`.
     pub fn resume_with_parts(&mut self, module: &Arc<Module>, budget: Budget, state: &State) -> Result<(), StateError> {
         self.prepare(module, budget);
         self.interpreter

@@ -30,7 +30,7 @@ pub(super) struct RemoteCluster {
 
 impl RemoteCluster {
     pub(super) fn connect(options: &GlobalOptions) -> Result<Self> {
-        let monitor = Monitor::new(options.require_addresses()?.to_vec(), options.load_client_options()?.credentials)?;
+        let monitor = options.create_monitor()?;
         let partition_prefix = format!("bench-{:08x}/", rand::random::<u32>());
         Ok(Self { map: monitor.get_cluster_map()?, options: options.clone(), monitor, partition_prefix })
     }

@@ -18,6 +18,7 @@ use super::meter::{Meter, NodeUsage, measure_nodes};
 use super::report::{Figures, Report, WorkSummary};
 use super::target::Target;
 use crate::options::GlobalOptions;
+use crate::text::format_variant;
 
 const DATASET_OPTIONS_FILE: &str = "options.json";
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -135,7 +136,7 @@ impl<Cluster: Target> Session<Cluster> {
         let mut command = self.cluster.build_client_command()?;
         command.args(["run", "--json"]).arg(&self.program_path).arg("--inputs").arg(&self.dataset.inputs_path);
         command.arg("--output").arg(self.get_results_path());
-        command.arg("--placement").arg(serde_json::json!(self.settings.placement).as_str().unwrap_or_default());
+        command.arg("--placement").arg(format_variant(&self.settings.placement));
         command.args(self.settings.rate.map(|rate| format!("--rate={rate}")));
         let ((client, output), nodes) = measure_nodes(&self.cluster, |meter| {
             std::thread::scope(|threads| {

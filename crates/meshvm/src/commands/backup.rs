@@ -17,7 +17,7 @@ use twox_hash::XxHash3_64;
 use super::block_on;
 use crate::data_output::create_progress_bar;
 use crate::options::GlobalOptions;
-use crate::plural::format_count;
+use crate::text::format_count;
 
 const FORMAT_VERSION: u32 = 1;
 const MANIFEST_FILE: &str = "backup.json";

@@ -14,7 +14,7 @@ use super::block_on;
 use crate::data_output::{PROGRESS_INTERVAL, create_progress_bar};
 use crate::file_arguments::FileArguments;
 use crate::options::GlobalOptions;
-use crate::plural::format_count;
+use crate::text::format_count;
 
 const EXAMPLES: &str = r#"Examples:
   meshvm import records.jsonl    # lines of {"partition": "...", "key": "...", "value": ...}

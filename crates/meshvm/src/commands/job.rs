@@ -1,6 +1,5 @@
 //! `meshvm job`.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -8,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use meshvm_client::{Client, JobListing, JobStatus, ResultCounts};
+use meshvm_client::{Client, JobListing, JobStatus};
 use meshvm_protocol::Status;
 use serde::Serialize;
 
@@ -16,7 +15,7 @@ use super::block_on;
 use crate::data_output::{DataOutput, create_progress_bar};
 use crate::exit_code;
 use crate::options::GlobalOptions;
-use crate::plural::format_count;
+use crate::text::{describe_results, describe_statuses, format_variant};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -44,7 +43,8 @@ enum Command {
         /// [default: standard output]
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
-        /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled, conflict
+        /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled,
+        /// conflict
         #[arg(long, value_delimiter = ',', value_parser = meshvm_client::parse_variant::<Status>)]
         status: Vec<Status>,
     },
@@ -123,29 +123,6 @@ fn confirm_deletion(job_id: &str) -> Result<()> {
     std::io::stdin().read_line(&mut answer)?;
     ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "job {job_id} was not deleted");
     Ok(())
-}
-
-pub(super) fn describe_results(counts: &ResultCounts) -> String {
-    let mut text = describe_statuses(&counts.status_counts);
-    if counts.aborted_count > 0 {
-        text += &format!("; {} aborted without writing", counts.aborted_count);
-    } else if !counts.is_all_completed() {
-        text += &format!("; {} ended early after writing", counts.partial_write_count);
-    }
-    if counts.retry_count > 0 {
-        text += &format!("; {} repeated after a conflict", format_count(counts.retry_count, "attempt"));
-    }
-    text
-}
-
-fn describe_statuses(counts: &BTreeMap<Status, u64>) -> String {
-    let parts: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
-    if parts.is_empty() { "no results".to_owned() } else { parts.join(", ") }
-}
-
-/// Returns the name that a unit variant has in JSON.
-pub(super) fn format_variant(variant: &impl Serialize) -> String {
-    serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
 }
 
 fn format_time(unix_ms: u64) -> String {

@@ -14,7 +14,7 @@ mod import;
 mod job;
 mod node;
 mod program;
-mod recover;
+
 mod run;
 mod scan;
 

@@ -9,9 +9,8 @@ use meshvm_client::{ProgramTrace, TracedStop};
 use serde::Serialize;
 
 use super::block_on;
-use super::job::format_variant;
 use crate::options::GlobalOptions;
-use crate::plural::format_count;
+use crate::text::{format_count, format_variant};
 
 const EXAMPLES: &str = "\
 Examples:

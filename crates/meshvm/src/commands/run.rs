@@ -16,12 +16,11 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::block_on;
 use super::check::compile_file;
-use super::job::describe_results;
 use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
 use crate::file_arguments::FileArguments;
 use crate::options::GlobalOptions;
-use crate::plural::format_count;
+use crate::text::{describe_results, format_count};
 
 const EXAMPLES: &str = r#"Examples:
   meshvm run reconcile.py --inputs inputs.jsonl --output results.jsonl    # lines of {"id": "...", "input": ...}

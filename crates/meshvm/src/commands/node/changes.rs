@@ -16,7 +16,7 @@ use super::membership::parse_entry;
 use super::settings::Settings;
 use crate::commands::block_on;
 use crate::options::GlobalOptions;
-use crate::plural::format_count;
+use crate::text::format_count;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After this, a node that replaces a member starts with the map of a seed node.

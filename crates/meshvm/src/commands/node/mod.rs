@@ -137,8 +137,10 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
 impl StartArguments {
     fn find_node(&self, map: &ClusterMap) -> Result<Option<NodeId>> {
         if let Some(address) = &self.advertise {
-            let member = map.members.iter().find(|(_, member)| member.address == *address);
-            return Ok(Some(*member.with_context(|| format!("--advertise {address} is not among the members"))?.0));
+            return map
+                .find_node(address)
+                .map(Some)
+                .with_context(|| format!("--advertise {address} is not among the members"));
         }
         let Some(node) = self.node_id.map(NodeId) else { return Ok(None) };
         ensure!(map.members.contains_key(&node), "--node-id is {node}, but must be 1 to {}", map.members.len());

@@ -1,4 +1,4 @@
-//! What an operator needs: membership changes.
+//! Adding, draining and removing nodes.
 
 use meshvm_protocol::{ClusterMap, MembershipChange, Response, ShardId, ShardRequest};
 

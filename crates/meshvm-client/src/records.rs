@@ -1,10 +1,10 @@
-//! Reading records.
+//! Reading the current records.
 
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
 use tokio::sync::mpsc;
 
-use crate::results::{write_document, write_member};
+use crate::json::{write_document, write_member};
 use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
 
@@ -34,13 +34,7 @@ impl Client {
     /// Returns the value of a record as JSON, or `None` if it does not exist.
     pub async fn get_record(&self, partition: &str, key: &str) -> Result<Option<Vec<u8>>> {
         // A key sorts before every other key that it is a prefix of.
-        let query = RecordQuery {
-            partition: Some(partition.to_owned()),
-            key_prefix: key.to_owned(),
-            start_after: None,
-            limit: Some(1),
-            partition_prefix: None,
-        };
+        let query = RecordQuery::for_partition(partition, key, None, Some(1));
         let (records, _) = self.read_records(self.map().locate_partition(partition), query).await?;
         let Some(record) = records.first().filter(|record| record.key == key) else { return Ok(None) };
         let mut json = Vec::new();
@@ -56,13 +50,7 @@ impl Client {
         start_after: Option<&str>,
         limit: Option<u64>,
     ) -> TaskStream<Vec<u8>> {
-        let query = RecordQuery {
-            partition: Some(partition.to_owned()),
-            key_prefix: key_prefix.to_owned(),
-            start_after: start_after.map(|key| RecordCursor { partition: partition.to_owned(), key: key.to_owned() }),
-            limit,
-            partition_prefix: None,
-        };
+        let query = RecordQuery::for_partition(partition, key_prefix, start_after, limit);
         self.stream_records(vec![self.map().locate_partition(partition)], query)
     }
 

@@ -1,0 +1,151 @@
+//! `meshvm cluster`.
+
+mod recover;
+mod status_report;
+mod up;
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use meshvm_harness::{Initializer, InitializerProgress, LocalCluster, Monitor};
+use serde::Serialize;
+
+use self::status_report::StatusReport;
+use crate::exit_code;
+use crate::options::GlobalOptions;
+use crate::text::format_count;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const EXAMPLES: &str = "\
+Examples:
+  meshvm cluster up --data-dir ./cluster
+  meshvm cluster up --data-dir ./small --nodes 3 -- --memory-budget 128MiB
+  meshvm cluster status --data-dir ./cluster --json
+  meshvm cluster init --address a:7400
+  meshvm cluster status --address a:7400
+  meshvm cluster down --data-dir ./cluster";
+
+/// Starts and stops a cluster on this machine, and shows the health of any cluster
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts nodes on free loopback ports, or restarts those of DIR that are not running, and waits until they serve
+    #[command(after_help = EXAMPLES)]
+    Up(up::Arguments),
+    /// Starts the new cluster at --address, once all its nodes run; refused if any of them has been initialized
+    Init {
+        /// How long to wait until all nodes answer and the cluster is healthy
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        timeout: u32,
+    },
+    /// Shows the nodes, and why any shard is degraded or stalled; with --address, exits with 1 if one is stalled
+    Status {
+        /// The directory of a local cluster [default: the cluster at --address]
+        #[arg(long = "data-dir", value_name = "DIR")]
+        directory: Option<PathBuf>,
+    },
+    /// Waits until the cluster at --address is healthy and no replica is moving; exits with 1 after the timeout
+    Wait {
+        #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+        timeout: u32,
+    },
+    /// Restarts the shards that have lost two or three disks, and abandons all unfinished programs
+    Recover(recover::Arguments),
+    /// Stops the nodes of DIR and keeps their data
+    Down {
+        #[arg(long = "data-dir", value_name = "DIR")]
+        directory: PathBuf,
+    },
+}
+
+pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+    match arguments.command {
+        Command::Up(arguments) => {
+            options.print_report(&StatusReport::for_local(&up::start_cluster(arguments, options)?)?)?
+        }
+        Command::Status { directory: Some(directory) } => {
+            options.print_report(&StatusReport::for_local(&open_cluster(&directory)?)?)?;
+        }
+        Command::Status { directory: None } => {
+            let addresses = options.require_addresses().context("--data-dir is not given")?;
+            let health = options.create_monitor()?.get_health()?;
+            let is_available = health.is_available;
+            options.print_report(&StatusReport::new(addresses.join(","), health))?;
+            return Ok(exit_code::from_success(is_available));
+        }
+        Command::Init { timeout } => {
+            let (monitor, deadline) = (options.create_monitor()?, Instant::now() + Duration::from_secs(timeout.into()));
+            initialize_cluster(&monitor, deadline)?;
+            return wait_until_settled(&monitor, deadline, options);
+        }
+        Command::Wait { timeout } => {
+            let deadline = Instant::now() + Duration::from_secs(timeout.into());
+            return wait_until_settled(&options.create_monitor()?, deadline, options);
+        }
+        Command::Recover(arguments) => recover::execute(arguments, options)?,
+        Command::Down { directory } => {
+            options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn initialize_cluster(monitor: &Monitor, deadline: Instant) -> Result<()> {
+    let (mut initializer, mut map, mut last_reason) = (Initializer::default(), None, String::new());
+    loop {
+        let reason = match map.take().map_or_else(|| monitor.get_cluster_map(), Ok) {
+            Err(error) => format!("{error:#}"),
+            Ok(known_map) => match initializer.advance(monitor, map.insert(known_map))? {
+                InitializerProgress::Waiting(reason) => reason,
+                InitializerProgress::Finished => return Ok(()),
+                InitializerProgress::Refused(node) => bail!(
+                    "node {node} shows that the cluster is already initialized, so nothing was changed; \
+                     `meshvm cluster status` shows its health"
+                ),
+            },
+        };
+        ensure!(Instant::now() < deadline, "the cluster is not initialized after --timeout: {reason}");
+        if reason != last_reason {
+            eprintln!("waiting: {reason}");
+            last_reason = reason;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn wait_until_settled(monitor: &Monitor, deadline: Instant, options: &GlobalOptions) -> Result<ExitCode> {
+    loop {
+        let health = monitor.get_health();
+        let is_settled = health.as_ref().is_ok_and(|health| health.is_healthy && health.move_count == 0);
+        if is_settled || Instant::now() >= deadline {
+            options.print_report(&StatusReport::new(options.address.join(","), health?))?;
+            return Ok(exit_code::from_success(is_settled));
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn open_cluster(directory: &Path) -> Result<LocalCluster> {
+    LocalCluster::open(&std::env::current_exe()?, directory)
+}
+
+#[derive(Serialize)]
+struct DownReport {
+    stopped_node_count: usize,
+}
+
+impl fmt::Display for DownReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "stopped {}; the data is kept", format_count(self.stopped_node_count, "node"))
+    }
+}

@@ -1,0 +1,36 @@
+//! Phrases that the reports of several commands share.
+
+use std::collections::BTreeMap;
+
+use meshvm_client::ResultCounts;
+use meshvm_protocol::Status;
+use serde::Serialize;
+
+/// Returns `1 record` or `2 records`. `noun` has a regular plural.
+pub(crate) fn format_count(count: impl ToString, noun: &str) -> String {
+    let count = count.to_string();
+    format!("{count} {noun}{}", if count == "1" { "" } else { "s" })
+}
+
+/// Returns the name that a unit variant has in JSON.
+pub(crate) fn format_variant(variant: &impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
+}
+
+pub(crate) fn describe_results(counts: &ResultCounts) -> String {
+    let mut text = describe_statuses(&counts.status_counts);
+    if counts.aborted_count > 0 {
+        text += &format!("; {} aborted without writing", counts.aborted_count);
+    } else if !counts.is_all_completed() {
+        text += &format!("; {} ended early after writing", counts.partial_write_count);
+    }
+    if counts.retry_count > 0 {
+        text += &format!("; {} repeated after a conflict", format_count(counts.retry_count, "attempt"));
+    }
+    text
+}
+
+pub(crate) fn describe_statuses(counts: &BTreeMap<Status, u64>) -> String {
+    let parts: Vec<_> = counts.iter().map(|(status, count)| format!("{count} {}", format_variant(status))).collect();
+    if parts.is_empty() { "no results".to_owned() } else { parts.join(", ") }
+}
