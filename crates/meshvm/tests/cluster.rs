@@ -171,6 +171,7 @@ fn bad_arguments_name_their_cause() {
         (&format!("{start} --advertise 127.0.0.1:4"), "not among the members"),
         (&format!("{start} --host other"), "no member has the host"),
         (&format!("{start} --node-id 1 --memory-budget 512"), "the minimum is"),
+        (&format!("{start} --node-id 1 --checkpoint-log-size 0"), "--checkpoint-log-size is 0 B, but the minimum is"),
     ] {
         sandbox.run_meshvm(arguments).assert_error(expected_text);
     }

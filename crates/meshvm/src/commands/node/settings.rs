@@ -15,6 +15,8 @@ use serde_json::{Map, Value};
 const SETTINGS_FILE: &str = "settings.json";
 const MEMORY_BUDGET_MIN: ByteSize = ByteSize::mib(16);
 const REBUILD_RATE_MIN: ByteSize = ByteSize::mib(1);
+/// With 0, even an idle node would write checkpoints without pause.
+const CHECKPOINT_LOG_SIZE_MIN: ByteSize = ByteSize::kib(16);
 
 #[derive(Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Settings (reused by a start without --peers, --members-file or --join)")]
@@ -60,6 +62,12 @@ fn parse_byte_count(text: &str) -> Result<u64, String> {
     text.parse::<ByteSize>().map(|size| size.as_u64())
 }
 
+fn check_size(option: &str, byte_count: u64, size_min: ByteSize) -> Result<()> {
+    let size = ByteSize(byte_count);
+    ensure!(size >= size_min, "{option} is {size}, but the minimum is {size_min}");
+    Ok(())
+}
+
 impl Settings {
     /// Takes each setting that was not given from the previous start in `data_directory`.
     pub(super) fn merge_with_stored(self, data_directory: &Path) -> Result<Self> {
@@ -93,19 +101,20 @@ impl Settings {
         options.io_thread_count = self.io_thread_count.map(usize::from);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
-        if let Some(budget) = self.memory_budget_bytes.map(ByteSize) {
-            ensure!(budget >= MEMORY_BUDGET_MIN, "--memory-budget is {budget}, but the minimum is {MEMORY_BUDGET_MIN}");
-            config.memory_budget_bytes = budget.as_u64().try_into()?;
+        if let Some(byte_count) = self.memory_budget_bytes {
+            check_size("--memory-budget", byte_count, MEMORY_BUDGET_MIN)?;
+            config.memory_budget_bytes = byte_count.try_into()?;
         }
         config.hot_stop_rate = self.hot_stop_rate.unwrap_or(config.hot_stop_rate);
         if let Some(seconds) = self.rebuild_timeout_seconds {
             config.rebuild_timeout = Duration::from_secs(seconds.into());
         }
-        if let Some(rate) = self.rebuild_bytes_per_second.map(ByteSize) {
-            ensure!(rate >= REBUILD_RATE_MIN, "--rebuild-rate is {rate}, but the minimum is {REBUILD_RATE_MIN}");
-            config.snapshot_bytes_per_second = rate.as_u64().try_into()?;
+        if let Some(byte_count) = self.rebuild_bytes_per_second {
+            check_size("--rebuild-rate", byte_count, REBUILD_RATE_MIN)?;
+            config.snapshot_bytes_per_second = byte_count.try_into()?;
         }
         if let Some(byte_count) = self.checkpoint_log_bytes {
+            check_size("--checkpoint-log-size", byte_count, CHECKPOINT_LOG_SIZE_MIN)?;
             config.checkpoint_log_bytes = byte_count;
             config.retained_log_bytes = config.retained_log_bytes.min(byte_count);
         }
