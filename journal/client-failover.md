@@ -38,6 +38,9 @@ leave the same state everywhere but in the caller, and the caller can die just a
 The first version released before it printed the summary, and returned the release's error. So a closed pipe, a lost response or
 SIGTERM gave a failure status for a finished run, and the retry ran every program again. Now only SIGKILL during one commit does.
 
+Results in a pipe are not yet with their reader: a Python caller that crashed while it read them ran every program again.
+So the Python client passes `--await-reader`, with which the release waits for a byte on stdin.
+
 ## Another cluster at the same address
 
 In a fault run, another local cluster took the port of a stopped node. The client accepted its map and ran a job against

@@ -24,7 +24,7 @@ The 4.6 GB of log take 1.8 s, in parallel. So **no design that sends the state t
 driver keeps the state in one process and pulls 3 KB per stop.
 
 The control experiment agrees: with the inputs cut to 1 KB, the same job took 3.8 s and 70 µs per stop, against 7.6 to 7.9 s and 134 to 152 µs
-in the same sandbox.
+on the same machine.
 
 ## Changes to the core
 

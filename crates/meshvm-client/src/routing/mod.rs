@@ -94,8 +94,7 @@ impl Client {
         })))
     }
 
-    /// Asks every node to free its memtables, and waits briefly for that. Failures are ignored, as nothing depends on
-    /// it.
+    /// Asks every node to free its memtables, and waits briefly for that. Nothing depends on the outcome.
     pub(crate) async fn request_checkpoints(&self) {
         let topology = self.get_topology();
         let requests =

@@ -85,7 +85,8 @@ pub(crate) struct Arguments {
     /// Run the programs in this process against the cluster's records, list their writes and apply none
     #[arg(long, conflicts_with_all = ["detach", "job_id", "rate"])]
     dry_run: bool,
-    /// After the last result, close stdout, and count the job as interrupted unless a byte then arrives on stdin
+    /// After the last result, close stdout, and count the job as interrupted unless a byte then arrives on stdin. Off by
+    /// default, because other callers send none; the Python client turns it on (journal/client-failover.md)
     #[arg(long, hide = true, conflicts_with_all = ["detach", "dry_run"])]
     await_reader: bool,
     #[command(flatten)]

@@ -15,6 +15,7 @@ pub(super) struct MembershipArguments {
     peers: Vec<String>,
     /// All members, one per line: HOST:PORT[-PORT] [FAILURE_DOMAIN]; the failure domain defaults to the host
     #[arg(long, group = "members", value_name = "FILE")]
+    #[allow(rustdoc::broken_intra_doc_links, reason = "the brackets are help text")]
     members_file: Option<PathBuf>,
     /// The number of data shards, fixed when the cluster is created [default: 4 per node]
     #[arg(long, requires = "members", value_name = "N")]
