@@ -186,6 +186,23 @@ fn a_dead_node_is_removed_after_its_successor_has_begun_to_take_replicas_of_live
 }
 
 #[test]
+fn a_founding_node_that_was_replaced_with_join_restarts_with_its_first_command() {
+    let test = &TestCluster::start(ClusterOptions { shard_count: Some(3), ..ClusterOptions::new(4) });
+    test.run_client(&["node", "drain", "4"]).assert_success();
+    test.run_client(&["cluster", "wait"]).assert_success();
+    let (node, seeds) = (test.cluster.get_node(NodeId(1)), test.cluster.format_address_option());
+    node.wipe().unwrap();
+    let mut replacement = start_joining_node(test, &seeds, node.data_directory.to_str().unwrap(), &node.address);
+    test.run_client(&["cluster", "wait"]).assert_success();
+    replacement.kill().unwrap();
+    replacement.wait().unwrap();
+
+    test.cluster.start_node(node.id).unwrap();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    assert_eq!(list_replica_counts(&test.cluster.get_health()), [4, 4, 4, 0]);
+}
+
+#[test]
 fn rolling_restart_fails_no_program() {
     let test = &TestCluster::start(ClusterOptions::new(4));
     let load = Load::start(test);

@@ -104,7 +104,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
         }
         _ => given_map,
     };
-    let map = given_map.or_else(|| Some(stored_identity.clone()?.1)).with_context(|| {
+    let mut map = given_map.or_else(|| Some(stored_identity.clone()?.1)).with_context(|| {
         format!("{} holds no node, so --peers or --members-file is required, or --join", directory.display())
     })?;
     let node = (arguments.find_node(&map)?.or(stored_identity.as_ref().map(|(node, _)| *node)))
@@ -118,6 +118,10 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
             stored_map.cluster_id,
             map.cluster_id,
         );
+        // A founding node that was replaced with --join has a later map than the one that its members describe.
+        if stored_map.version > map.version {
+            map = stored_map.clone();
+        }
     }
     ensure!(!meshvm_storage::is_locked(directory), "{} is in use by a running node", directory.display());
 
