@@ -203,6 +203,22 @@ fn a_founding_node_that_was_replaced_with_join_restarts_with_its_first_command()
 }
 
 #[test]
+fn join_rebuilds_a_node_whose_identity_is_damaged() {
+    let test = &TestCluster::start(ClusterOptions { shard_count: Some(1), ..ClusterOptions::new(3) });
+    let (node, seeds) = (test.cluster.get_node(NodeId(1)), test.cluster.format_address_option());
+    let directory = node.data_directory.to_str().unwrap();
+    node.kill().unwrap();
+    std::fs::write(node.data_directory.join("node.json"), "{").unwrap();
+    test.run_client(&["node", "start", "--data-dir", directory]).assert_error("--join");
+
+    let mut replacement = start_joining_node(test, &seeds, directory, &node.address);
+    test.run_client(&["cluster", "wait"]).assert_success();
+    assert!(node.data_directory.join("damaged-1/node.json").exists());
+    replacement.kill().unwrap();
+    replacement.wait().unwrap();
+}
+
+#[test]
 fn rolling_restart_fails_no_program() {
     let test = &TestCluster::start(ClusterOptions::new(4));
     let load = Load::start(test);

@@ -90,13 +90,15 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
         arguments.data_directory = host::locate_data_directory(&arguments.data_directory, NodeId(node_id));
     }
     let directory = &arguments.data_directory;
-    // With the members given, the node itself reports or repairs damaged metadata.
-    let stored_identity = match meshvm_storage::read_metadata(directory) {
-        Err(error) if given_map.is_none() => Err(error).context("pass the members and this node's id to rebuild it")?,
-        metadata => metadata.ok().flatten().map(|metadata| (metadata.node, metadata.map)),
-    };
     let is_joining = !arguments.join.seed_addresses.is_empty();
     let is_restart = given_map.is_none() && !is_joining;
+    // With the members or the seeds given, the node itself reports or repairs damaged metadata.
+    let stored_identity = match meshvm_storage::read_metadata(directory) {
+        Err(error) if is_restart => {
+            Err(error).context("pass the members and this node's id, or --join and --advertise, to rebuild it")?
+        }
+        metadata => metadata.ok().flatten().map(|metadata| (metadata.node, metadata.map)),
+    };
     let given_map = match (&arguments.advertise, &stored_identity) {
         (Some(address), None) if is_joining => {
             fs_err::create_dir_all(directory)?;
