@@ -66,7 +66,8 @@ is appended. `tests/log.rs` checks this at every byte offset.
 - **The price of the short list.** Each spill writes an eighth of the list and sorts all pages spilled so far, so a
   transaction takes quadratic time in the pages that it changes. With 512 entries and 4 million values of 200 bytes in tmpfs, on a busy
   VM, 50,000 scattered overwrites took 0.8 s, and 400,000 took 23.9, 26.5 and 23.7 s. With 2,048 entries they took 0.4 s,
-  and 6.4, 7.9 and 8.2 s, but such a list can hold 128 MiB. 1,024 entries are the compromise, and were not timed. The memtables' limit bounds the writes of one checkpoint.
+  and 6.4, 7.9 and 8.2 s, but such a list can hold 128 MiB. 1,024 entries are the compromise: with 7.5 million values on a disk, 50,000, 200,000 and
+  400,000 overwrites took 0.5, 3.5 and 9.8 s. The memtables' limit bounds the writes of one checkpoint, so the time of a job stays linear in its writes.
 
 ## A damaged store
 
@@ -76,21 +77,9 @@ branch key hides keys, and other damage crashes the process at every start.
 | Option | Outcome |
 |---|---|
 | Read the whole store at the start, in a forked child | Built first, and removed. It misses damage that appears later, and was limited to 256 MiB because its time grows with the store. |
-| A checksum per page, in a second file | Not built. It also finds outdated pages, but needs a second parser of LMDB's private format. |
+| A checksum per page, in a second file | Not built. It would have to be committed atomically with the store. [Hashes in memory](#outdated-pages) came later. |
 | Another store, with block checksums | Not tried. The core borrows values from the map, and all measurements rest on LMDB. |
 | **A chain of keys, and a signal handler** | Each entry has a hash of the previous key, so every lookup and scan proves that nothing is missing. A crash inside LMDB leaves a marker file and executes the node again, which then rebuilds. |
-
-`tests/store_damage.rs` damages one page at random (truncation, fill, a copy of another page, bit flips), then looks up
-every key and commits twice, without the verification at the start. Of 6,000 cases in a release build, 2,022 ended in a
-report of corruption, 2,156 in a crash and a restart, and 11 in an I/O error from a write. The rest changed no answer,
-and none gave a wrong one.
-
-The chain cannot tell an earlier version of a leaf with the same first and last neighbours from the current one. With such
-versions in the free pages, case 1,499 of the same test copied one over its successor and gave a wrong answer. So each commit
-also stores the sum of all checksums, which the start of a store up to 256 MiB verifies. A larger store is exposed to a disk
-that loses a synced write of a page whose previous content was that same leaf. Damage to the newest meta page can make
-the store an older checkpoint, which is safe, like any old disk. Of all 2,432 bit flips in the two meta pages, 4 in the tree depth overwrote the stack, so the depth
-is now checked, and 23 in the page size or page count make the node exit with an I/O error at every start or checkpoint.
 
 The cost, in µs per operation, with 2 million values of 200 bytes in tmpfs, on a busy 32-core VM, alternating runs:
 
@@ -98,6 +87,39 @@ The cost, in µs per operation, with 2 million values of 200 bytes in tmpfs, on 
 |---|---|---|---|---|---|---|
 | value checksums | 1.5, 1.6, 1.6 | 14.2, 10.7, 10.5 | 11.8, 9.3, 10.8 | 2.2, 2.2, 2.7 | 2.1, 2.1, 2.5 | 6.0, 5.8, 7.0 |
 | with the chain | 1.6, 1.8, 1.6 | 11.4, 14.1, 13.5 | 11.7, 12.3, 14.1 | 2.5, 2.4, 3.1 | 3.0, 3.2, 4.1 | 6.6, 7.2, 8.9 |
+
+## Outdated pages
+
+The chain cannot tell an earlier version of a leaf with the same neighbours from the current one, and LMDB does put new
+versions of a leaf over earlier ones. So one lost write gave a wrong answer. A sum of all checksums, stored with each commit,
+exposed that only at the start of a store up to 256 MiB.
+
+| Option | Outcome |
+|---|---|
+| Verify the sum at every start | Not enough: the page cache hides a lost write until it evicts the page, which may be days after the start. |
+| A second tree with a copy of each checksum | Not built. Every lookup and write would be done twice, and two lost writes could agree. |
+| Read each commit back from the device | Not built. It doubles the I/O, and the device's cache may answer. |
+| **A hash of each page in use, in memory** | A read hashes its leaf. A walk of the file computes the hashes at the start; after a commit, it visits only the added and freed pages. The sum of checksums proves each walk. It needs our own parser of LMDB's pages, and 4 bytes per page. |
+
+Values of 200 bytes, on a busy 32-core VM, alternating runs:
+
+| | Hit, µs | Scan of 20, µs | Sorted load, µs | Commit of 50,000 scattered overwrites, s |
+|---|---|---|---|---|
+| Without page hashes | 2.9, 3.1, 2.6 | 7.2, 7.3, 7.1 | 1.1, 0.9, 1.2 | 0.46 to 0.63 |
+| With them | 3.5, 3.5, 3.3 | 8.4, 6.8, 7.0 | 1.1, 1.0, 1.0 | 0.66 to 1.03 |
+
+The reads are of 7.5 million values, and the commits of 4 million in tmpfs. Opening the larger store, with about 3.4 GB in use,
+takes 1.4 s from the page cache and 5.5 to 6.4 s without it.
+
+The parser also ends a second kind of failure. Of 2,432 bit flips in the meta pages, 23 made every start or commit fail with an
+error of the system, such as `ENOMEM`. Of 12,000 other damaged pages, 10 did so too, and with 8 a commit took over 10 s. All were in
+headers that no read uses: the page size or count, a leaf's flags, the page count of a large value, the tree of free pages. The
+start now checks these.
+
+`tests/store_damage.rs` damages one page at random (truncation, fill, a copy of another page, bit flips), before or after the store
+is opened. Then it looks up every key and commits twice. Of 6,000 cases in a release build, 2,097 ended in a report of corruption, and 668 in a crash and
+a restart. None gave a wrong answer, and none that was damaged before the start gave another error. One case corrupted the heap until a
+commit verified each leaf before it changes it.
 
 ## Scans over tombstones
 

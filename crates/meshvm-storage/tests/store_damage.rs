@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::{env, fs, io};
@@ -14,6 +15,8 @@ use tempfile::TempDir;
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
 const DIRECTORY_VARIABLE: &str = "MESHVM_DAMAGED_STORE";
+/// If the child's directory has this file, it replaces the content of the open store.
+const LATE_DAMAGE_FILE: &str = "damaged.mdb";
 /// Overrides the number of cases, for a longer search.
 const CASE_COUNT_VARIABLE: &str = "MESHVM_DAMAGE_CASE_COUNT";
 const KEY_COUNT: u32 = 2000;
@@ -21,6 +24,10 @@ const PAGE_BYTES: usize = 4096;
 const PAGE_HEADER_BYTES: usize = 16;
 /// In each of the first two pages.
 const TREE_DEPTH_FIELD: Range<usize> = 94..96;
+const PAGE_SIZE_FIELD: Range<usize> = 40..44;
+const PAGE_COUNT_FIELD: Range<usize> = 136..144;
+/// The rounds of writes that `create_store` makes.
+const INITIAL_ROUND_COUNT: u64 = 4;
 
 /// Long keys give the tree three levels.
 fn build_key(index: u32) -> Vec<u8> {
@@ -56,12 +63,15 @@ fn compare_with_model(snapshot: &StoreSnapshot, model: &Model) -> io::Result<()>
     (0..KEY_COUNT).map(build_key).map(compare_key).collect::<Vec<_>>().into_iter().collect()
 }
 
-/// Reads and writes the store from `create_store`, without the verification at the start.
+/// Reads and writes the store from `create_store`.
 fn use_store(directory: &Path) -> io::Result<()> {
-    let (store, mut model) = (Store::open_unverified(directory)?, Model::new());
-    write_round(0, &mut model, None)?;
+    let (store, mut model) = (Store::open(directory)?, Model::new());
+    if let Ok(content) = fs::read(directory.join(LATE_DAMAGE_FILE)) {
+        fs::write(directory.join("data.mdb"), content)?;
+    }
+    (0..INITIAL_ROUND_COUNT).try_for_each(|round| write_round(round, &mut model, None))?;
     let mut result = compare_with_model(&store.take_snapshot()?, &model);
-    for round in 1..3 {
+    for round in INITIAL_ROUND_COUNT..INITIAL_ROUND_COUNT + 2 {
         write_round(round, &mut model, Some(&store))?;
         result = result.and(compare_with_model(&store.take_snapshot()?, &model));
     }
@@ -87,16 +97,10 @@ fn damage_file(content: &mut Vec<u8>, random: &mut StdRng) {
     }
 }
 
-/// The store has free pages, but no earlier version of a live entry: only the verification at the start detects those.
+/// The store's free pages have earlier versions of its entries.
 fn create_store(directory: &Path) -> Vec<u8> {
     let store = Store::open(directory).unwrap();
-    let mut transaction = store.begin_transaction().unwrap();
-    (KEY_COUNT..KEY_COUNT + 200).for_each(|index| transaction.put(&build_key(index), b"deleted").unwrap());
-    transaction.commit().unwrap();
-    let mut transaction = store.begin_transaction().unwrap();
-    transaction.delete_prefix(&[]).unwrap();
-    transaction.commit().unwrap();
-    write_round(0, &mut Model::new(), Some(&store)).unwrap();
+    (0..INITIAL_ROUND_COUNT).for_each(|round| write_round(round, &mut Model::new(), Some(&store)).unwrap());
     fs::read(directory.join("data.mdb")).unwrap()
 }
 
@@ -107,25 +111,92 @@ fn random_damage_never_changes_an_answer() {
         return match use_store(Path::new(&directory)) {
             Err(error) if is_corruption(&error) => println!("detected: {error}"),
             // A write that follows a damaged length can also fail with EIO, EFAULT or ENOMEM.
-            result => println!("{result:?}"),
+            Err(error) => println!("failed: {error}"),
+            Ok(()) => {}
         };
     }
-    let content = create_store(TempDir::new().unwrap().path());
+    let original = create_store(TempDir::new().unwrap().path());
     let (mut error_count, mut crash_count) = (0, 0);
-    for seed in 0..env::var(CASE_COUNT_VARIABLE).map_or(150, |count| count.parse().unwrap()) {
-        let (directory, mut content) = (TempDir::new().unwrap(), content.clone());
+    for seed in 0..env::var(CASE_COUNT_VARIABLE).map_or(300, |count| count.parse().unwrap()) {
+        let (directory, mut content, is_late) = (TempDir::new().unwrap(), original.clone(), seed % 2 == 0);
         damage_file(&mut content, &mut StdRng::seed_from_u64(seed));
-        fs::write(directory.path().join("data.mdb"), content).unwrap();
+        fs::write(directory.path().join("data.mdb"), &original).unwrap();
+        fs::write(directory.path().join(if is_late { LATE_DAMAGE_FILE } else { "data.mdb" }), content).unwrap();
         let mut command = Command::new(env::current_exe().unwrap());
         command.args(["--exact", "random_damage_never_changes_an_answer", "--nocapture"]);
         let output = command.env(DIRECTORY_VARIABLE, directory.path()).output().unwrap();
         let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         assert!(output.status.success(), "seed {seed}: {}\n{text}", output.status);
+        // A failure that follows a start would recur after every restart.
+        assert!(is_late || !text.contains("failed: "), "seed {seed}: {text}");
         crash_count += u32::from(text.contains("detected: a damaged page"));
         error_count += u32::from(text.contains("detected: cannot use the store"));
     }
     println!("{error_count} cases ended in an error, and {crash_count} in a crash and a restart");
     assert!(error_count > 0 && crash_count > 0);
+}
+
+/// Overwrites the same keys in each commit, so that LMDB puts new versions of a page over earlier ones.
+fn write_version(store: &Store, version: u8, model: &mut Model) -> io::Result<()> {
+    let mut transaction = store.begin_transaction()?;
+    for index in (0..200).filter(|index| version == 0 || index % 50 != 1) {
+        // The versions of a large value differ only in its last page.
+        let value = [vec![0; if index % 50 == 0 { 9000 } else { 30 }], vec![version]].concat();
+        transaction.put(&build_key(index), &value)?;
+        model.insert(build_key(index), value);
+    }
+    transaction.commit().map(drop)
+}
+
+#[test]
+fn a_lost_write_is_found_by_reads_commits_and_the_next_start() {
+    const LAST_VERSION: u8 = 7;
+    let mut detected_count = 0;
+    for page_number in 2.. {
+        let directory = TempDir::new().unwrap();
+        let (store, mut model) = (Store::open(directory.path()).unwrap(), Model::new());
+        let path = directory.path().join("data.mdb");
+        let read_page = || fs::read(&path).unwrap().chunks(PAGE_BYTES).nth(page_number).map(<[u8]>::to_vec);
+        (0..LAST_VERSION).for_each(|version| write_version(&store, version, &mut model).unwrap());
+        let Some(earlier_page) = read_page() else { break };
+        write_version(&store, LAST_VERSION, &mut model).unwrap();
+        // A page that is not an earlier version of itself could crash this process.
+        if read_page()
+            .is_some_and(|page| page == earlier_page || page[..PAGE_HEADER_BYTES] != earlier_page[..PAGE_HEADER_BYTES])
+        {
+            continue;
+        }
+        let snapshot = store.take_snapshot().unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&earlier_page, (page_number * PAGE_BYTES) as u64).unwrap();
+        let Err(error) = compare_with_model(&snapshot, &model) else { continue };
+        assert!(is_corruption(&error), "page {page_number}: {error}");
+        detected_count += 1;
+
+        let copy = TempDir::new().unwrap();
+        fs::copy(&path, copy.path().join("data.mdb")).unwrap();
+        assert!(is_corruption(&Store::open(copy.path()).err().unwrap()), "page {page_number}");
+        assert!(is_corruption(&write_version(&store, 0, &mut model).unwrap_err()), "page {page_number}");
+    }
+    assert!(detected_count > 5, "{detected_count}");
+}
+
+#[test]
+fn a_damaged_page_header_never_fails_every_commit() {
+    let content = create_store(TempDir::new().unwrap().path());
+    let directory = TempDir::new().unwrap();
+    // A flag that makes a leaf look like a large value too, and the page count of a large value.
+    for (offset, mask) in [(10, 0x04), (15, 0x80)] {
+        for page_start in (2 * PAGE_BYTES..content.len()).step_by(PAGE_BYTES) {
+            let mut content = content.clone();
+            content[page_start + offset] ^= mask;
+            fs::write(directory.path().join("data.mdb"), content).unwrap();
+            let store = Store::open(directory.path());
+            if let Err(error) = store.and_then(|store| write_round(0, &mut Model::new(), Some(&store))) {
+                assert!(is_corruption(&error), "offset {}: {error}", page_start + offset);
+            }
+        }
+    }
 }
 
 #[test]
@@ -152,7 +223,7 @@ fn an_outdated_entry_with_a_valid_checksum_is_found_at_the_start() {
 fn a_damaged_header_is_found_at_the_start() {
     let directory = TempDir::new().unwrap();
     let content = create_store(directory.path());
-    for field in [0..PAGE_BYTES, TREE_DEPTH_FIELD] {
+    for field in [0..PAGE_BYTES, TREE_DEPTH_FIELD, PAGE_SIZE_FIELD, PAGE_COUNT_FIELD] {
         let mut content = content.clone();
         content.chunks_mut(PAGE_BYTES).take(2).for_each(|page| page[field.clone()].fill(0x55));
         fs::write(directory.path().join("data.mdb"), content).unwrap();

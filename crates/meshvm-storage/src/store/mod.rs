@@ -1,10 +1,12 @@
 //! The key-value store: LMDB, with the integrity checks that LMDB lacks (journal/storage.md).
 //!
 //! A damaged page can make LMDB return wrong bytes, skip keys, or crash. `entry` detects the first two on every
-//! read, and `fault_handler` the third.
+//! read, and `fault_handler` the third. `page_hashes` detects a page that is intact but outdated.
 
+mod data_file;
 mod entry;
 mod fault_handler;
+mod page_hashes;
 mod snapshot;
 mod transaction;
 mod writeback;
@@ -14,13 +16,16 @@ use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use heed::types::Bytes;
 use heed::{CommitOrAbort, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 
+use self::data_file::{Commit, verify_free_pages};
+use self::entry::Summary;
 use self::fault_handler::FaultScope;
 pub use self::fault_handler::{FaultAction, handle_store_faults};
+use self::page_hashes::PageHashes;
 pub use self::snapshot::StoreSnapshot;
 pub use self::transaction::StoreTransaction;
 use crate::files::{IoContext, create_directory, report_corruption, sync_directory};
@@ -32,7 +37,7 @@ const FAULT_MARKER_FILE: &str = "crashed";
 const MAP_BYTES: usize = 1 << 42;
 /// Where the address space is limited, the map is halved down to this size.
 const MAP_BYTES_MIN: usize = 1 << 28;
-/// A store up to this size is read completely when it is opened, so that damage does not wait for its first use.
+/// The values of a store up to this size are verified when it is opened, so that damage does not wait for its first use.
 const VERIFIED_FILE_BYTES_MAX: u64 = 256 << 20;
 /// The capacity of LMDB's cursors. A deletion trusts a greater depth, and overwrites the thread's stack.
 const TREE_DEPTH_MAX: u32 = 32;
@@ -45,6 +50,9 @@ pub struct Store {
     environment: Env<WithoutTls>,
     database: Database,
     paths: Arc<StorePaths>,
+    file: Arc<File>,
+    /// Of the last commit. The lock is held during a commit.
+    page_hashes: Arc<Mutex<Arc<PageHashes>>>,
 }
 
 struct StorePaths {
@@ -53,17 +61,9 @@ struct StorePaths {
 }
 
 impl Store {
-    /// Opens or creates the store in `directory`. The caller must hold the data directory's lock.
+    /// Opens or creates the store in `directory`, and reads all pages of its tree. The caller must hold the data
+    /// directory's lock.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let store = Self::open_unverified(directory)?;
-        if store.environment.real_disk_size().is_ok_and(|file_bytes| file_bytes <= VERIFIED_FILE_BYTES_MAX) {
-            store.take_snapshot()?.verify_entries()?;
-        }
-        Ok(store)
-    }
-
-    /// Like [`Self::open`], but takes the same time for any size. Damage is found by the operation that meets it.
-    pub fn open_unverified(directory: &Path) -> io::Result<Self> {
         create_directory(directory)?;
         let fault_marker = directory.join(FAULT_MARKER_FILE);
         if fault_marker.try_exists().add_context("inspect", &fault_marker)? {
@@ -72,12 +72,41 @@ impl Store {
         }
         let fault_marker = CString::new(fault_marker.as_os_str().as_bytes())?.into();
         let paths = Arc::new(StorePaths { directory: directory.into(), fault_marker });
-        let (environment, database) = paths.call_lmdb(|| open_database(directory))?;
-        // A commit may be visible without being durable, if the process crashed during it.
         let data_path = directory.join(DATA_FILE);
-        File::open(&data_path).and_then(|file| file.sync_all()).add_context("sync", &data_path)?;
+        let (environment, database) = paths.call_lmdb(|| {
+            // LMDB reports a wrong page size or page count as a failure of the system.
+            if data_path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+                Commit::read(&File::open(&data_path)?)?;
+            }
+            open_database(directory)
+        })?;
+        let file = Arc::new(File::open(&data_path).add_context("open", &data_path)?);
+        // A commit may be visible without being durable, if the process crashed during it.
+        file.sync_all().add_context("sync", &data_path)?;
         sync_directory(directory)?;
-        Ok(Self { environment, database, paths })
+        let store = Self { environment, database, paths, file, page_hashes: Arc::default() };
+        store.paths.call_lmdb(|| store.verify_pages())?;
+        // From here on only the pages that a commit has changed are read, and their neighbors would evict others.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&*store.file, 0, None, rustix::fs::Advice::Random);
+        if store.environment.real_disk_size().is_ok_and(|file_bytes| file_bytes <= VERIFIED_FILE_BYTES_MAX) {
+            store.take_snapshot()?.scan(&[])?.try_for_each(|entry| entry.map(drop))?;
+        }
+        Ok(store)
+    }
+
+    fn verify_pages(&self) -> heed::Result<()> {
+        verify_free_pages(&self.file, Commit::read(&self.file)?)?;
+        let transaction = self.environment.read_txn()?;
+        if transaction.id() > 0 {
+            let summary = Summary::read(transaction.id() as u64, self.database, &transaction)?;
+            *self.lock_page_hashes() = Arc::new(PageHashes::default().advance(&self.file, summary)?);
+        }
+        Ok(())
+    }
+
+    fn lock_page_hashes(&self) -> MutexGuard<'_, Arc<PageHashes>> {
+        self.page_hashes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns a view of the last commit. Pages that later commits free are not reused while it exists.

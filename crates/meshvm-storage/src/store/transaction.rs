@@ -4,12 +4,14 @@
 //! order are the cheapest: all that fall between two stored keys share one lookup and one update of the later key.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use heed::RwTxn;
 
 use super::entry::{
     Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, compute_checksum, hash_key, report_damage,
 };
+use super::page_hashes::PageVerifier;
 use super::snapshot::LEAST_KEY;
 use super::writeback::Writeback;
 use super::{DATA_FILE, Store};
@@ -47,6 +49,8 @@ pub struct StoreTransaction<'a> {
     store: &'a Store,
     transaction: RwTxn<'a>,
     summary: Summary,
+    /// Of the previous commit.
+    pages: PageVerifier,
     /// Behind the last write.
     gap: Option<Gap>,
     writeback: Writeback,
@@ -59,10 +63,12 @@ impl<'a> StoreTransaction<'a> {
         let transaction = store.environment.write_txn()?;
         let transaction_id = transaction.id() as u64;
         let writeback = Writeback::open(&store.paths.directory.join(DATA_FILE))?;
+        let pages = PageVerifier::new(store.lock_page_hashes().clone(), store.database, &transaction)?;
         let mut this = Self {
             store,
             transaction,
             summary: Summary::default(),
+            pages,
             gap: None,
             writeback,
             dirty_bytes: 0,
@@ -115,7 +121,10 @@ impl<'a> StoreTransaction<'a> {
             if self.store.database.len(&self.transaction)?.checked_sub(1) != Some(self.summary.entry_count) {
                 return Err(report_damage("the entry count is wrong", SUMMARY_KEY));
             }
-            self.transaction.commit().map(|()| self.written_bytes)
+            let mut page_hashes = self.store.lock_page_hashes();
+            self.transaction.commit()?;
+            *page_hashes = Arc::new(page_hashes.advance(&self.store.file, self.summary)?);
+            Ok(self.written_bytes)
         })
     }
 
@@ -132,6 +141,7 @@ impl<'a> StoreTransaction<'a> {
                 self.summary.remove_entry(gap.next_trailer.checksum);
                 let next = Entry::parse(database.get_greater_than(&self.transaction, &gap.next_key)?)?;
                 next.check_previous_key(hash_key(&gap.next_key))?;
+                self.pages.verify_committed_leaf(&next)?;
                 gap = Gap::new(gap.next_key, gap.previous_key_hash, &next);
             }
             self.gap = Some(gap);
@@ -147,6 +157,7 @@ impl<'a> StoreTransaction<'a> {
             None => {}
         }
         let next = Entry::find_lower_bound(key, self.store.database, &self.transaction)?;
+        self.pages.verify_committed_leaf(&next)?;
         Ok(Gap::new(key.to_vec(), next.trailer.previous_key_hash, &next))
     }
 

@@ -1,0 +1,169 @@
+//! The hashes of the pages that one commit uses. They expose an intact but outdated page, as a lost write leaves it.
+//!
+//! They exist only in memory. A walk of the whole tree computes them at the start, and a walk of the changed pages
+//! after each commit. The commit's [`Summary`] proves that those walks have read current pages.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use heed::RoTxn;
+use twox_hash::XxHash3_64;
+
+use super::Database;
+use super::data_file::{Commit, TreeWalk, Visitor, report_page};
+use super::entry::{Entry, Summary, TRAILER_BYTES};
+use crate::files::report_corruption;
+
+/// Commits share the chunks in which they do not differ.
+const CHUNK_LENGTH: usize = 1024;
+/// Stands for the hash of a page that the commit does not use.
+const UNUSED: u32 = 0;
+
+fn hash_page(content: &[u8]) -> u32 {
+    (XxHash3_64::oneshot(content) as u32).max(UNUSED + 1)
+}
+
+/// A hash for each page number.
+#[derive(Clone, Default)]
+struct HashTable(Vec<Arc<[u32; CHUNK_LENGTH]>>);
+
+impl HashTable {
+    fn get(&self, number: u64) -> u32 {
+        self.0.get(number as usize / CHUNK_LENGTH).map_or(UNUSED, |chunk| chunk[number as usize % CHUNK_LENGTH])
+    }
+
+    /// Returns the previous hash.
+    fn replace(&mut self, number: u64, hash: u32) -> u32 {
+        let chunk_index = number as usize / CHUNK_LENGTH;
+        if chunk_index >= self.0.len() {
+            self.0.resize(chunk_index + 1, Arc::new([UNUSED; CHUNK_LENGTH]));
+        }
+        std::mem::replace(&mut Arc::make_mut(&mut self.0[chunk_index])[number as usize % CHUNK_LENGTH], hash)
+    }
+}
+
+/// The default describes a store without a commit.
+#[derive(Default)]
+pub(super) struct PageHashes {
+    table: HashTable,
+    commit: Option<Commit>,
+    checksum_sum: u64,
+    /// The position in the file of the summary's key.
+    summary_position: u64,
+}
+
+/// Walks first the pages that a commit has added, and then those that it has freed.
+struct Update<'a> {
+    previous: &'a HashTable,
+    table: HashTable,
+    checksum_sum: u64,
+    /// The roots of the subtrees that both commits have.
+    shared_pages: HashSet<u64>,
+    is_adding: bool,
+}
+
+impl Visitor for Update<'_> {
+    fn enter_page(&mut self, number: u64) -> bool {
+        // LMDB never changes a page that the previous commit uses.
+        if self.is_adding && self.previous.get(number) != UNUSED {
+            self.shared_pages.insert(number);
+        }
+        !self.shared_pages.contains(&number)
+    }
+
+    /// A freed page is checked too, because LMDB has copied its entries to the new pages.
+    fn visit_page(&mut self, number: u64, content: &[u8]) -> io::Result<()> {
+        let (expected, next) = if self.is_adding { (UNUSED, hash_page(content)) } else { (hash_page(content), UNUSED) };
+        if self.table.replace(number, next) != expected {
+            return Err(report_page(number, "is damaged, outdated or used twice"));
+        }
+        Ok(())
+    }
+
+    fn visit_value(&mut self, _: u64, _: usize, end: [u8; 4]) -> io::Result<()> {
+        let checksum = i64::from(u32::from_le_bytes(end));
+        self.checksum_sum = self.checksum_sum.wrapping_add_signed(if self.is_adding { checksum } else { -checksum });
+        Ok(())
+    }
+}
+
+impl PageHashes {
+    /// Returns the hashes of the last commit of `file`, which has `summary`. `self` is that of the commit before it, or
+    /// the default.
+    pub(super) fn advance(&self, file: &File, summary: Summary) -> io::Result<Self> {
+        let commit = Commit::read(file)?;
+        let mut update = Update {
+            previous: &self.table,
+            table: self.table.clone(),
+            checksum_sum: self.checksum_sum,
+            shared_pages: HashSet::new(),
+            is_adding: true,
+        };
+        let summary_position = TreeWalk::new(file, commit).run(commit.data_root, &mut update)?;
+        if let Some(previous) = self.commit {
+            update.is_adding = false;
+            TreeWalk::new(file, previous).run(previous.data_root, &mut update)?;
+        }
+        let Update { table, checksum_sum, .. } = update;
+        let Some(summary_position) = summary_position.filter(|_| checksum_sum == summary.checksum_sum) else {
+            return Err(report_corruption(format!("the entries add up to {checksum_sum}, not to {summary:?}")));
+        };
+        Ok(Self { table, commit: Some(commit), checksum_sum, summary_position })
+    }
+}
+
+/// Verifies the pages of one commit where LMDB has mapped them.
+pub(super) struct PageVerifier {
+    hashes: Arc<PageHashes>,
+    map_address: usize,
+    page_bytes: usize,
+}
+
+impl PageVerifier {
+    /// `transaction` sees the commit of `hashes`, and has written nothing.
+    pub(super) fn new(hashes: Arc<PageHashes>, database: Database, transaction: &RoTxn) -> heed::Result<Self> {
+        let summary_address = database.last(transaction)?.map_or(0, |(key, _)| key.as_ptr().addr());
+        let map_address = summary_address.wrapping_sub(hashes.summary_position as usize);
+        Ok(Self { map_address, page_bytes: hashes.commit.map_or(1, |commit| commit.page_bytes), hashes })
+    }
+
+    /// Verifies the pages with the key and the checksum of `entry`; the checksum covers the rest. Skips `verified_page`,
+    /// and updates it.
+    pub(super) fn verify_entry(&self, entry: &Entry<'_>, verified_page: &mut Option<u64>) -> io::Result<()> {
+        let last_byte = entry.value.as_ptr().wrapping_add(entry.value.len() + TRAILER_BYTES - 1);
+        for byte in [entry.key.as_ptr(), last_byte] {
+            let number = self.locate_byte(byte).0;
+            if *verified_page != Some(number) {
+                self.verify_page(byte)?;
+                *verified_page = Some(number);
+            }
+        }
+        Ok(())
+    }
+
+    /// Verifies the leaf of `entry` unless a write transaction has made it. Changing a damaged one can corrupt the heap.
+    pub(super) fn verify_committed_leaf(&self, entry: &Entry<'_>) -> io::Result<()> {
+        let byte = entry.key.as_ptr();
+        if self.hashes.table.get(self.locate_byte(byte).0) == UNUSED { Ok(()) } else { self.verify_page(byte) }
+    }
+
+    /// Returns the number of the page, and the offset in it.
+    fn locate_byte(&self, byte: *const u8) -> (u64, usize) {
+        let position = byte.addr().wrapping_sub(self.map_address);
+        ((position / self.page_bytes) as u64, position % self.page_bytes)
+    }
+
+    #[allow(unsafe_code)]
+    fn verify_page(&self, byte: *const u8) -> io::Result<()> {
+        let (number, offset) = self.locate_byte(byte);
+        let expected = self.hashes.table.get(number);
+        // SAFETY: a page that has a hash is within the map, and LMDB does not change it while its commit is in use.
+        let read_page = || unsafe { std::slice::from_raw_parts(byte.sub(offset), self.page_bytes) };
+        if expected == UNUSED || hash_page(read_page()) != expected {
+            return Err(report_page(number, "is damaged or outdated"));
+        }
+        Ok(())
+    }
+}
