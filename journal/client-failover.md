@@ -47,3 +47,14 @@ In a fault run, another local cluster took the port of a stopped node. The clien
 its data. Now the given addresses are compared with the map: the client refuses if two of them answer for different
 clusters, or if most of them are not members. Every later connection carries the cluster id in its handshake. A single
 address gives nothing to compare, so its cluster is accepted.
+
+## Forgetting an import
+
+A shard must refuse a delayed copy of an import batch for ever, or the copy could undo later writes. With ids that clients chose, it
+had to keep a key for every import, also for each single record sent over HTTP.
+
+| Option | Outcome |
+|---|---|
+| Expire keys by the client's clock | Not built. A slow clock would get valid imports refused. |
+| Keep the latest N ids | Not built. N small imports would end a long one. |
+| **The shard issues the id, and the client closes it** | An unknown id is refused, so forgetting is always safe. Only interrupted imports stay, and at most 1,024 per shard. It costs two more commits per import and shard. |

@@ -85,9 +85,7 @@ BUGS = {
     "voting-after-disk-loss": plant(
         "replication/group.rs", "rejoin: Some(Rejoin::new(context.draw_random())),", "rejoin: None,"
     ),
-    "import-applied-again": plant(
-        "leader/imports.rs", "batch.batch_index == self.read_next_batch_index(batch.import_id, shard)?", "true"
-    ),
+    "import-applied-again": plant("leader/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
     "voting-before-catching-up": plant("replication/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
@@ -157,7 +155,7 @@ BUGS = {
         "leader/executor.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
     ),
     "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
-    "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| batch.batch_index == next_index", "|_| false"),
+    "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"),
     "atomic-scan-command-ignores-locks": plant("leader/reads.rs", "if attempts.is_empty() {", "if true {"),
     "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner)", "true"),
     "atomic-read-skips-committed-holder": plant(

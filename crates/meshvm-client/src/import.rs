@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, ShardId, ShardRequest};
+use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, Response, ShardId, ShardRequest};
 use serde::Serialize;
 
 use crate::batching::{BatchReceiver, PIPELINE_DEPTH, ShardQueues, group_by_shard};
@@ -62,10 +62,8 @@ impl Client {
             |rows| (rows.len() as u64, group_by_shard(rows.into_iter().map(|(_, row)| row).collect())),
         );
 
-        let import_id = rand::random();
-        let mut queues = ShardQueues::new(self, |shard, queue| {
-            import_shard(self.clone(), shard, import_id, queue, progress.clone())
-        });
+        let mut queues =
+            ShardQueues::new(self, |shard, queue| import_shard(self.clone(), shard, queue, progress.clone()));
         let mut record_count = 0;
         let outcome = loop {
             match chunks.next().await {
@@ -92,10 +90,14 @@ impl Client {
 async fn import_shard(
     client: Client,
     shard: ShardId,
-    import_id: u128,
     mut queue: BatchReceiver<Record>,
     progress: ImportProgress,
 ) -> Result<()> {
+    let Response::ImportOpened { import_id } =
+        client.send_request(shard, ShardRequest::OpenImport { nonce: rand::random() }).await?
+    else {
+        return Err(ClientError::unexpected_response("the id of an import"));
+    };
     let mut requests = FuturesUnordered::new();
     let mut batch_index = 0;
     let mut is_queue_open = true;
@@ -117,7 +119,10 @@ async fn import_shard(
             Some(record_count) = requests.next() => {
                 progress.0.fetch_add(record_count?, Relaxed);
             }
-            else => return Ok(()),
+            else => break,
         }
     }
+    // Every record is stored. If this fails, later imports displace this one.
+    let _ = client.send_request(shard, ShardRequest::CloseImport { import_id }).await;
+    Ok(())
 }

@@ -53,7 +53,7 @@ impl From<ClientError> for ApiError {
             ClientError::Unreachable { .. }
             | ClientError::ShardUnavailable { .. }
             | ClientError::CutTimeout(_)
-            | ClientError::Refused(RequestError::CutClosed(_)) => {
+            | ClientError::Refused(RequestError::CutClosed(_) | RequestError::ImportClosed(_)) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
             }
             ClientError::Refused(RequestError::JobNotFound(_)) | ClientError::ProgramNotFound { .. } => {

@@ -131,9 +131,9 @@ impl Cluster {
         meshvm_document::write_str(&text, &mut value);
         let record = Record { partition: "manifest".into(), key: format!("{index:03}"), value: value.into() };
         self.records.push(record.clone());
-        self.call_leader(ShardRequest::Import { import_id: index as u128, batch_index: 0, records: vec![record] })
-            .await
-            .0
+        let (_, response) = self.call_leader(ShardRequest::OpenImport { nonce: 0 }).await;
+        let Response::ImportOpened { import_id } = response else { panic!("{response:?}") };
+        self.call_leader(ShardRequest::Import { import_id, batch_index: 0, records: vec![record] }).await.0
     }
 
     async fn assert_records_are_stored(&self) {

@@ -34,8 +34,8 @@ pub use recovery::{
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
-    BATCH_BYTES, MembershipChange, Record, RecordCursor, RecordQuery, Request, RequestError, Response, ShardRequest,
-    WIRE_VERSION,
+    BATCH_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, Request, RequestError,
+    Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{

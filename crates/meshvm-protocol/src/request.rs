@@ -13,6 +13,8 @@ use crate::{
 pub const WIRE_VERSION: u32 = 1;
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
+/// Beyond this, a shard closes its oldest import. So interrupted imports take bounded space.
+pub const OPEN_IMPORT_COUNT_MAX: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -92,12 +94,20 @@ pub enum ShardRequest {
         job: JobNumber,
     },
 
-    /// Applies a batch once. `import_id` is random per import, and `batch_index` counts its batches on this shard
-    /// from 0; a batch that arrives before its predecessor gets `Busy`. Returns `Done`.
+    /// Returns `ImportOpened` with an id that the shard has never closed. `nonce` is random.
+    OpenImport {
+        nonce: u64,
+    },
+    /// Applies a batch of an open import once. `batch_index` counts its batches on this shard from 0; a batch that
+    /// arrives before its predecessor gets `Busy`. Returns `Done`.
     Import {
         import_id: u128,
         batch_index: u64,
         records: Vec<Record>,
+    },
+    /// Makes the shard forget the import, and so refuse its batches for ever. Returns `Done`.
+    CloseImport {
+        import_id: u128,
     },
     /// Returns `Records`, confirmed by a quorum.
     ReadRecords(RecordQuery),
@@ -192,6 +202,9 @@ pub enum Response {
     Initialization(Initialization),
     RecoveryState(NodeRecoveryState),
     RecoveryProgress(RecoveryProgress),
+    ImportOpened {
+        import_id: u128,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -222,4 +235,9 @@ pub enum RequestError {
          or not at all, and are never run again; `meshvm job results` lists the others"
     )]
     JobAbandoned,
+    #[error(
+        "shard {0} has closed this import, because {OPEN_IMPORT_COUNT_MAX} later ones were running or interrupted; some \
+         records are not imported, so repeat the command"
+    )]
+    ImportClosed(ShardId),
 }

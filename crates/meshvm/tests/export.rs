@@ -7,7 +7,8 @@ use std::time::Duration;
 use meshvm_client::{Client, ClientError, ClientOptions};
 use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
-    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, Record, RequestError, Response, ShardId, ShardRequest,
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, OPEN_IMPORT_COUNT_MAX, Record, RequestError, Response,
+    ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -53,6 +54,13 @@ impl Bank {
 
     fn send_request(&self, shard: ShardId, request: ShardRequest) -> Result<Response, ClientError> {
         self.runtime.block_on(self.client.send_request(shard, request))
+    }
+
+    fn open_import(&self, shard: ShardId) -> u128 {
+        match self.send_request(shard, ShardRequest::OpenImport { nonce: 0 }) {
+            Ok(Response::ImportOpened { import_id }) => import_id,
+            response => panic!("{response:?}"),
+        }
     }
 
     fn open_cut(&self, id: u128, timeout: Duration) -> CutId {
@@ -205,6 +213,31 @@ fn write_that_follows_one_after_the_cut_is_not_in_the_cut() {
     }
     opener.request = CutRequest::Start;
     assert_eq!(bank.read_cut(bank.run_rounds(opener)).unwrap().len(), ACCOUNT_COUNT);
+}
+
+#[test]
+fn shard_forgets_closed_and_displaced_imports_and_refuses_their_batches() {
+    let bank = Bank::start();
+    let shard = bank.client.map().locate_partition("p");
+    let send_batch = |import_id| {
+        let records = vec![Record { partition: "p".into(), key: "k".into(), value: meshvm_document::NIL.into() }];
+        bank.send_request(shard, ShardRequest::Import { import_id, batch_index: 0, records })
+    };
+    let closed_id = bank.open_import(shard);
+    send_batch(closed_id).unwrap();
+    bank.send_request(shard, ShardRequest::CloseImport { import_id: closed_id }).unwrap();
+    let displaced_id = bank.open_import(shard);
+    send_batch(displaced_id).unwrap();
+    bank.import_records([json!({"partition": "p", "key": "k", "value": "corrected"})].into_iter());
+    send_batch(displaced_id).unwrap();
+
+    let open_ids: Vec<_> = (0..OPEN_IMPORT_COUNT_MAX).map(|_| bank.open_import(shard)).collect();
+    for import_id in [closed_id, displaced_id] {
+        let outcome = send_batch(import_id);
+        assert!(matches!(outcome, Err(ClientError::Refused(RequestError::ImportClosed(_)))), "{outcome:?}");
+    }
+    assert_eq!(bank.test.run_client(&["get", "p", "k"]).assert_success().parse_json(), "corrected");
+    send_batch(open_ids[OPEN_IMPORT_COUNT_MAX / 2]).unwrap();
 }
 
 #[test]

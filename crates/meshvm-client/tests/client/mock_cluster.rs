@@ -214,8 +214,18 @@ impl State {
                 let results = self.results.entry((job, shard)).or_default();
                 Response::Results(results.iter().skip(first_index as usize).take(50).cloned().collect())
             }
+            ShardRequest::OpenImport { nonce } => {
+                self.next_batch_indexes.entry((nonce.into(), shard)).or_default();
+                Response::ImportOpened { import_id: nonce.into() }
+            }
+            ShardRequest::CloseImport { import_id } => {
+                self.next_batch_indexes.remove(&(import_id, shard));
+                Response::Done
+            }
             ShardRequest::Import { import_id, batch_index, records } => {
-                let next_index = self.next_batch_indexes.entry((import_id, shard)).or_default();
+                let Some(next_index) = self.next_batch_indexes.get_mut(&(import_id, shard)) else {
+                    return Response::Error(RequestError::ImportClosed(shard));
+                };
                 if batch_index > *next_index {
                     return create_busy_response();
                 }
@@ -254,6 +264,7 @@ pub(crate) async fn import_bytes(content: &[u8], options: &FileOptions) -> (Stri
     for source in [Source::open(file.path()).unwrap(), stream] {
         let cluster = MockCluster::start().await;
         let outcome = cluster.connect().await.import_records(source, options, &ImportProgress::default()).await;
+        assert!(cluster.lock_state().next_batch_indexes.is_empty(), "an import is still open");
         outcomes.push((cluster.lock_state().format_records(), outcome.err().map(|error| error.to_string())));
     }
     assert!(outcomes[0] == outcomes[1], "the file and the stream differ: {:?}, {:?}", outcomes[0].1, outcomes[1].1);

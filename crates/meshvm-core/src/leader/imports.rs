@@ -1,9 +1,13 @@
 //! Import batches. A batch that meets a lock waits with a claim on all its keys, like a plain stop, so a succession of
 //! atomic programs cannot starve it.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, Response, ShardId};
+use meshvm_protocol::{
+    KEY_BYTES_MAX, OPEN_IMPORT_COUNT_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record, RequestError, Response,
+    ShardId,
+};
 
 use super::Leader;
 use super::failure::{Failure, check_length, check_shard, create_invalid_failure};
@@ -16,7 +20,7 @@ use crate::io::{RequestId, Timestamp};
 use crate::locks::{Access, Owner};
 use crate::memory::Reservation;
 use crate::state::Shard;
-use crate::store::{Memtable, keys};
+use crate::store::{Key, Memtable, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked batch drops its claims and is refused with the reason, and its client tries again.
@@ -77,6 +81,33 @@ fn check_records(records: &[Record], shard: ShardId, context: &Context) -> Resul
 }
 
 impl Leader {
+    /// The id contains the applied index. A client learns it only once that index has grown, so a delayed copy of the
+    /// request cannot open the same import again.
+    pub(super) fn open_import(
+        &mut self,
+        request: RequestId,
+        nonce: u64,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<()> {
+        let (mut open_keys, mut writes) = (Vec::new(), Memtable::default());
+        self.proposals.read(shard).scan(&keys::all_imports(), &[], |key, _| {
+            open_keys.push(Key::from_slice(key));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        open_keys.into_iter().rev().skip(OPEN_IMPORT_COUNT_MAX - 1).for_each(|key| writes.delete(key));
+        let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
+        writes.put(keys::import(import_id), encode(&0u64)[..].into());
+        self.respond_after(writes, request, Response::ImportOpened { import_id }, 0, context);
+        Ok(())
+    }
+
+    pub(super) fn close_import(&mut self, request: RequestId, import_id: u128, context: &Context) {
+        let mut writes = Memtable::default();
+        writes.delete(keys::import(import_id));
+        self.respond_after(writes, request, Response::Done, 0, context);
+    }
+
     pub(super) fn handle_import(
         &mut self,
         batch: ImportBatch,
@@ -84,12 +115,12 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), Failure> {
         let next_index = self.read_next_batch_index(batch.import_id, shard)?;
-        if batch.batch_index > next_index {
+        if let Some(next_index) = next_index.filter(|&next_index| batch.batch_index > next_index) {
             let reason = format!("import batch {} arrived before batch {next_index}", batch.batch_index);
             return Err(Failure::Immediate(create_busy_error(reason)));
         }
         check_records(&batch.records, shard.id, context)?;
-        let conflict = self.find_youngest_holder(&batch.records)?.filter(|_| batch.batch_index == next_index);
+        let conflict = self.find_youngest_holder(&batch.records)?.filter(|_| Some(batch.batch_index) == next_index);
         let Some((holder, record_index)) = conflict else { return Ok(self.propose_import(batch, shard, context)?) };
 
         context.counters.imports_blocked += 1;
@@ -112,8 +143,9 @@ impl Leader {
         Ok(())
     }
 
-    fn read_next_batch_index(&self, import_id: u128, shard: &Shard) -> Result<u64> {
-        self.proposals.read(shard).get_inline(&keys::import(import_id))?.map_or(Ok(0), decode)
+    /// Returns `None` unless the import is open.
+    fn read_next_batch_index(&self, import_id: u128, shard: &Shard) -> Result<Option<u64>> {
+        self.proposals.read(shard).get_inline(&keys::import(import_id))?.map(decode).transpose()
     }
 
     /// Returns the youngest holder of a lock on any of `records`, and the index of that record.
@@ -131,7 +163,17 @@ impl Leader {
     /// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
     fn propose_import(&mut self, batch: ImportBatch, shard: &Shard, context: &mut Context) -> Result<()> {
         let mut writes = Memtable::default();
-        if batch.batch_index == self.read_next_batch_index(batch.import_id, shard)? {
+        let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)? else {
+            self.respond_after(
+                writes,
+                batch.request,
+                Response::Error(RequestError::ImportClosed(shard.id)),
+                0,
+                context,
+            );
+            return Ok(());
+        };
+        if batch.batch_index == next_index {
             for Record { partition, key, value } in &batch.records {
                 self.interrupt_partition(partition);
                 writes.put(keys::record(partition, key), value[..].into());

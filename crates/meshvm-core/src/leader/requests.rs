@@ -94,6 +94,8 @@ impl Leader {
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
             ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard, context)?,
+            ShardRequest::OpenImport { nonce } => self.open_import(id, nonce, shard, context)?,
+            ShardRequest::CloseImport { import_id } => self.close_import(id, import_id, context),
             ShardRequest::Import { import_id, batch_index, records } => {
                 self.handle_import(ImportBatch { request: id, import_id, batch_index, records }, shard, context)?
             }

@@ -29,7 +29,7 @@ enum Space {
     Result,
     /// Job: its `JobDefinition`.
     JobDefinition,
-    /// Import id: the index of its next batch.
+    /// Import id: the index of its next batch. Present while the import is open.
     Import,
     /// Job name: its `JobRecord`.
     Catalog,
@@ -194,6 +194,10 @@ pub(crate) fn split_result(key: &[u8]) -> Option<&str> {
 
 pub(crate) fn job_definition(job: JobNumber) -> Key {
     join(Space::JobDefinition, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn all_imports() -> Key {
+    join(Space::Import, &[])
 }
 
 pub(crate) fn import(import_id: u128) -> Key {

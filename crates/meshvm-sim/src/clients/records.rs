@@ -17,17 +17,14 @@ const READ_INTERVAL_MAX: Duration = Duration::from_millis(800);
 impl Context {
     /// A duplicate of one of these batches that was applied would reset a ticket counter.
     pub(super) async fn import_partitions(&self, partitions: impl Iterator<Item = String>) -> Result<(), Violation> {
-        let imports = partitions.map(async |partition| {
-            let import_id = self.get_scheduler().random.random();
-            self.import_batch(import_id, 0, list_initial_records(&partition)).await
-        });
+        let imports = partitions.map(|partition| self.import_records(list_initial_records(&partition)));
         try_join_all(imports).await.map(drop)
     }
 
     /// Imports ascending versions into one partition until the faults end, and reads each back.
     pub(super) async fn import_versions(&self, scenario: &Scenario) -> Result<(), Violation> {
-        let import_id = self.get_scheduler().random.random();
         let partition = list_partitions(scenario.partition_count).next().expect("the scenario has a partition");
+        let import_id = self.open_import(&partition).await?;
         for batch_index in (0..).take_while(|_| self.get_time() < scenario.heal_time) {
             let value = encode_document(&(FIRST_VERSION + 1 + batch_index));
             let record = Record { partition: partition.clone(), key: VERSION_KEY.into(), value: value.clone() };
@@ -73,6 +70,25 @@ impl Context {
             }
         });
         try_join_all(exports).await.map(drop)
+    }
+
+    /// Imports records of one partition, from the opening of the import to its closing.
+    pub(super) async fn import_records(&self, records: Vec<Record>) -> Result<(), Violation> {
+        let shard = self.map.locate_partition(&records[0].partition);
+        let import_id = self.open_import(&records[0].partition).await?;
+        self.import_batch(import_id, 0, records).await?;
+        match self.call_shard(shard, ShardRequest::CloseImport { import_id }).await {
+            Response::Done => Ok(()),
+            response => Err(reject_response("CloseImport", &response)),
+        }
+    }
+
+    pub(super) async fn open_import(&self, partition: &str) -> Result<u128, Violation> {
+        let nonce = self.get_scheduler().random.random();
+        match self.call_shard(self.map.locate_partition(partition), ShardRequest::OpenImport { nonce }).await {
+            Response::ImportOpened { import_id } => Ok(import_id),
+            response => Err(reject_response("OpenImport", &response)),
+        }
     }
 
     pub(super) async fn import_batch(

@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::{try_join_all, try_join3};
 use meshvm_protocol::{Record, RecordQuery};
 use meshvm_serializability::{IMPORTED_KEY, LOG_PREFIX, LogRead};
-use rand::Rng;
 
 use super::Context;
 use crate::workload::encode_document;
@@ -18,10 +17,9 @@ impl Context {
         let records: Vec<_> = (scenario.transactions.build_initial_records().into_iter())
             .map(|((partition, key), value)| Record { partition, key, value: encode_document(&value) })
             .collect();
-        let imports = records.chunk_by(|first, second| first.partition == second.partition).map(async |records| {
-            let import_id = self.get_scheduler().random.random();
-            self.import_batch(import_id, 0, records.to_vec()).await
-        });
+        let imports = records
+            .chunk_by(|first, second| first.partition == second.partition)
+            .map(|records| self.import_records(records.to_vec()));
         try_join_all(imports).await.map(drop)
     }
 
@@ -39,7 +37,7 @@ impl Context {
             Ok(())
         });
         let importer = async {
-            let import_id = self.get_scheduler().random.random();
+            let import_id = self.open_import(&workload.format_partition(0)).await?;
             for batch_index in (0..).take_while(|_| self.get_time() < scenario.heal_time) {
                 let (partition, value) = (workload.format_partition(0), encode_document(&batch_index));
                 let record = Record { partition, key: IMPORTED_KEY.into(), value };
