@@ -80,8 +80,8 @@ impl Client {
         }
     }
 
-    /// Returns the oldest open job with `fingerprint` whose client neither finished nor is still working.
-    pub(crate) async fn find_interrupted_job(&self, fingerprint: u128) -> Result<Option<JobRecord>> {
+    /// Takes over the oldest open job with `fingerprint` whose client neither finished nor is still working.
+    pub(crate) async fn resume_interrupted_job(&self, fingerprint: u128) -> Result<Option<JobRecord>> {
         let mut candidates = self.list_matching_jobs(Some(fingerprint)).await?;
         for _ in 0..SILENT_POLL_COUNT {
             if candidates.is_empty() {
@@ -94,14 +94,23 @@ impl Client {
                 current.iter().any(|job| job.number == first.number && job.heartbeat_count <= first.heartbeat_count + 1)
             });
         }
-        Ok(candidates.into_iter().next())
+        let owner = rand::random();
+        for candidate in candidates {
+            let event = JobEvent::Resumed { previous_owner: candidate.owner, owner };
+            let job = self.update_job(&candidate.name, event).await?;
+            if job.owner == owner {
+                return Ok(Some(job));
+            }
+        }
+        Ok(None)
     }
 
-    /// Shows that a client is working on `job_id`, until the job is deleted or unreachable.
-    pub(crate) async fn send_heartbeats(&self, job_id: &str) -> ClientError {
+    /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
+    pub(crate) async fn send_heartbeats(&self, job_id: &str, owner: Option<u64>) -> ClientError {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
-            if let Err(error) = self.update_job(job_id, JobEvent::Heartbeat).await.and_then(refuse_deleted) {
+            let job = self.update_job(job_id, JobEvent::Heartbeat).await.and_then(refuse_deleted);
+            if let Err(error) = job.and_then(|job| check_owner(job, owner)) {
                 return error;
             }
         }
@@ -110,6 +119,11 @@ impl Client {
 
 pub(crate) fn refuse_deleted(job: JobRecord) -> Result<JobRecord> {
     if job.phase >= JobPhase::Deleting { Err(RequestError::JobDeleted.into()) } else { Ok(job) }
+}
+
+/// `owner` is `None` for a run that names its job, which any number of runs may share.
+pub(crate) fn check_owner(job: JobRecord, owner: Option<u64>) -> Result<()> {
+    if owner.is_some_and(|owner| owner != job.owner) { Err(ClientError::JobTakenOver(job.name)) } else { Ok(()) }
 }
 
 pub(crate) fn generate_job_id() -> String {

@@ -18,6 +18,11 @@ pub enum ClientError {
     /// The cluster refused the request, and would refuse it again.
     #[error(transparent)]
     Refused(#[from] RequestError),
+    #[error(
+        "another run took job {0} for interrupted while this one was suspended or cut off, and has resumed it. Its \
+         programs run once, for that run. Repeat this command only if they are to run a second time"
+    )]
+    JobTakenOver(String),
     #[error("job {job_id:?} has no program {program_id:?}")]
     ProgramNotFound { job_id: String, program_id: String },
     #[error("the cluster sent an invalid response: {0}")]

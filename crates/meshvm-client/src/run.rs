@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use twox_hash::XxHash3_128;
 
 use crate::batching::{ShardQueues, group_by_shard};
-use crate::catalog::generate_job_id;
+use crate::catalog::{check_owner, generate_job_id};
 use crate::launcher::{RunState, run_shard};
 use crate::{Client, Inputs, Result, ResultBatch, ResultCounts, TaskStream};
 
@@ -51,6 +51,8 @@ pub struct JobRun {
     /// Whether an interrupted job was recognized by its fingerprint.
     pub is_resumed: bool,
     pub program_count: u64,
+    /// `None` if the run names its job.
+    owner: Option<u64>,
     state: Arc<RunState>,
     batches: TaskStream<ResultBatch>,
     /// Yields no item and ends only in an error.
@@ -68,7 +70,7 @@ impl Client {
             (self.create_job(job_id, definition.clone(), None).await?, false)
         } else {
             let fingerprint = compute_fingerprint(&definition, &inputs);
-            match self.find_interrupted_job(fingerprint).await? {
+            match self.resume_interrupted_job(fingerprint).await? {
                 Some(job) => (job, true),
                 None => (self.create_job(&generate_job_id(), definition.clone(), Some(fingerprint)).await?, false),
             }
@@ -87,11 +89,11 @@ impl Client {
         batches.spawn(launch_inputs(state.clone(), inputs, options.rate, (!options.is_detached).then_some(sender)));
         batches.spawn(record_program_count(state.clone(), job.clone(), program_count));
         let (_, mut heartbeats) = TaskStream::new();
-        let (client, job_id) = (self.clone(), job.name.clone());
-        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id).await) });
+        let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(job.owner));
+        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
 
         let (counts, latencies) = Default::default();
-        Ok(JobRun { job, is_resumed, program_count, state, batches, heartbeats, counts, latencies, started_at })
+        Ok(JobRun { job, is_resumed, program_count, owner, state, batches, heartbeats, counts, latencies, started_at })
     }
 }
 
@@ -124,9 +126,10 @@ impl JobRun {
     }
 
     /// Makes an identical run start a new job. Call it once the results are stored. It may take effect even if it
-    /// fails, so a failure is no reason to repeat the run.
+    /// fails, so no failure but `JobTakenOver` means that the run is incomplete.
     pub async fn release(&self) -> Result<()> {
-        self.state.client.update_job(&self.job.name, JobEvent::Released).await.map(drop)
+        let job = self.state.client.update_job(&self.job.name, JobEvent::Released { owner: self.job.owner }).await?;
+        check_owner(job, self.owner)
     }
 
     /// Waits for the end of the run, discarding unread results.

@@ -62,7 +62,18 @@ async fn node_with_credentials_requires_the_token() {
 async fn invalid_requests_get_json_errors() {
     let cases = [
         (("POST", "/v1/check"), r#"{"source": "def main(:"}"#.to_owned(), 422, "compile_error"),
-        (("POST", "/v1/jobs"), r#"{"source": "", "inputs": [], "hops": 1}"#.to_owned(), 400, "invalid_request"),
+        (
+            ("POST", "/v1/jobs"),
+            r#"{"job_id": "a", "source": "", "inputs": [], "hops": 1}"#.to_owned(),
+            400,
+            "invalid_request",
+        ),
+        (
+            ("POST", "/v1/jobs"),
+            r#"{"source": "def main(request): pass", "inputs": []}"#.to_owned(),
+            400,
+            "invalid_request",
+        ),
         (("POST", "/v1/jobs"), " ".repeat((32 << 20) + 1), 413, "invalid_request"),
         (("POST", "/v1/records?column_type=x"), String::new(), 400, "invalid_request"),
         (("GET", "/v1/record?key=k"), String::new(), 400, "invalid_request"),

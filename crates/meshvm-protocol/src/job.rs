@@ -60,6 +60,27 @@ pub struct JobRecord {
     pub is_released: bool,
     /// Advances while a client is working on the job.
     pub heartbeat_count: u64,
+    /// Names the run that last resumed the job by its fingerprint; 0 is the run that created it.
+    pub owner: u64,
+}
+
+impl JobRecord {
+    pub fn apply_event(&mut self, event: JobEvent) {
+        match event {
+            JobEvent::Heartbeat => self.heartbeat_count += 1,
+            JobEvent::Launched { program_count } => self.program_count = self.program_count.max(Some(program_count)),
+            JobEvent::Resumed { previous_owner, owner } if previous_owner == self.owner && self.is_resumable() => {
+                self.owner = owner
+            }
+            JobEvent::Resumed { .. } => {}
+            JobEvent::Released { owner } => self.is_released |= owner == self.owner,
+            JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
+        }
+    }
+
+    pub fn is_resumable(&self) -> bool {
+        self.phase == JobPhase::Open && !self.is_released
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,7 +101,15 @@ pub enum JobEvent {
     Launched {
         program_count: u64,
     },
-    Released,
+    /// Changes the owner of a resumable job, if it still is `previous_owner`. So a job counts for only one run.
+    Resumed {
+        previous_owner: u64,
+        owner: u64,
+    },
+    /// Has no effect unless the job has this owner.
+    Released {
+        owner: u64,
+    },
     /// Moves to this phase unless the job is already past it.
     Advance(JobPhase),
 }

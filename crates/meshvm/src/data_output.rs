@@ -27,6 +27,8 @@ pub(crate) fn create_progress_bar(total: Option<u64>, unit: &str) -> ProgressBar
 pub(crate) struct DataOutput {
     name: String,
     file: File,
+    /// Whether the output is a regular file that the user has named.
+    is_named_file: bool,
     needs_truncation: bool,
     is_terminal: bool,
 }
@@ -34,7 +36,7 @@ pub(crate) struct DataOutput {
 impl DataOutput {
     /// Opens `path`, or stdout if it is `None` or `-`.
     pub(crate) fn open(path: Option<&Path>) -> Result<Self> {
-        let (name, file, needs_truncation) = match path.filter(|&path| path != Path::new("-")) {
+        let (name, file, is_named_file) = match path.filter(|&path| path != Path::new("-")) {
             Some(path) => {
                 let file = OpenOptions::new().write(true).create(true).truncate(false).open(path);
                 let file = file.with_context(|| format!("cannot write to {}", path.display()))?;
@@ -43,7 +45,7 @@ impl DataOutput {
             }
             None => ("standard output".to_owned(), io::stdout().as_fd().try_clone_to_owned()?.into(), false),
         };
-        Ok(Self { name, is_terminal: file.is_terminal(), file, needs_truncation })
+        Ok(Self { name, is_terminal: file.is_terminal(), file, is_named_file, needs_truncation: is_named_file })
     }
 
     pub(crate) fn refuse_to_overwrite(&self, input_path: &Path) -> Result<()> {
@@ -73,6 +75,15 @@ impl DataOutput {
 
     pub(crate) fn finish(mut self) -> Result<()> {
         self.truncate_once()
+    }
+
+    /// Like `finish`, and syncs a named file.
+    pub(crate) fn finish_durably(mut self) -> Result<()> {
+        self.truncate_once()?;
+        if self.is_named_file {
+            self.file.sync_data().with_context(|| format!("cannot sync {}", self.name))?;
+        }
+        Ok(())
     }
 
     fn truncate_once(&mut self) -> Result<()> {

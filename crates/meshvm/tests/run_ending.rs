@@ -39,6 +39,21 @@ fn run_that_cannot_print_its_job_id_is_resumed() {
 }
 
 #[test]
+fn suspended_run_fails_if_another_run_has_resumed_its_job() {
+    let test = start_cluster();
+    let mut suspended = test.spawn_client(&RUN);
+    let mut stdout = suspended.stdout.take().unwrap();
+    stdout.read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&suspended), Signal::STOP).unwrap();
+    let resumed = test.run_client(&RUN);
+    kill_process(Pid::from_child(&suspended), Signal::CONT).unwrap();
+    assert!(resumed.assert_success().stderr.contains("resuming"));
+    stdout.read_to_end(&mut Vec::new()).unwrap();
+    wait_for_exit(suspended).assert_error("has resumed it");
+    assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 1);
+}
+
+#[test]
 fn run_succeeds_if_it_is_terminated_while_it_releases_its_job() {
     let test = start_cluster();
     let mut client = test.spawn_client(&RUN);

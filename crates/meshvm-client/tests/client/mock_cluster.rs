@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use meshvm_client::{Client, ClientOptions, FileOptions, ImportProgress, Source, write_record_line};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, Member,
-    NodeId, NodeStatus, Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response,
-    ShardId, ShardRequest, Status, unpack,
+    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobNumber, JobPhase, JobProgress, JobRecord, Member, NodeId,
+    NodeStatus, Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId,
+    ShardRequest, Status, unpack,
 };
 use meshvm_transport::{Accepted, CallId, ServerIdentity, TransportError, accept};
 use tokio::net::{TcpListener, TcpStream};
@@ -164,6 +164,7 @@ impl State {
                         program_count: None,
                         is_released: false,
                         heartbeat_count: 0,
+                        owner: 0,
                     });
                 }
                 Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
@@ -173,12 +174,7 @@ impl State {
             }
             ShardRequest::UpdateJob { name, event } => {
                 let job = self.jobs.iter_mut().find(|job| job.name == name).unwrap();
-                match event {
-                    JobEvent::Heartbeat => job.heartbeat_count += 1,
-                    JobEvent::Launched { program_count } => job.program_count = Some(program_count),
-                    JobEvent::Released => job.is_released = true,
-                    JobEvent::Advance(phase) => job.phase = phase,
-                }
+                job.apply_event(event);
                 Response::Job(job.clone())
             }
             ShardRequest::ListJobs { start_after, fingerprint } => {

@@ -131,6 +131,15 @@ async fn only_an_identical_interrupted_job_is_resumed() {
 }
 
 #[tokio::test]
+async fn only_one_of_two_simultaneous_runs_resumes_an_interrupted_job() {
+    let client = MockCluster::start().await.connect().await;
+    drop(start_run(&client, None, create_inputs(0..1)).await);
+    let start = || start_run(&client, None, create_inputs(0..1));
+    let (first, second) = tokio::join!(start(), start());
+    assert!(first.is_resumed != second.is_resumed && first.job.number != second.job.number);
+}
+
+#[tokio::test]
 async fn last_heartbeat_of_a_dead_client_does_not_start_a_second_job() {
     let client = MockCluster::start().await.connect().await;
     let interrupted_job = start_run(&client, None, create_inputs(0..1)).await.job;

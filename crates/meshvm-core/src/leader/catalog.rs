@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest};
+use meshvm_protocol::{JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest};
 use twox_hash::XxHash3_128;
 
 use super::failure::{Failure, check_length, create_invalid_failure};
@@ -44,6 +44,7 @@ pub(super) fn decide_request(
                         program_count: None,
                         is_released: false,
                         heartbeat_count: 0,
+                        owner: 0,
                     };
                     save_job(job, &mut writes)
                 }
@@ -52,12 +53,7 @@ pub(super) fn decide_request(
         ShardRequest::GetJob { name } => Response::Job(get_job(name, reader)?),
         ShardRequest::UpdateJob { name, event } => {
             let mut job = get_job(name, reader)?;
-            match event {
-                JobEvent::Heartbeat => job.heartbeat_count += 1,
-                JobEvent::Launched { program_count } => job.program_count = job.program_count.max(Some(program_count)),
-                JobEvent::Released => job.is_released = true,
-                JobEvent::Advance(phase) => job.phase = job.phase.max(phase),
-            }
+            job.apply_event(event);
             Response::Job(save_job(job, &mut writes))
         }
         ShardRequest::ListJobs { start_after, fingerprint } => {
@@ -86,7 +82,7 @@ fn get_job(name: String, reader: &TableReader<'_>) -> Result<JobRecord, Failure>
 fn save_job(job: JobRecord, writes: &mut Memtable) -> JobRecord {
     writes.put(keys::catalog(&job.name), encode(&job)[..].into());
     match job.fingerprint.map(|fingerprint| keys::fingerprint(fingerprint, &job.name)) {
-        Some(key) if job.phase == JobPhase::Open && !job.is_released => writes.put(key, [][..].into()),
+        Some(key) if job.is_resumable() => writes.put(key, [][..].into()),
         Some(key) => writes.delete(key),
         None => {}
     }

@@ -146,13 +146,17 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
 }
 
 /// After the release, the same command starts a new job. So it is the last step, and from its beginning no error and
-/// no catchable signal gives an exit status that would make a caller repeat the command.
+/// no catchable signal gives an exit status that would make a caller repeat the command. The exception
+/// is a job that another run has taken over, because two commands must not both succeed with one execution.
 async fn complete_run(mut run: JobRun, is_detached: bool, options: &GlobalOptions) -> Result<ExitCode> {
     let summary = run.summarize().await?;
     let (mut terminations, mut interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     print_summary(&summary, is_detached, options)?;
     let is_released = tokio::select! {
-        result = run.release() => result.is_ok(),
+        result = run.release() => match result {
+            Err(error @ ClientError::JobTakenOver(_)) => return Err(error.into()),
+            result => result.is_ok(),
+        },
         _ = terminations.recv() => false,
         _ = interrupts.recv() => false,
     };
@@ -213,7 +217,10 @@ async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bo
     let progress_bar = create_progress_bar(Some(run.program_count), if is_detached { "launched" } else { "finished" });
     loop {
         if let Ok(batch) = tokio::time::timeout(PROGRESS_INTERVAL, run.next_batch()).await {
-            let Some(batch) = batch? else { return output.finish() };
+            let Some(batch) = batch? else {
+                // Results that a power cut has lost would make the user repeat a run that the cluster counts as finished.
+                return if run.job.fingerprint.is_some() { output.finish_durably() } else { output.finish() };
+            };
             output.write_block(&batch.json_lines, &progress_bar)?;
         }
         let progress = run.get_progress();
@@ -236,7 +243,7 @@ fn wait_for_reader() -> Result<()> {
 /// Adds what was launched and how to continue.
 fn explain_interruption(error: anyhow::Error, run: &JobRun) -> anyhow::Error {
     let advice = match error.downcast_ref() {
-        Some(ClientError::Refused(RequestError::JobDeleted)) => return error,
+        Some(ClientError::Refused(RequestError::JobDeleted) | ClientError::JobTakenOver(_)) => return error,
         Some(ClientError::Refused(_) | ClientError::InvalidFile { .. }) => "see `meshvm job status`",
         _ => "run the same command again to resume",
     };
