@@ -5,12 +5,17 @@
 //! one uncommitted stop, and after an election the former leader keeps its stop as a zombie and tries to commit it.
 //! The network loses, duplicates and reorders messages any number of times, and holds a bounded number at once.
 //!
-//! [`AtomicModel`] builds on what this model establishes.
+//! A stop reads the launch input from the home shard, which deletes it with the commit of the result. The input never
+//! changes, so the delay of that read is not modelled.
+//!
+//! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits.
 
 mod atomic;
 mod fetch;
 mod properties;
 mod reachability;
+mod recovery;
+mod rejoin;
 mod state;
 mod transitions;
 
@@ -19,6 +24,7 @@ pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
 };
 pub use reachability::{find_stuck_state, search_stuck_state};
+pub use rejoin::{COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel};
 pub use state::{Action, Cluster};
 
 /// The bounds of the search, and the mechanism to leave out.
@@ -31,6 +37,8 @@ pub struct CustodyModel {
     pub network_capacity: usize,
     /// Whether the node that runs a stop keeps the state as a delegate, instead of offering it.
     pub is_fetching: bool,
+    /// Whether one shard may lose a suffix of its log, which `cluster recover` accepts.
+    pub is_recovering: bool,
     pub defect: Option<Defect>,
 }
 
@@ -49,4 +57,8 @@ pub enum Defect {
     NoRevival,
     /// A shard commits a fetched stop although the data has changed since the copy.
     NoVersionCheck,
+    /// The home deletes the input once the next shard has custody, as if every state carried it.
+    EarlyInputDeletion,
+    /// A recovered shard takes the transfers of earlier jobs.
+    NoIncarnationCheck,
 }

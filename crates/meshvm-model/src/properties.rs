@@ -8,7 +8,7 @@ use crate::state::{Cluster, Delta, Payload, Transfer};
 pub const EACH_STOP_COMMITS_ONCE: &str = "each stop commits once";
 pub const RESULT_IS_REPORTED_ONCE: &str = "the result is reported once and reflects every committed stop";
 pub const STATE_MATCHES_UNINTERRUPTED_RUN: &str = "each stop continues the committed state and reads current data";
-pub const GHOSTS_ARE_REBUILDABLE: &str = "the chain of every unconsumed transfer is complete";
+pub const GHOSTS_ARE_REBUILDABLE: &str = "the chain and the input of every unconsumed transfer are stored";
 
 pub(crate) fn list_properties() -> Vec<Property<CustodyModel>> {
     vec![
@@ -33,19 +33,27 @@ pub(crate) fn list_properties() -> Vec<Property<CustodyModel>> {
         }),
         Property::always(GHOSTS_ARE_REBUILDABLE, |_, cluster: &Cluster| {
             let mut transfers = cluster.shards.iter().flat_map(|shard| &shard.replicated.outbox);
-            transfers.all(|transfer| is_rebuildable_or_consumed(cluster, transfer))
+            cluster.is_abandoned() || transfers.all(|transfer| is_rebuildable_or_consumed(cluster, transfer))
         }),
-        Property::sometimes("a program is cancelled after a write", |_, cluster: &Cluster| {
-            cluster.results.iter().any(|result| result.payload == Payload::Cancelled && !result.state_hash.is_empty())
+        Property::sometimes("a program is cancelled after a write", |model: &CustodyModel, cluster: &Cluster| {
+            model.fault_count_max == 0
+                || cluster
+                    .results
+                    .iter()
+                    .any(|result| result.payload == Payload::Cancelled && !result.state_hash.is_empty())
         }),
-        Property::sometimes("a zombie and its successor read different data", |_, cluster: &Cluster| {
-            cluster.shards.iter().any(|shard| match (&shard.zombie, &shard.leader.uncommitted) {
-                (Some(zombie), Some(successor)) => {
-                    zombie.inbound == successor.inbound && zombie.delta != successor.delta
-                }
-                _ => false,
-            })
-        }),
+        Property::sometimes(
+            "a zombie and its successor read different data",
+            |model: &CustodyModel, cluster: &Cluster| {
+                model.fault_count_max == 0
+                    || cluster.shards.iter().any(|shard| match (&shard.zombie, &shard.leader.uncommitted) {
+                        (Some(zombie), Some(successor)) => {
+                            zombie.inbound == successor.inbound && zombie.delta != successor.delta
+                        }
+                        _ => false,
+                    })
+            },
+        ),
         Property::sometimes("a delegate continues after a fetched stop", |model: &CustodyModel, cluster: &Cluster| {
             !model.is_fetching
                 || cluster.shards.iter().any(|shard| {
@@ -56,9 +64,13 @@ pub(crate) fn list_properties() -> Vec<Property<CustodyModel>> {
                         .is_some_and(|record| record.is_fetched && !record.inbound.state_hash.is_empty())
                 })
         }),
-        Property::sometimes("collection overtakes a rebuild", |_, cluster: &Cluster| {
+        Property::sometimes("collection overtakes a rebuild", |model: &CustodyModel, cluster: &Cluster| {
             let mut rebuilds = cluster.shards.iter().filter_map(|shard| shard.leader.rebuild.as_ref());
-            rebuilds.any(|(transfer, _)| !has_complete_chain(cluster, transfer))
+            model.fault_count_max == 0 || rebuilds.any(|(transfer, _)| !has_complete_chain(cluster, transfer))
+        }),
+        Property::sometimes("a recovered shard has forgotten a stop", |model: &CustodyModel, cluster: &Cluster| {
+            let is_forgotten = |delta: &Delta| cluster.shards[usize::from(delta.shard)].replicated.consumed.is_empty();
+            !model.is_recovering || list_committed_deltas(cluster).iter().any(is_forgotten)
         }),
     ]
 }
@@ -75,5 +87,5 @@ fn has_complete_chain(cluster: &Cluster, transfer: &Transfer) -> bool {
 fn is_rebuildable_or_consumed(cluster: &Cluster, transfer: &Transfer) -> bool {
     transfer.payload != Payload::Hop
         || cluster.shards[usize::from(transfer.id.destination)].replicated.consumed.contains(&transfer.id)
-        || has_complete_chain(cluster, transfer)
+        || (has_complete_chain(cluster, transfer) && cluster.has_input())
 }

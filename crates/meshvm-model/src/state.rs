@@ -94,6 +94,10 @@ pub(crate) struct ReplicatedState {
     /// The only record of the shard. Each stop increments it.
     pub(crate) counter: u8,
     pub(crate) is_cancelled: bool,
+    /// The shard has entered a later incarnation than that of the job.
+    pub(crate) is_abandoned: bool,
+    /// Only the home shard has the launch input.
+    pub(crate) has_input: bool,
     pub(crate) consumed: BTreeSet<TransferId>,
     pub(crate) next_sequences: [u8; SHARD_COUNT as usize],
     pub(crate) outbox: BTreeSet<Transfer>,
@@ -125,7 +129,9 @@ pub struct Cluster {
     pub(crate) shards: [Shard; SHARD_COUNT as usize],
     pub(crate) network: BTreeSet<Message>,
     pub(crate) delegate: Option<Delegate>,
-    /// The results that the home shard has committed.
+    /// A shard, and the state of its replica that lags and will be the only one to survive.
+    pub(crate) survivor: Option<(ShardId, ReplicatedState)>,
+    /// The results that the home shard has committed, even if it has lost them since.
     pub(crate) results: Vec<Transfer>,
     pub(crate) fault_count: u8,
     pub(crate) has_imported: bool,
@@ -138,12 +144,20 @@ impl Cluster {
         &mut self.shards[usize::from(shard)]
     }
 
+    pub(crate) fn has_input(&self) -> bool {
+        self.shards[usize::from(HOME_SHARD)].replicated.has_input
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.shards.iter().any(|shard| shard.replicated.is_abandoned)
+    }
+
     /// Whether the program has its result and has left nothing behind.
     pub(crate) fn is_finished(&self) -> bool {
         let is_clean = |shard: &Shard| {
             shard.replicated.outbox.is_empty() && shard.replicated.links.is_empty() && shard.leader.ghosts.is_empty()
         };
-        !self.results.is_empty() && self.shards.iter().all(is_clean)
+        !self.results.is_empty() && !self.has_input() && self.shards.iter().all(is_clean)
     }
 }
 
@@ -169,6 +183,12 @@ pub enum Action {
     Cancel(ShardId),
     /// Another client increments the shard's counter.
     Import(ShardId),
+    /// One replica of the shard receives no further entry.
+    StopReplication(ShardId),
+    /// The other two disks are lost, and the operator restarts the shard from that replica.
+    Override,
+    /// The recovery reaches an intact shard.
+    AbandonPrograms(ShardId),
 }
 
 impl Action {

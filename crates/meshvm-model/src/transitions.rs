@@ -6,7 +6,7 @@ use crate::state::{
     Action, Cluster, Delegate, Delta, ExecutionState, HOME_SHARD, LeaderState, Message, Payload, SHARD_COUNT, ShardId,
     StopRecord, Transfer, TransferId,
 };
-use crate::{CustodyModel, Defect, properties};
+use crate::{CustodyModel, Defect, properties, recovery};
 
 impl Model for CustodyModel {
     type State = Cluster;
@@ -15,6 +15,7 @@ impl Model for CustodyModel {
     /// The launch is committed at the home shard, and its first transfer is in the outbox.
     fn init_states(&self) -> Vec<Cluster> {
         let mut cluster = Cluster::default();
+        cluster.get_shard(HOME_SHARD).replicated.has_input = true;
         let id = TransferId { source: HOME_SHARD, destination: 1, sequence: 0 };
         self.take_custody(&mut cluster, Transfer { id, payload: Payload::Hop, state_hash: Vec::new() }, true);
         vec![cluster]
@@ -28,6 +29,7 @@ impl Model for CustodyModel {
             actions.push(Action::MoveState);
             actions.extend(delegate.proposed.is_none().then_some(Action::FetchPartition));
         }
+        self.list_recovery_actions(cluster, actions);
         let can_fail = cluster.fault_count < self.fault_count_max;
         for (id, shard) in (0..).zip(&cluster.shards) {
             let (replicated, leader) = (&shard.replicated, &shard.leader);
@@ -87,6 +89,11 @@ impl Model for CustodyModel {
             }
             Action::EvictGhosts(shard) => cluster.get_shard(shard).leader.ghosts.clear(),
             Action::Cancel(shard) => cluster.get_shard(shard).replicated.is_cancelled = true,
+            Action::StopReplication(shard) => {
+                cluster.survivor = Some((shard, cluster.get_shard(shard).replicated.clone()))
+            }
+            Action::Override => recovery::override_shard(cluster)?,
+            Action::AbandonPrograms(shard) => recovery::abandon_programs(cluster.get_shard(shard)),
             Action::Import(shard) => {
                 cluster.has_imported = true;
                 cluster.get_shard(shard).replicated.counter += 1;
@@ -114,9 +121,11 @@ impl CustodyModel {
         self.send_message(cluster, Message::Offer { transfer, source_epoch, has_state });
     }
 
+    /// Whether the transfer is consumed, or may have been by an entry that is lost.
     pub(crate) fn is_consumed(&self, cluster: &mut Cluster, id: TransferId) -> bool {
-        self.defect != Some(Defect::NoDeduplication)
-            && cluster.get_shard(id.destination).replicated.consumed.contains(&id)
+        let replicated = &cluster.get_shard(id.destination).replicated;
+        (replicated.consumed.contains(&id) && self.defect != Some(Defect::NoDeduplication))
+            || (replicated.is_abandoned && self.defect != Some(Defect::NoIncarnationCheck))
     }
 
     fn receive_message(&self, cluster: &mut Cluster, message: Message) {
@@ -146,6 +155,7 @@ impl CustodyModel {
             Message::CustodyAck(id) => {
                 let shard = cluster.get_shard(id.source);
                 shard.replicated.outbox.retain(|entry| entry.id != id);
+                shard.replicated.has_input &= self.defect != Some(Defect::EarlyInputDeletion);
                 let outbox = &shard.replicated.outbox;
                 shard.leader.ghosts.retain(|ghost| outbox.iter().any(|entry| entry.state_hash == *ghost));
             }
@@ -155,12 +165,14 @@ impl CustodyModel {
     fn receive_offer(&self, cluster: &mut Cluster, inbound: Transfer, has_state: bool) {
         let id = inbound.id;
         let is_consumed = self.is_consumed(cluster, id);
+        // A stop that gets no answer from the home is dropped, and the custodian offers it again.
+        let can_run = inbound.payload != Payload::Hop || cluster.has_input();
         let shard = cluster.get_shard(id.destination);
         if is_consumed {
             self.send_message(cluster, Message::CustodyAck(id));
         } else if !has_state {
             self.send_message(cluster, Message::StateRequest(id));
-        } else if shard.leader.uncommitted.is_none() {
+        } else if can_run && shard.leader.uncommitted.is_none() {
             let delta = (inbound.payload == Payload::Hop && !shard.replicated.is_cancelled)
                 .then_some(Delta { shard: id.destination, counter_read: shard.replicated.counter });
             let record = StopRecord { epoch: shard.replicated.epoch, inbound, delta, is_fetched: false };
@@ -211,7 +223,10 @@ impl CustodyModel {
                 self.take_custody(cluster, transfer, false);
             }
             Some(outbound) => self.take_custody(cluster, outbound, is_current_epoch),
-            None => cluster.results.push(record.inbound),
+            None => {
+                cluster.get_shard(HOME_SHARD).replicated.has_input = false;
+                cluster.results.push(record.inbound);
+            }
         }
         self.send_message(cluster, Message::CustodyAck(id));
     }

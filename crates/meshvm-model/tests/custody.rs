@@ -6,9 +6,16 @@ use meshvm_model::{
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
-const MODEL: CustodyModel =
-    CustodyModel { stop_count: 3, fault_count_max: 1, network_capacity: 1, is_fetching: false, defect: None };
+const MODEL: CustodyModel = CustodyModel {
+    stop_count: 3,
+    fault_count_max: 1,
+    network_capacity: 1,
+    is_fetching: false,
+    is_recovering: false,
+    defect: None,
+};
 const FETCHING_MODEL: CustodyModel = CustodyModel { stop_count: 2, is_fetching: true, ..MODEL };
+const RECOVERING_MODEL: CustodyModel = CustodyModel { stop_count: 2, fault_count_max: 0, is_recovering: true, ..MODEL };
 
 fn assert_safe(model: CustodyModel) {
     let checker = model.checker().threads(4).spawn_dfs().join();
@@ -17,7 +24,8 @@ fn assert_safe(model: CustodyModel) {
 }
 
 fn assert_counterexample(defect: Defect, property: &'static str) {
-    let model = CustodyModel { defect: Some(defect), is_fetching: defect == Defect::NoVersionCheck, ..MODEL };
+    let (is_fetching, is_recovering) = (defect == Defect::NoVersionCheck, defect == Defect::NoIncarnationCheck);
+    let model = CustodyModel { defect: Some(defect), is_fetching, is_recovering, ..MODEL };
     let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
     let actions = checker.assert_any_discovery(property).into_actions();
     println!("{defect:?} violates {property:?} in {} steps: {actions:?}", actions.len());
@@ -63,6 +71,13 @@ fn protocol_is_safe_within_larger_bounds() {
 }
 
 #[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn recovery_is_safe_within_larger_bounds() {
+    assert_safe(CustodyModel { fault_count_max: 1, ..RECOVERING_MODEL });
+    assert_safe(CustodyModel { is_fetching: true, ..RECOVERING_MODEL });
+}
+
+#[test]
 fn stop_commits_twice_without_deduplication() {
     assert_counterexample(Defect::NoDeduplication, EACH_STOP_COMMITS_ONCE);
 }
@@ -80,6 +95,21 @@ fn result_is_wrong_when_the_offer_precedes_the_commit() {
 #[test]
 fn state_is_lost_when_links_are_collected_early() {
     assert_counterexample(Defect::EarlyLinkCollection, GHOSTS_ARE_REBUILDABLE);
+}
+
+#[test]
+fn input_is_lost_when_the_home_deletes_it_before_the_result() {
+    assert_counterexample(Defect::EarlyInputDeletion, GHOSTS_ARE_REBUILDABLE);
+}
+
+#[test]
+fn recovery_repeats_no_stop_and_no_result() {
+    assert_safe(RECOVERING_MODEL);
+}
+
+#[test]
+fn recovered_shard_repeats_a_stop_without_the_incarnation_check() {
+    assert_counterexample(Defect::NoIncarnationCheck, EACH_STOP_COMMITS_ONCE);
 }
 
 #[test]

@@ -1,0 +1,402 @@
+//! A model of one shard's founding by `cluster init`, and of the rejoin rule after restarts and disk losses.
+//!
+//! Three replicas run a reduced Raft, in which a vote or an append arrives together with its answer. The answers to a
+//! rejoin query are given at different times. Membership changes are left to `meshvm-sim`, and so is the replicated
+//! index, which only stops more shards.
+
+use stateright::{Model, Property, Representative};
+
+pub const COMMITS_ARE_PERMANENT: &str =
+    "no new leader lacks a committed entry, and no commit contradicts an earlier one";
+const REPLICA_COUNT: usize = 3;
+
+/// A change to the protocol that the search must refute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RejoinDefect {
+    /// A replica needs the answer of only one peer.
+    OneAnswer,
+    /// A replica votes for a log that is behind what its peers have reported.
+    NoFloor,
+    /// A replica keeps the epoch on its disk.
+    NoEpochAdoption,
+    /// A replica goes on although two disks are blank.
+    NoLossCount,
+    /// Blank disks start a shard without `cluster init`, or on a delayed request to an earlier process.
+    NoPermission,
+    /// `cluster init` starts a shard although a replica has an entry.
+    NoEntryCheck,
+    /// `cluster init` is not refused by a cluster that has data.
+    NoDataCheck,
+}
+
+/// The disk losses that the search injects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskLosses {
+    /// A disk is wiped or rolled back only when the other replicas have caught up.
+    WithinPromise,
+    /// Any disks are wiped at any time. A rollback coincides with no other loss.
+    BeyondPromise,
+    /// Any disks are also rolled back at any time, which no protocol survives.
+    Unrestricted,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RejoinModel {
+    pub epoch_max: u8,
+    pub entry_count_max: u8,
+    /// The total number of restarts, with or without a loss.
+    pub fault_count_max: u8,
+    pub disk_losses: DiskLosses,
+    pub defect: Option<RejoinDefect>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Entry {
+    epoch: u8,
+    /// Unique among all entries.
+    serial: u8,
+}
+
+/// The epoch and index of an entry.
+type Position = (u8, u8);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Disk {
+    is_founded: bool,
+    epoch: u8,
+    has_voted: bool,
+    log: Vec<Entry>,
+    floor: Position,
+}
+
+impl Disk {
+    fn get_last_entry(&self) -> Position {
+        self.log.last().map_or((0, 0), |entry| (entry.epoch, self.log.len() as u8))
+    }
+
+    fn get_position(&self) -> Position {
+        self.get_last_entry().max(self.floor)
+    }
+}
+
+/// What a starting replica has learned from the answers so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Answers {
+    has_answered: [bool; REPLICA_COUNT],
+    epoch: u8,
+    position: Position,
+    blank_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Role {
+    Rejoining(Answers),
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Loss {
+    Wipe,
+    Rollback,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Replica {
+    disk: Disk,
+    role: Role,
+    /// `cluster init` has told this process that the cluster is new.
+    may_initialize: bool,
+    /// For the fault rules only: what the disk has lost since the last completed rejoin.
+    loss: Option<Loss>,
+}
+
+impl Replica {
+    fn is_rejoining(&self) -> bool {
+        matches!(self.role, Role::Rejoining(_))
+    }
+
+    fn has_caught_up(&self) -> bool {
+        !self.is_rejoining() && self.disk.floor == (0, 0)
+    }
+
+    fn may_campaign(&self) -> bool {
+        !self.is_rejoining() && self.disk.get_last_entry() >= self.disk.floor
+    }
+
+    /// Returns whether the replica takes messages of `epoch`.
+    fn observe_epoch(&mut self, epoch: u8) -> bool {
+        if self.is_rejoining() {
+            return false;
+        }
+        if epoch > self.disk.epoch {
+            (self.disk.epoch, self.disk.has_voted, self.role) = (epoch, false, Role::Follower);
+        }
+        epoch == self.disk.epoch
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RejoinCluster {
+    replicas: [Replica; REPLICA_COUNT],
+    /// `cluster init` has found no data, and has not exited.
+    is_initializing: bool,
+    entry_count: u8,
+    fault_count: u8,
+    /// For the properties only.
+    committed: Vec<Entry>,
+    has_contradiction: bool,
+}
+
+impl RejoinCluster {
+    /// Whether all replicas have rejoined, and one of them can win an election.
+    pub fn can_elect_leader(&self) -> bool {
+        let can_win = |candidate: &Replica| {
+            let voters =
+                self.replicas.iter().filter(|voter| candidate.disk.get_last_entry() >= voter.disk.get_position());
+            candidate.may_campaign() && voters.count() >= 2
+        };
+        !self.replicas.iter().any(Replica::is_rejoining) && self.replicas.iter().any(can_win)
+    }
+}
+
+impl Representative for RejoinCluster {
+    /// The replicas are interchangeable, so the search sorts them.
+    fn representative(&self) -> Self {
+        let mut order: [usize; REPLICA_COUNT] = std::array::from_fn(|index| index);
+        order.sort_by_key(|&index| &self.replicas[index]);
+        let mut replicas = order.map(|index| self.replicas[index].clone());
+        for replica in &mut replicas {
+            if let Role::Rejoining(answers) = &mut replica.role {
+                answers.has_answered = order.map(|index| answers.has_answered[index]);
+            }
+        }
+        Self { replicas, committed: self.committed.clone(), ..*self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RejoinAction {
+    BeginInitialization,
+
+    Answer {
+        replica: usize,
+        peer: usize,
+    },
+    EvaluateAnswers(usize),
+    Campaign(usize),
+    Vote {
+        candidate: usize,
+        peer: usize,
+    },
+    Propose(usize),
+    Replicate {
+        leader: usize,
+        peer: usize,
+    },
+    /// The command finishes, or is interrupted.
+    EndInitialization,
+    Restart(usize),
+    Wipe(usize),
+    /// Restarts with `entry_count` entries, and without any later vote or floor.
+    RollBack {
+        replica: usize,
+        entry_count: usize,
+    },
+}
+
+impl RejoinAction {
+    pub fn is_protocol_step(&self) -> bool {
+        !matches!(self, Self::EndInitialization | Self::Restart(_) | Self::Wipe(_) | Self::RollBack { .. })
+    }
+}
+
+impl RejoinModel {
+    fn has_defect(&self, defect: RejoinDefect) -> bool {
+        self.defect == Some(defect)
+    }
+
+    fn evaluate_answers(&self, replica: &mut Replica) -> Option<()> {
+        let Role::Rejoining(answers) = replica.role else { return None };
+        let answer_count = answers.has_answered.iter().filter(|&&has_answered| has_answered).count();
+        (answer_count >= if self.has_defect(RejoinDefect::OneAnswer) { 1 } else { 2 }).then_some(())?;
+        let disk = &mut replica.disk;
+        let position = answers.position.max(disk.get_position());
+        let has_quorum = answers.blank_count + u8::from(!disk.is_founded) < 2
+            || (position.1 > 0 && self.has_defect(RejoinDefect::NoLossCount));
+        let is_new = (replica.may_initialize || self.has_defect(RejoinDefect::NoPermission))
+            && (position.1 == 0 || self.has_defect(RejoinDefect::NoEntryCheck));
+        if !has_quorum && !is_new {
+            replica.role = Role::Rejoining(Answers::default());
+            return Some(());
+        }
+        if !self.has_defect(RejoinDefect::NoFloor) {
+            disk.floor = position;
+        }
+        if !self.has_defect(RejoinDefect::NoEpochAdoption) {
+            (disk.epoch, disk.has_voted) = (disk.epoch.max(answers.epoch), true);
+        }
+        (disk.is_founded, replica.role, replica.loss) = (true, Role::Follower, None);
+        replica.may_initialize = false;
+        Some(())
+    }
+
+    fn restart_replica(&self, cluster: &mut RejoinCluster, index: usize, loss: Option<Loss>) -> Option<()> {
+        let mut others = (0..REPLICA_COUNT).filter(|&other| other != index).map(|other| &cluster.replicas[other]);
+        let is_allowed = match (loss, self.disk_losses) {
+            (None, _) | (_, DiskLosses::Unrestricted) => true,
+            (_, DiskLosses::WithinPromise) => others.all(Replica::has_caught_up),
+            (Some(Loss::Wipe), DiskLosses::BeyondPromise) => others.all(|other| other.loss != Some(Loss::Rollback)),
+            (Some(Loss::Rollback), DiskLosses::BeyondPromise) => others.all(|other| other.loss.is_none()),
+        };
+        let replica = &mut cluster.replicas[index];
+        (replica.role, replica.loss) = (Role::Rejoining(Answers::default()), loss.or(replica.loss));
+        replica.may_initialize = false;
+        cluster.fault_count += 1;
+        // Until `cluster init` has ended, a shard that has lost even its first commit looks new to it.
+        let first_commit = cluster.committed.first().map_or((0, 0), |entry| (entry.epoch, 1));
+        let has_lost_everything = cluster.replicas.iter().all(|replica| replica.disk.get_position() < first_commit);
+        let is_founding = cluster.is_initializing
+            || cluster.replicas.iter().any(|replica| replica.may_initialize && replica.loss.is_some());
+        (is_allowed && !(has_lost_everything && is_founding)).then_some(())
+    }
+}
+
+/// The peer takes the leader's whole log, which commits it.
+fn replicate_log(cluster: &mut RejoinCluster, leader: usize, peer: usize) -> Option<()> {
+    let [leader, peer] = cluster.replicas.get_disjoint_mut([leader, peer]).ok()?;
+    let (epoch, last_entry) = (leader.disk.epoch, leader.disk.get_last_entry());
+    (leader.role == Role::Leader && last_entry.0 == epoch && peer.observe_epoch(epoch)).then_some(())?;
+    (peer.role, peer.disk.log) = (Role::Follower, leader.disk.log.clone());
+    let log = &leader.disk.log;
+    cluster.has_contradiction |= !log.starts_with(&cluster.committed) && !cluster.committed.starts_with(log);
+    if log.len() > cluster.committed.len() {
+        cluster.committed = log.clone();
+    }
+    for disk in [&mut leader.disk, &mut peer.disk].into_iter().filter(|disk| last_entry >= disk.floor) {
+        disk.floor = (0, 0);
+    }
+    Some(())
+}
+
+impl Model for RejoinModel {
+    type State = RejoinCluster;
+    type Action = RejoinAction;
+
+    fn init_states(&self) -> Vec<RejoinCluster> {
+        let role = Role::Rejoining(Answers::default());
+        vec![RejoinCluster {
+            replicas: std::array::from_fn(|_| Replica {
+                disk: Disk::default(),
+                role,
+                may_initialize: true,
+                loss: None,
+            }),
+            is_initializing: true,
+            entry_count: 0,
+            fault_count: 0,
+            committed: Vec::new(),
+            has_contradiction: false,
+        }]
+    }
+
+    fn actions(&self, cluster: &RejoinCluster, actions: &mut Vec<RejoinAction>) {
+        use RejoinAction::*;
+        // Until the first commit, the command can be repeated. From then on, other shards are taken to have data too.
+        if cluster.is_initializing && !cluster.committed.is_empty() {
+            actions.push(EndInitialization);
+        } else if self.has_defect(RejoinDefect::NoDataCheck) {
+            actions.push(BeginInitialization);
+        }
+        for (index, replica) in cluster.replicas.iter().enumerate() {
+            let peers = (0..REPLICA_COUNT).filter(|&peer| peer != index);
+            match replica.role {
+                Role::Rejoining(answers) => {
+                    let silent_peers = peers.filter(|&peer| !answers.has_answered[peer]);
+                    actions.extend(silent_peers.map(|peer| Answer { replica: index, peer }));
+                    actions.push(EvaluateAnswers(index));
+                }
+                Role::Follower => {}
+                Role::Candidate => actions.extend(peers.map(|peer| Vote { candidate: index, peer })),
+                Role::Leader => {
+                    actions.extend(peers.map(|peer| Replicate { leader: index, peer }));
+                    actions.extend((cluster.entry_count < self.entry_count_max).then_some(Propose(index)));
+                }
+            }
+            if replica.may_campaign() && replica.role != Role::Leader && replica.disk.epoch < self.epoch_max {
+                actions.push(Campaign(index));
+            }
+            if cluster.fault_count < self.fault_count_max {
+                actions.extend([Restart(index), Wipe(index)]);
+                let entry_counts = (0..=replica.disk.log.len()).filter(|_| replica.disk.is_founded);
+                actions.extend(entry_counts.map(|entry_count| RollBack { replica: index, entry_count }));
+            }
+        }
+    }
+
+    fn next_state(&self, previous: &RejoinCluster, action: RejoinAction) -> Option<RejoinCluster> {
+        let mut cluster = previous.clone();
+        let replicas = &mut cluster.replicas;
+        match action {
+            RejoinAction::BeginInitialization => cluster.is_initializing = true,
+            RejoinAction::EndInitialization => cluster.is_initializing = false,
+
+            RejoinAction::Answer { replica, peer } => {
+                let Role::Rejoining(answers) = &mut replicas[replica].role else { return None };
+                let disk = &previous.replicas[peer].disk;
+                answers.has_answered[peer] = true;
+                answers.epoch = answers.epoch.max(disk.epoch);
+                answers.position = answers.position.max(disk.get_position());
+                answers.blank_count += u8::from(!disk.is_founded);
+            }
+            RejoinAction::EvaluateAnswers(index) => self.evaluate_answers(&mut replicas[index])?,
+            RejoinAction::Campaign(index) => {
+                let Replica { disk, role, .. } = &mut replicas[index];
+                (disk.epoch, disk.has_voted, *role) = (disk.epoch + 1, true, Role::Candidate);
+            }
+            RejoinAction::Vote { candidate, peer } => {
+                let [candidate, voter] = replicas.get_disjoint_mut([candidate, peer]).ok()?;
+                let is_complete = candidate.disk.get_last_entry() >= voter.disk.get_position();
+                (is_complete && voter.observe_epoch(candidate.disk.epoch) && !voter.disk.has_voted).then_some(())?;
+                (voter.disk.has_voted, candidate.role) = (true, Role::Leader);
+                cluster.has_contradiction |= !candidate.disk.log.starts_with(&cluster.committed);
+            }
+            RejoinAction::Propose(index) => {
+                let disk = &mut replicas[index].disk;
+                disk.log.push(Entry { epoch: disk.epoch, serial: cluster.entry_count });
+                cluster.entry_count += 1;
+            }
+            RejoinAction::Replicate { leader, peer } => replicate_log(&mut cluster, leader, peer)?,
+            RejoinAction::Restart(index) => self.restart_replica(&mut cluster, index, None)?,
+            RejoinAction::Wipe(index) => {
+                replicas[index].disk = Disk::default();
+                self.restart_replica(&mut cluster, index, Some(Loss::Wipe))?;
+            }
+            RejoinAction::RollBack { replica, entry_count } => {
+                let disk = &mut replicas[replica].disk;
+                disk.log.truncate(entry_count);
+                (disk.epoch, disk.has_voted, disk.floor) = (disk.get_last_entry().0, false, (0, 0));
+                self.restart_replica(&mut cluster, replica, Some(Loss::Rollback))?;
+            }
+        }
+        // The command tells each process at once, which permits all that a later request would.
+        for replica in cluster.replicas.iter_mut().filter(|replica| replica.is_rejoining()) {
+            replica.may_initialize |= cluster.is_initializing;
+        }
+        Some(cluster)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(COMMITS_ARE_PERMANENT, |_, cluster: &RejoinCluster| !cluster.has_contradiction),
+            Property::sometimes("a replica without the commit has only its floor", |_, cluster: &RejoinCluster| {
+                let lacks_commit = |replica: &Replica| replica.disk.log.is_empty() && replica.disk.floor.1 > 0;
+                cluster.fault_count > 0 && !cluster.committed.is_empty() && cluster.replicas.iter().any(lacks_commit)
+            }),
+            Property::sometimes("a commit precedes the third founder", |_, cluster: &RejoinCluster| {
+                !cluster.committed.is_empty() && cluster.replicas.iter().any(|replica| replica.may_initialize)
+            }),
+        ]
+    }
+}
