@@ -59,6 +59,7 @@ impl Shard {
         (self.ledger.incarnation, self.ledger.recovery_step) = (incarnation, step);
         if step == RecoveryStep::DropLocks {
             self.ledger.footprint_count = 0;
+            self.table.index_footprints();
             self.delete_prefix(&keys::all_footprints())?;
         }
         Ok(())
@@ -87,5 +88,38 @@ impl Shard {
         })?;
         keys.into_iter().for_each(|key| self.table.active.delete(key));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::io::{StoreCursor, StoreView};
+    use crate::store::{Table, TableId};
+    use crate::token::AttemptId;
+
+    struct EmptyStore;
+
+    impl StoreView for EmptyStore {
+        fn get(&self, _: &[u8]) -> io::Result<Option<&[u8]>> {
+            Ok(None)
+        }
+
+        fn scan(&self, _: &[u8]) -> io::Result<StoreCursor<'_>> {
+            Ok(Box::new(std::iter::empty()))
+        }
+    }
+
+    #[test]
+    fn recovery_drops_the_locks_that_no_checkpoint_has_indexed() {
+        let mut shard = Shard::create_empty(ShardId(1), Table::new(TableId(0), Rc::new(EmptyStore)));
+        let attempt = AttemptId { home: ShardId(2), serial: 0, number: 1 };
+        shard.table.insert_footprint(attempt, 1, b"footprint"[..].into());
+        shard.apply_recovery_step(Incarnation(1), RecoveryStep::DropLocks).unwrap();
+        shard.table.index_footprints();
+        assert!(shard.table.read().get(&keys::footprint(attempt, 1)).unwrap().is_none());
     }
 }
