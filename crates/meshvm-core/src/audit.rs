@@ -33,15 +33,18 @@ pub(crate) struct Evidence {
     /// The audited shard has acknowledged the witness's transfer with this sequence number.
     last_acknowledged: Option<u64>,
     last_job: JobNumber,
+    /// The metadata shard has committed the map of this version.
+    map_version: u64,
 }
 
 impl Evidence {
-    pub(crate) fn collect(witness: &Shard, audited: ShardId) -> Self {
+    pub(crate) fn collect(witness: &Shard, audited: ShardId, context: &Context) -> Self {
         Self {
             witness: witness.id,
             last_consumed: witness.ledger.get_last_consumed(audited),
             last_acknowledged: witness.ledger.get_last_acknowledged(audited),
             last_job: witness.ledger.last_job,
+            map_version: context.map.version,
         }
     }
 }
@@ -129,12 +132,17 @@ impl Replica {
         }
         // A leader applies an entry before anything that depends on it leaves the shard.
         let (ledger, last_job) = (&self.shard.ledger, self.get_last_job()?);
+        // But a follower publishes a map when it applies it, which can be before the leader does.
+        let map_version = self.is_settled_leader().then(|| ledger.map.as_ref().map_or(0, |map| map.version));
+        let lacks_metadata = |evidence: &Evidence| {
+            evidence.last_job > last_job || map_version.is_some_and(|version| evidence.map_version > version)
+        };
         let proof = evidence.iter().find(|evidence| {
             evidence.last_consumed.is_some_and(|sequence| ledger.has_lost_outbound(evidence.witness, sequence))
                 || evidence
                     .last_acknowledged
                     .is_some_and(|sequence| ledger.has_lost_inbound(evidence.witness, sequence))
-                || (self.shard.id == ShardId::METADATA && evidence.last_job > last_job)
+                || (self.shard.id == ShardId::METADATA && lacks_metadata(evidence))
         });
         if let Some(proof) = proof {
             tracing::error!(shard = %self.shard.id, ?proof, "another shard knows of entries that this one lacks");

@@ -94,8 +94,9 @@ impl Node {
                 serials.into_iter().for_each(|(home, serials)| context.finished_programs.update(home, serials))
             }
             Body::AuditRequest(shard) => {
-                let evidence = replicas.values().map(|replica| Evidence::collect(&replica.shard, shard));
-                context.send(sender, Body::AuditResponse(shard, evidence.collect()));
+                let evidence = replicas.values().map(|replica| Evidence::collect(&replica.shard, shard, context));
+                let response = Body::AuditResponse(shard, evidence.collect());
+                context.send(sender, response);
             }
             Body::AuditResponse(shard, evidence) => {
                 if let Some(replica) = replicas.get_mut(&shard) {

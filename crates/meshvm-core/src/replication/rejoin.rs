@@ -35,6 +35,8 @@ pub(crate) struct RejoinAnswer {
     epoch: Epoch,
     /// The later of the last durable entry and the floor.
     position: EntryId,
+    /// The best position that other voters have reported to the sender's own rejoin. They may have lost it since.
+    reported_position: EntryId,
     /// The disk holds nothing of this shard.
     is_blank: bool,
     replicated_index: u64,
@@ -46,8 +48,17 @@ pub(crate) struct RejoinAnswer {
 impl RejoinAnswer {
     /// The answer of a node without a replica, whose map has the configuration `published`.
     pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
-        let (epoch, position, pending) = Default::default();
-        Self { nonce, epoch, position, is_blank: true, replicated_index: 0, committed: published, pending }
+        let (epoch, position, reported_position, pending) = Default::default();
+        Self {
+            nonce,
+            epoch,
+            position,
+            reported_position,
+            is_blank: true,
+            replicated_index: 0,
+            committed: published,
+            pending,
+        }
     }
 
     /// Whether the operator has restarted the shard from a replica, and no election has followed as far as the sender
@@ -86,6 +97,18 @@ pub(super) struct Rejoin {
 impl Rejoin {
     pub(super) fn new(nonce: u64) -> Self {
         Self { nonce, ..Self::default() }
+    }
+
+    /// A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
+    fn iter_voter_answers(&self) -> impl Iterator<Item = &RejoinAnswer> {
+        let is_voter = |(node, answer): &(&NodeId, &RejoinAnswer)| {
+            answer.pending.last().unwrap_or(&answer.committed).has_voter(**node)
+        };
+        self.answers.iter().filter(is_voter).map(|(_, answer)| answer)
+    }
+
+    fn get_best_position(&self) -> EntryId {
+        self.iter_voter_answers().map(|answer| answer.position).max().unwrap_or_default()
     }
 }
 
@@ -134,6 +157,7 @@ impl Group {
             nonce,
             epoch: self.epoch(),
             position: self.get_last_entry().max(self.get_floor()),
+            reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
             is_blank: self.saved_vote.is_none(),
             replicated_index: self.replicated_index,
             committed: self.configurations.committed,
@@ -215,13 +239,8 @@ impl Group {
         let own_disk = self.describe_disk(rejoin.nonce);
         let disks = || rejoin.answers.values().chain([&own_disk]);
         let (epoch, index) = self.configurations.committed.entry;
-        // A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
-        let voter_answers = rejoin
-            .answers
-            .iter()
-            .filter(|(node, answer)| answer.pending.last().unwrap_or(&answer.committed).has_voter(**node));
-        let positions = voter_answers.map(|(_, answer)| answer.position).chain([own_disk.position]);
-        let floor = positions.fold(EntryId { epoch, index }, EntryId::max);
+        let positions = rejoin.iter_voter_answers().flat_map(|answer| [answer.position, answer.reported_position]);
+        let floor = positions.fold(own_disk.position.max(EntryId { epoch, index }), EntryId::max);
         let epoch = disks().map(|disk| disk.epoch).fold(epoch, Epoch::max);
         self.replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
         self.floor = (floor.index > 0).then_some(floor);

@@ -127,3 +127,44 @@ fn new_voter_that_loses_its_disk_waits_for_all_members() {
     });
     check_scenarios(scenarios, &["move faults", "fault WipeDisk"]);
 }
+
+/// Node 1 hears of the last commits from node 2, which then loses them too. Node 3 has never had them.
+#[test]
+fn replica_that_still_rejoins_passes_on_what_it_has_heard() {
+    let faults = [
+        build_node_fault(0, 3, FaultKind::Isolate, 1500),
+        build_node_fault(0, 1, FaultKind::Pause, 1),
+        build_node_fault(0, 2, FaultKind::Pause, 1),
+        build_node_fault(700, 1, FaultKind::RollBackDisk, 10),
+        build_node_fault(1000, 2, FaultKind::RollBackDisk, 10),
+    ];
+    let scenarios = (0..3).map(|seed| Scenario { seed, node_count: 3, ..build_loss_scenario(faults) });
+    assert_eq!(count_recoveries(&check_scenarios(scenarios, &[])), 3);
+}
+
+/// Seven nodes and two shards, so the node that joins gets no replica.
+fn build_join_scenario(faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let operations = vec![(get_time(1000), Operation::Join)];
+    Scenario { node_count: 7, data_shard_count: 1, operations, ..build_loss_scenario(faults) }
+}
+
+#[test]
+fn recovery_gets_the_map_from_a_node_without_replicas() {
+    let scenario = build_join_scenario((1..=7).map(|node| build_node_fault(4000, node, FaultKind::WipeDisk, 10)));
+    check_scenarios([scenario], &["joins", "recovered, forgetting jobs"]);
+}
+
+/// The metadata shard has lost no job, only maps.
+#[test]
+fn old_copies_of_the_metadata_shard_are_detected_by_a_later_map() {
+    let scenarios = [1050, 1100, 1150, 1200].map(|time_ms| {
+        let faults = (1..=2).flat_map(|node| {
+            [
+                build_node_fault(950, node, FaultKind::Pause, 1),
+                build_node_fault(time_ms, node, FaultKind::RollBackDisk, 10),
+            ]
+        });
+        build_join_scenario(faults.chain([build_node_fault(950, 3, FaultKind::Isolate, 400)]))
+    });
+    check_scenarios(scenarios, &["regressions_detected", "recovered"]);
+}
