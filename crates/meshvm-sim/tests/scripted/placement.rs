@@ -7,11 +7,18 @@ use meshvm_sim::{JobPlan, ProgramInput, Scenario, run_scenario};
 
 use crate::{LAUNCH_TIME, build_programs, build_scenario, get_time};
 
-const SEED_COUNT: u64 = 3;
 const STATE_BYTES: usize = 512 << 10;
 /// Longer than the large programs take.
 const CONTENTION_DURATION_MS: u32 = 1600;
 const BATCH_INTERVAL_MS: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum InputMode {
+    /// The input stays at the home until a stop needs too many parts. That hop varies widely, so this takes more seeds.
+    Default,
+    /// The state carries its input from the first hop on.
+    Carried,
+}
 
 /// Sums over the seeds.
 #[derive(Debug, Default)]
@@ -21,6 +28,7 @@ struct Measurement {
     duration: Duration,
     fetched_stop_count: u64,
     abandoned_fetch_count: u64,
+    input_part_count: u64,
 }
 
 /// Small programs write to one partition, `p0` and `p1` in turn for `period_ms` each. Their leaders are nodes 3 and 1.
@@ -39,18 +47,20 @@ fn build_contention(period_ms: u32, template: &JobPlan) -> JobPlan {
 }
 
 /// Also checks what must hold for every placement and period.
-fn measure_placement(placement: Placement, period_ms: u32) -> Measurement {
+fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> Measurement {
     let template = ProgramInput { stop_count: 200, padding: "x".repeat(STATE_BYTES), ..Default::default() };
     let programs = build_programs(2, template);
     let mut total = Measurement::default();
-    for seed in 0..SEED_COUNT {
+    let seed_count = if mode == InputMode::Default { 8 } else { 3 };
+    for seed in 0..seed_count {
         let mut scenario = Scenario { seed, ..build_scenario(0, []) };
-        // The states must carry their inputs, or they would be too small to fetch.
-        scenario.config.input_request_cost_bytes = 1 << 30;
+        if mode == InputMode::Carried {
+            scenario.config.input_request_cost_bytes = 1 << 30;
+        }
         scenario.jobs[0].batches[0].1 = programs.clone();
         scenario.jobs[0].placement = placement;
         scenario.jobs.push(build_contention(period_ms, &scenario.jobs[0]));
-        let case = format!("{placement:?}, period {period_ms} ms, seed {seed}");
+        let case = format!("{mode:?}, {placement:?}, period {period_ms} ms, seed {seed}");
         let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("{case}: {violation}"));
         let counters = &report.counters;
 
@@ -58,6 +68,8 @@ fn measure_placement(placement: Placement, period_ms: u32) -> Measurement {
         let inputs = scenario.jobs.iter().flat_map(|job| &job.batches).flat_map(|(_, programs)| programs);
         let transfer_count: u64 = inputs.map(|program| u64::from(program.stop_count) + 1).sum();
         assert_eq!(counters["states_sent"] + counters["fetched_stops_committed"], transfer_count, "{case}");
+        // A program that has taken its whole input keeps it.
+        assert!(counters["inputs_requested"] <= programs.len() as u64, "{case}");
         // Each data shard and the metadata shard elected one leader, at the start.
         assert_eq!(counters["leaderships_gained"], u64::from(scenario.data_shard_count) + 1, "{case}");
 
@@ -66,23 +78,34 @@ fn measure_placement(placement: Placement, period_ms: u32) -> Measurement {
         total.duration += end_time - LAUNCH_TIME;
         total.peer_message_bytes += report.peer_message_bytes;
         total.fetched_stop_count += counters["fetched_stops_committed"];
+        total.input_part_count += counters["input_parts_requested"];
         total.abandoned_fetch_count += counters["fetches_abandoned"];
     }
-    println!("{placement:?}, period {period_ms} ms: {total:?}");
+    println!("{mode:?}, {placement:?}, period {period_ms} ms: {total:?}");
     total
 }
 
-#[test]
-fn alternating_contention_costs_about_as_much_as_steady_contention() {
-    let steady = measure_placement(Placement::Auto, CONTENTION_DURATION_MS);
-    let always_moving = measure_placement(Placement::Move, CONTENTION_DURATION_MS);
-    let measurements = [20, 80, 320].map(|period_ms| (period_ms, measure_placement(Placement::Auto, period_ms)));
+fn check_alternating_contention(mode: InputMode) {
+    let steady = measure_placement(mode, Placement::Auto, CONTENTION_DURATION_MS);
+    let always_moving = measure_placement(mode, Placement::Move, CONTENTION_DURATION_MS);
+    let measurements = [20, 80, 320].map(|period_ms| (period_ms, measure_placement(mode, Placement::Auto, period_ms)));
     for (period_ms, alternating) in measurements {
         let case = format!("period {period_ms} ms: {alternating:?}, steady: {steady:?}, moving: {always_moving:?}");
         assert!(alternating.fetched_stop_count > 0 && alternating.abandoned_fetch_count > 0, "{case}");
+        assert_eq!(alternating.input_part_count > 0, mode == InputMode::Default, "{case}");
         assert!(alternating.peer_message_bytes < steady.peer_message_bytes * 3 / 2, "{case}");
         assert!(alternating.duration < steady.duration * 5 / 4, "{case}");
         // A planner that stopped fetching after a conflict would be equally expensive at every period.
         assert!(alternating.peer_message_bytes < always_moving.peer_message_bytes / 2, "{case}");
     }
+}
+
+#[test]
+fn alternating_contention_costs_about_as_much_as_steady_contention() {
+    check_alternating_contention(InputMode::Default);
+}
+
+#[test]
+fn alternating_contention_costs_about_as_much_as_steady_contention_with_carried_inputs() {
+    check_alternating_contention(InputMode::Carried);
 }
