@@ -116,6 +116,21 @@ BUGS = {
     "empty-disks-start-a-shard": plant_in_recovery(
         "replication/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "!has_entries"
     ),
+    "founding-takes-a-delayed-request": plant_in_recovery(
+        "node/requests.rs", "boot_id == self.context.boot_id", "true"
+    ),
+    "founding-ignores-entries": plant_in_recovery(
+        "replication/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "rejoin.may_initialize"
+    ),
+    "one-disk-continues-a-shard": plant_in_recovery(
+        "replication/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
+    ),
+    "recovery-reuses-serials": plant_in_recovery(
+        "state/incarnation.rs", "ledger.next_serial = incarnation.get_first_number();", ""
+    ),
+    "recovery-keeps-queued-launches": plant_in_recovery(
+        "state/incarnation.rs", "(job.progress.queued_count, job.queued_serials) = Default::default();", ""
+    ),
     "recovery-accepts-old-transfers": plant_in_recovery(
         "state/incarnation.rs", "(self.is_abandoned(transfer.program.job) &&", "(false &&"
     ),
@@ -124,6 +139,9 @@ BUGS = {
         "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
     ),
     "recovery-keeps-locks": plant_in_recovery("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),
+    "recovery-keeps-recent-locks": plant_in_recovery(
+        "state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"
+    ),
     "follower-keeps-old-configuration": plant("replication/group.rs", "if may_change_configuration {", "if false {"),
     "replica-deleted-before-removal": plant(
         "membership/mod.rs",
@@ -168,7 +186,49 @@ BUGS = {
     "cut-read-before-decisions-arrive": plant("leader/cuts.rs", "transfer.clock < clock", "false"),
     "cut-ignores-fetched-stops": plant("leader/fetch.rs", "self.preserve_records(&writes, shard, context)?;", ""),
     "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
+    "cut-lost-in-failover": plant("leader/mod.rs", "Cuts::load(shard, context.now)?", "Cuts::default()"),
+    "cut-ignores-imports": plant("leader/imports.rs", "self.preserve_records(&writes, shard, context)?;", ""),
     "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
+    "input-deleted-after-the-first-stop": plant(
+        "state/apply.rs",
+        "self.last_stop_job = Some(program.job);",
+        """if stop.inbound.is_none() && stop.outbound.kind == (crate::token::TransferKind::Hop { has_input: false }) {
+            self.table.active.delete(keys::launch_input(program.serial));
+        }""",
+    ),
+    "input-part-taken-for-the-whole": Bug(
+        (Edit("leader/remote_input.rs", "&& entry.get().range == range", "&& let range = entry.get().range"),)
+    ),
+    "input-part-of-another-home": Bug(
+        (
+            Edit(
+                "leader/remote_input.rs",
+                "waits.insert((home, serial), wait)",
+                "waits.insert((ShardId(1), serial), wait)",
+            ),
+            Edit("leader/remote_input.rs", "waits.entry((home, serial))", "waits.entry((ShardId(1), serial))"),
+        )
+    ),
+    "input-wait-ends-without-a-new-offer": plant(
+        "leader/remote_input.rs",
+        "self.inbox.give_up(&wait.arrival)",
+        "matches!(wait.arrival.origin, super::inbox::Origin::Transfer { .. })",
+    ),
+    "input-cache-never-swept": plant(
+        "leader/remote_input.rs", "!shard.ledger.finished_serials.contains(serial)", "true"
+    ),
+    "purge-before-the-last-result": plant(
+        "leader/purge.rs", "|| progress.finished_count() < progress.get_final_result_count()", ""
+    ),
+    "purge-ends-after-one-batch": plant(
+        "leader/purge.rs", "if let Some(next_key) = next_key {", "if let Some(next_key) = next_key && false {"
+    ),
+    "purge-skips-a-key-per-batch": plant("leader/purge.rs", "Key::from_slice(key)", "keys::get_successor(key)"),
+    "purge-reopens-the-job": plant(
+        "leader/launches.rs",
+        "if self.job_flags.is_closed(job) {",
+        "if self.job_flags.is_closed(job) && shard.ledger.jobs.contains_key(&job) {",
+    ),
 }
 
 
@@ -228,9 +288,11 @@ def main() -> int:
             bug_arguments = [*simulator_arguments, *bug.mode_arguments, *bug.simulator_arguments]
             failure = find_failure(build_simulator(workspace, bug), bug_arguments)
             if failure and find_failure(control, ["--seed", failure[1], "--count", "1", *bug.mode_arguments]):
-                sys.exit(f"seed {failure[1]} fails without a planted bug too")
-            missed_count += failure is None
-            print(f"{name}: {'caught by ' + failure[0][:200] if failure else 'MISSED'}", flush=True)
+                verdict = f"UNDECIDED, because seed {failure[1]} fails without a planted bug too"
+            else:
+                verdict = f"caught by {failure[0][:200]}" if failure else "MISSED"
+            missed_count += not verdict.startswith("caught")
+            print(f"{name}: {verdict}", flush=True)
     return int(missed_count > 0)
 
 

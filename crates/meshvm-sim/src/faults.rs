@@ -139,7 +139,9 @@ impl Simulation<'_> {
         let until = scheduler.now + duration;
         let machine = self.machines.get_mut(&node).expect("the node exists");
         machine.last_status.take_if(|_| kind.loses_synced_data());
-        machine.has_lost_data |= kind.loses_synced_data();
+        if kind.loses_synced_data() {
+            (machine.has_lost_data, machine.synced_map_version) = (true, 0);
+        }
         let mut disk = machine.disk.0.borrow_mut();
         let mut backup = disk.image.clone();
         backup.lose_power(&mut scheduler.random);

@@ -22,6 +22,9 @@ pub(crate) struct Machine {
     first_map: ClusterMap,
     /// The latest map that an earlier process had.
     map_version_max: u64,
+    /// The map that a process had when it began its last completed sync, unless the disk has lost data since.
+    pub(crate) synced_map_version: u64,
+    first_boot_id: Option<u64>,
     pub(crate) has_lost_data: bool,
     pub(crate) disk: Disk,
     /// Earlier contents of the disk, to which it can be rolled back.
@@ -46,6 +49,7 @@ struct Process {
     wake_time: Duration,
     is_syncing: bool,
     sync_position: u64,
+    sync_map_version: u64,
     checkpoint: Option<Checkpoint>,
     /// The end of the log when the checkpoint in progress was handed over.
     checkpoint_position: u64,
@@ -73,6 +77,8 @@ impl Machine {
             id,
             first_map,
             map_version_max: 0,
+            synced_map_version: 0,
+            first_boot_id: None,
             has_lost_data: false,
             disk: Disk::default(),
             backups: Vec::new(),
@@ -92,11 +98,15 @@ impl Machine {
     }
 
     pub(crate) fn get_status(&self) -> Option<NodeStatus> {
-        self.process.as_ref().map(|process| process.node.get_status())
+        self.get_node().map(Node::get_status)
+    }
+
+    pub(crate) fn get_node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
     }
 
     pub(crate) fn get_map(&self) -> Option<&ClusterMap> {
-        self.process.as_ref().map(|process| process.node.map())
+        self.get_node().map(Node::map)
     }
 
     /// Returns the configurations of the process, or of the last one.
@@ -142,17 +152,18 @@ impl Machine {
             wake_time: Duration::MAX,
             is_syncing: false,
             sync_position,
+            sync_map_version: 0,
             checkpoint: None,
             checkpoint_position: 0,
             call_ids: BTreeMap::new(),
             request_count: 0,
         });
         process.wake_by(scheduler, self.id, Duration::ZERO);
-        // The operator repeats `cluster init` until the disk loses data.
-        if !self.has_lost_data {
-            let (call_id, _) = scheduler.open_call(Duration::ZERO);
-            self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id });
-        }
+        // The operator repeats `cluster init` until the disk loses data. Then only a delayed request arrives.
+        let first_boot_id = *self.first_boot_id.get_or_insert(boot_id);
+        let boot_id = if self.has_lost_data { first_boot_id } else { boot_id };
+        let (call_id, _) = scheduler.open_call(Duration::ZERO);
+        self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id });
         Ok(())
     }
 
@@ -210,6 +221,7 @@ impl Machine {
             _ if !stall_duration.is_zero() => process.schedule_event(scheduler, self.id, stall_duration, event),
             ProcessEvent::SyncLog(position) => {
                 process.is_syncing = false;
+                self.synced_map_version = if scenario.has_lying_disks { 0 } else { process.sync_map_version };
                 self.disk.sync_log(position, !scenario.has_lying_disks || scheduler.random.random_bool(0.02));
                 self.enqueue_input(scheduler, Input::LogSynced(position));
             }
@@ -256,7 +268,7 @@ impl Machine {
 
         if !process.is_syncing && process.sync_position < self.disk.end() {
             process.is_syncing = true;
-            process.sync_position = self.disk.end();
+            (process.sync_position, process.sync_map_version) = (self.disk.end(), process.node.map().version);
             let delay = scheduler.draw_duration(scenario.sync_duration_max);
             process.schedule_event(scheduler, self.id, delay, ProcessEvent::SyncLog(process.sync_position));
         }

@@ -33,6 +33,8 @@ impl Simulation<'_> {
     /// Gives the clients the map of `node` if it is the latest.
     pub(crate) fn observe_map(&mut self, node: NodeId) -> Result<(), Violation> {
         let Some(map) = self.machines[&node].get_map() else { return Ok(()) };
+        let synced_version = self.machines[&node].synced_map_version;
+        require!(map.version >= synced_version, NodesStayHealthy, "node {node} has lost map {synced_version}");
         let mut latest = self.context.latest_map.borrow_mut();
         if map.version > latest.version {
             *latest = map.clone();

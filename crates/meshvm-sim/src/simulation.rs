@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
-use meshvm_core::{Effects, FatalError, Input, Lane, PeerMessage};
+use meshvm_core::{Effects, FatalError, Input, Lane, Node, PeerMessage};
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus, ReplicaRole};
 use rand::Rng;
 use twox_hash::XxHash3_64;
@@ -43,6 +43,7 @@ const LEAK_GAUGES: &[&str] = &[
     "blocked_stops",
     "ghost_bytes",
     "inbox_bytes",
+    "resident_input_bytes",
     "outbox_length",
     "waiting_tokens",
     "stored_links",
@@ -266,6 +267,11 @@ impl<'a> Simulation<'a> {
             for &name in LEAK_GAUGES {
                 let value = status.gauges.get(name);
                 require!(value == Some(&0), NothingLeaks, "node {node} has {name} = {value:?}");
+            }
+            // Nobody can delete a job whose id is lost.
+            if !self.context.history.borrow().has_forgotten_jobs {
+                let key = machine.get_node().map(Node::find_temporary_key);
+                require!(matches!(key, Some(Ok(None))), NothingLeaks, "node {node} stores {key:?}");
             }
             let request_count = machine.count_open_requests();
             require!(request_count == 0, NothingLeaks, "node {node} has not answered {request_count} requests");

@@ -4,6 +4,7 @@ mod messages;
 mod requests;
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, ShardId};
@@ -19,6 +20,7 @@ use crate::leader::Leader;
 use crate::membership::{Membership, MembershipMessage};
 use crate::message::{Body, Lane};
 use crate::replica::Replica;
+use crate::store::keys;
 
 /// The resolution of all timeouts while any is pending.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -150,6 +152,20 @@ impl Node {
     /// The configuration in effect on each replica, which may not be committed yet.
     pub fn iter_configurations(&self) -> impl Iterator<Item = (ShardId, Configuration)> {
         self.replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_effective_configuration()))
+    }
+
+    /// Returns a key that a data shard stores for a job or an export, so that the simulator can find leaks.
+    pub fn find_temporary_key(&self) -> Result<Option<(ShardId, Vec<u8>)>, FatalError> {
+        let mut found = None;
+        for (&shard, replica) in self.replicas.iter().filter(|(shard, _)| **shard != ShardId::METADATA) {
+            for prefix in keys::list_temporary_prefixes() {
+                replica.shard.table.read().scan(&prefix, &prefix, |key, _| {
+                    found = Some((shard, key.to_vec()));
+                    Ok(ControlFlow::Break(()))
+                })?;
+            }
+        }
+        Ok(found)
     }
 
     /// A moving average of the time from an offer to its acknowledgement. It is high on an overloaded machine.

@@ -72,6 +72,7 @@ impl Node {
             ),
             ("inbox_bytes", (memory.inbox.used() + memory.requested_states.used()) as u64),
             ("uncommitted_bytes", (memory.uncommitted_stops.used() + memory.uncommitted_requests.used()) as u64),
+            ("resident_input_bytes", memory.resident_inputs.used() as u64),
             ("suspended_stop_bytes", memory.suspended_stops.used() as u64),
             ("memtable_bytes", memory.memtable_bytes as u64),
             ("unsynced_log_bytes", context.log.end() - context.synced_position),

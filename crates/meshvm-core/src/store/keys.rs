@@ -117,6 +117,13 @@ pub(crate) fn short_lived() -> Range<Key> {
     join(Space::Link, &[])..join(Space::ProgramId, &[])
 }
 
+/// The keys of which a shard has none once all jobs are deleted and all exports have ended.
+pub(crate) fn list_temporary_prefixes() -> [Key; 9] {
+    use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
+    [Link, Footprint, LaunchInput, ProgramId, InputHash, Space::Result, JobDefinition, Attempt, BeforeImage]
+        .map(|space| join(space, &[]))
+}
+
 pub(crate) fn all_links() -> Key {
     join(Space::Link, &[])
 }

@@ -201,6 +201,11 @@ impl Context {
         let closings = self.map.data_shards().map(async |shard| {
             let mut progress = self.get_progress(shard, ShardRequest::CloseJob { job: job.number }).await?;
             while progress.finished_count() < progress.get_final_result_count() {
+                // The shard must refuse this, unless its programs have finished meanwhile.
+                match self.call_shard(shard, ShardRequest::PurgeJob { job: job.number }).await {
+                    Response::Done | Response::Error(RequestError::Invalid(_)) => {}
+                    response => return Err(reject_response("PurgeJob", &response)),
+                }
                 self.sleep_randomly(POLL_INTERVAL_MAX).await;
                 progress = self.get_progress(shard, ShardRequest::CloseJob { job: job.number }).await?;
             }

@@ -1,6 +1,6 @@
 //! The operator's recovery of lost shards, and the clients that come after it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::workload::list_partitions;
 use crate::{JobPlan, ProgramKind, Scenario, Violation};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// A step reaches each shard up to this late, so that the others go on sending to the recovered ones.
+const STEP_DELAY_MAX: Duration = Duration::from_secs(2);
 /// After this, the operator interrupts the command and starts it again.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -35,7 +37,11 @@ impl RecoveryTransport for Context {
         shards: Vec<ShardId>,
         request: ShardRequest,
     ) -> Result<Vec<(ShardId, Response)>, String> {
-        Ok(join_all(shards.into_iter().map(async |shard| (shard, self.call_shard(shard, request.clone()).await))).await)
+        let calls = shards.into_iter().map(async |shard| {
+            self.sleep_randomly(STEP_DELAY_MAX).await;
+            (shard, self.call_shard(shard, request.clone()).await)
+        });
+        Ok(join_all(calls).await)
     }
 
     async fn wait_before_retry(&self) -> Result<(), String> {
@@ -45,8 +51,28 @@ impl RecoveryTransport for Context {
 }
 
 impl Context {
+    /// The requests of a `cluster init` that has raced with the first writes. If each shard has an entry on one of its
+    /// founding nodes, they must change nothing.
+    async fn initialize_again(&self) {
+        let requests = self.map.members.keys().map(|&node| (node, Request::GetRecoveryState)).collect();
+        let (mut shards_with_entries, mut initializations) = (BTreeSet::new(), Vec::new());
+        for (node, response) in self.call_nodes(&self.map, requests).await {
+            if let Ok(Response::RecoveryState(state)) = response {
+                let shards =
+                    state.replicas.iter().filter(|replica| replica.last_entry.1 > 0).map(|replica| replica.shard);
+                shards_with_entries.extend(shards.filter(|&shard| self.map.get_replicas(shard).contains(&node)));
+                initializations.push((node, Request::Initialize { boot_id: state.boot_id }));
+            }
+        }
+        if self.map.all_shards().all(|shard| shards_with_entries.contains(&shard)) {
+            self.call_nodes(&self.map, initializations).await;
+            self.sleep_randomly(STEP_DELAY_MAX).await;
+        }
+    }
+
     /// Repeats `cluster recover` until it has nothing left to do. Returns whether it has done anything.
     pub(crate) async fn recover_cluster(&self) -> bool {
+        self.initialize_again().await;
         let (mut has_recovered, mut map) = (false, self.map.clone());
         loop {
             let first_map = map.clone();
