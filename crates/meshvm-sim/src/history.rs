@@ -1,6 +1,7 @@
 //! What the clients sent and received. The checkers use nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,8 +23,8 @@ pub(crate) struct History {
     pub(crate) reads: Vec<PartitionRead>,
     /// Reads of the transaction workload while programs ran.
     pub(crate) log_reads: Vec<meshvm_serializability::LogRead>,
-    /// The longest time that an import of the transaction workload took while programs ran.
-    pub(crate) import_duration_max: Duration,
+    /// By batch index, from the request to the acknowledgement: the imports of the transaction workload while programs ran.
+    pub(crate) import_periods: Vec<Range<Duration>>,
     /// Exports from consistent cuts while programs ran.
     pub(crate) exports: Vec<ExportHistory>,
     /// The operator has passed `--forget-jobs`, and so repeats no earlier job.
@@ -58,6 +59,8 @@ pub(crate) struct PartitionRead {
 
 pub(crate) struct ExportHistory {
     pub(crate) sent_time: Duration,
+    /// All shards had passed the cut by then.
+    pub(crate) opened_time: Duration,
     pub(crate) received_time: Duration,
     pub(crate) records: Vec<Record>,
 }

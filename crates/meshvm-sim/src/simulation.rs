@@ -13,6 +13,7 @@ use twox_hash::XxHash3_64;
 
 use crate::clients::Context;
 use crate::faults::Phase;
+use crate::history::History;
 use crate::machine::Machine;
 use crate::membership::build_member;
 use crate::move_faults::MoveFaultStage;
@@ -90,7 +91,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     }
     let statuses = checks::count_statuses(&context.history.borrow());
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
-    let programs = &context.history.borrow().programs;
+    let History { programs, import_periods, .. } = &*context.history.borrow();
     let result_times = programs.iter().filter_map(|(id, program)| Some((id.clone(), program.results.first()?.time)));
     Ok(Report {
         counters,
@@ -104,7 +105,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
             .max()
             .unwrap_or(0),
         result_times: result_times.collect(),
-        import_duration_max: context.history.borrow().import_duration_max,
+        import_duration_max: import_periods.iter().map(|period| period.end - period.start).max().unwrap_or_default(),
     })
 }
 

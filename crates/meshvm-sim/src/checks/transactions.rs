@@ -1,10 +1,10 @@
 //! Passes the history of the transaction workload to its checker.
 
 use meshvm_protocol::Status;
-use meshvm_serializability::{Export, Program, ProgramEnding};
+use meshvm_serializability::{Export, IMPORTED_KEY, Program, ProgramEnding};
 use serde_json::Value;
 
-use crate::history::{History, ReceivedResult};
+use crate::history::{ExportHistory, History, ReceivedResult};
 use crate::violation::{require, violation};
 use crate::{JobPlan, Scenario, Violation};
 
@@ -31,7 +31,26 @@ fn check_attempts(job: &JobPlan, id: &str, result: &ReceivedResult, history: &Hi
     Ok(())
 }
 
+/// An export has the imports that were acknowledged before it began, and none that was sent after its cut.
+fn check_exported_imports(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    let (partition, periods) = (scenario.transactions.format_partition(0), &history.import_periods);
+    for ExportHistory { sent_time, opened_time, records, .. } in &history.exports {
+        let record = records.iter().find(|record| record.partition == partition && record.key == IMPORTED_KEY);
+        let batch_index = record.and_then(|record| decode_document(&record.value).as_u64());
+        let count = batch_index.map_or(0, |index| index as usize + 1);
+        let expected = periods.partition_point(|period| period.end < *sent_time)
+            ..=periods.partition_point(|period| period.start <= *opened_time);
+        require!(
+            expected.contains(&count),
+            ReadsAreFresh,
+            "the export at {sent_time:?} has {count} import batches, expected {expected:?}"
+        );
+    }
+    Ok(())
+}
+
 pub(super) fn check_transactions(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    check_exported_imports(scenario, history)?;
     let mut programs = Vec::new();
     for job in &scenario.jobs {
         for input in job.list_programs() {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select, try_join_all};
+use futures::future::{Either, join_all, select, try_join_all};
 use meshvm_protocol::{CutId, CutOpener, CutRequest, Record, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
 
@@ -16,6 +16,9 @@ const EXPORTER_COUNT: usize = 2;
 const LAUNCH_OFFSET_MAX: Duration = Duration::from_millis(200);
 const READ_DELAY_MAX: Duration = Duration::from_millis(100);
 const CUT_TIMEOUT: Duration = Duration::from_secs(6);
+/// The probability that a client pauses for its whole timeout, after which a duplicate of its `Open` arrives.
+const PAUSE_PROBABILITY: f64 = 0.1;
+const PAUSING_CUT_TIMEOUT: Duration = Duration::from_secs(1);
 const CRASH_PROBABILITY: f64 = 0.2;
 const CRASH_DELAY_MAX: Duration = Duration::from_millis(500);
 /// A client that has not crashed by then is ended too, so that it does not outlast the programs.
@@ -45,9 +48,15 @@ impl Context {
 
     async fn export_cut(&self) -> Result<(), Violation> {
         let sent_time = self.get_time();
-        let mut opener = CutOpener::new(CutId(self.get_scheduler().random.random()), CUT_TIMEOUT);
+        let pauses = self.get_scheduler().random.random_bool(PAUSE_PROBABILITY);
+        let timeout = if pauses { PAUSING_CUT_TIMEOUT } else { CUT_TIMEOUT };
+        let mut opener = CutOpener::new(CutId(self.get_scheduler().random.random()), timeout);
+        let mut open_request = None;
         loop {
             let request = ShardRequest::Cut(opener.id, opener.request.clone());
+            if matches!(opener.request, CutRequest::Open(_)) {
+                open_request = Some(request.clone());
+            }
             let calls = self.map.data_shards().map(async |shard| match self.call_shard(shard, request.clone()).await {
                 Response::CutStatus(status) => Ok(status),
                 response => Err(reject_response("Cut", &response)),
@@ -56,9 +65,15 @@ impl Context {
                 break;
             }
         }
+        let opened_time = self.get_time();
+        if let Some(request) = open_request.filter(|_| pauses) {
+            self.sleep_until(opened_time + timeout * 5 / 4).await;
+            join_all(self.map.data_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
+        }
         let shards = try_join_all(self.map.data_shards().map(|shard| self.read_cut(opener.id, shard))).await?;
         if let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() {
-            let export = ExportHistory { sent_time, received_time: self.get_time(), records: shards.concat() };
+            let export =
+                ExportHistory { sent_time, opened_time, received_time: self.get_time(), records: shards.concat() };
             self.history.borrow_mut().exports.push(export);
         }
         Ok(())

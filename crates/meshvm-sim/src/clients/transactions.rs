@@ -43,8 +43,7 @@ impl Context {
                 let record = Record { partition, key: IMPORTED_KEY.into(), value };
                 let sent_time = self.get_time();
                 self.import_batch(import_id, batch_index, vec![record]).await?;
-                let duration_max = self.history.borrow().import_duration_max.max(self.get_time() - sent_time);
-                self.history.borrow_mut().import_duration_max = duration_max;
+                self.history.borrow_mut().import_periods.push(sent_time..self.get_time());
                 self.sleep_randomly(REQUEST_INTERVAL_MAX).await;
             }
             Ok(())
