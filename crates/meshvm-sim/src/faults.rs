@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{NodeId, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -37,6 +37,8 @@ pub struct Fault {
 pub enum Target {
     Node(NodeId),
     AllNodes,
+    /// The founding replicas of a shard.
+    Replicas(ShardId),
     /// The sender of a message of the custody protocol, after skipping this many from the time of the fault.
     TransferSender {
         skipped_count: u32,
@@ -101,6 +103,11 @@ impl Simulation<'_> {
                     self.inject_fault(node, fault.kind, duration);
                 }
             }
+            Target::Replicas(shard) => {
+                for &node in self.context.map.get_replicas(shard).iter() {
+                    self.inject_fault(node, fault.kind, fault.duration);
+                }
+            }
             Target::TransferSender { .. } | Target::TransferRecipient { .. } => self.armed_faults.push(fault),
         }
     }
@@ -113,7 +120,9 @@ impl Simulation<'_> {
             let (node, delay_max, skipped_count) = match &mut fault.target {
                 Target::TransferSender { skipped_count } => (sender, commit_duration / 4, skipped_count),
                 Target::TransferRecipient { skipped_count } => (recipient, commit_duration * 2, skipped_count),
-                Target::Node(_) | Target::AllNodes => unreachable!("{fault:?} waits for no message"),
+                Target::Node(_) | Target::AllNodes | Target::Replicas(_) => {
+                    unreachable!("{fault:?} waits for no message")
+                }
             };
             if let Some(count) = skipped_count.checked_sub(1) {
                 *skipped_count = count;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use meshvm_core::Config;
-use meshvm_protocol::{Budget, NodeId, Placement};
+use meshvm_protocol::{Budget, NodeId, Placement, ShardId};
 use meshvm_serializability::Workload;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
@@ -89,6 +89,9 @@ impl Scenario {
         };
         if seed % 4 >= 2 {
             generator.add_operations(&mut scenario, launch_period);
+        }
+        if seed % 5 == 4 {
+            generator.add_remote_inputs(&mut scenario);
         }
         scenario
     }
@@ -230,6 +233,23 @@ impl Generator {
             scenario.outage = Some((NodeId(self.0.random_range(1..=scenario.node_count)), FaultKind::Crash));
         }
         scenario.move_fault_duration = self.0.random_bool(0.3).then(|| self.draw_duration(50_000..=1_000_000));
+    }
+
+    /// Makes the first job leave its inputs at their homes, and takes a whole shard away while it runs.
+    fn add_remote_inputs(&mut self, scenario: &mut Scenario) {
+        scenario.config.input_request_cost_bytes = self.draw_number(1..=1000) as usize;
+        let job = &mut scenario.jobs[0];
+        job.placement = Placement::Auto;
+        for program in job.batches.iter_mut().flat_map(|(_, programs)| programs) {
+            let length = self.draw_number(1_000..=10_000) as usize;
+            program.padding = Alphanumeric.sample_string(&mut self.0, length);
+        }
+        scenario.faults.push(Fault {
+            time: job.batches[0].0 + self.draw_duration(1_000..=300_000),
+            target: Target::Replicas(ShardId(self.0.random_range(1..=scenario.data_shard_count))),
+            kind: if self.0.random() { FaultKind::Pause } else { FaultKind::Crash },
+            duration: self.draw_duration(1_000_000..=10_000_000),
+        });
     }
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {
