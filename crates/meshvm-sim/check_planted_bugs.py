@@ -13,7 +13,12 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 # Panics unwind, so that each one is reported as the failure of its seed.
-BUILD_ENVIRONMENT = {"CARGO_PROFILE_RELEASE_LTO": "off", "CARGO_PROFILE_RELEASE_PANIC": "unwind"}
+BUILD_ENVIRONMENT = {
+    "CARGO_PROFILE_RELEASE_PANIC": "unwind",
+    "CARGO_PROFILE_RELEASE_LTO": "off",
+    "CARGO_PROFILE_RELEASE_DEBUG": "false",
+    "CARGO_INCREMENTAL": "1",
+}
 
 
 @dataclass(frozen=True)
