@@ -29,6 +29,8 @@ Only the last was built; the others were rejected by reasoning.
   by its timeout while another, without a leader, had not opened the cut yet; the cut was causal but broke real-time
   order. So *Open* is sent twice, and the second round shows that all shards were deferring before any advanced.
 - Followers cannot read records, so the leader logs the before-images, as a command ahead of the stop.
+- A stop of a few bytes can delete gigabytes, and its images fit in no log entry. At first that closed the cuts, so a job of such
+  stops failed every backup. An image without its stop is harmless, so the leader now logs one part, and tries the stop again.
 
 ## Do the checks fail without the mechanism?
 

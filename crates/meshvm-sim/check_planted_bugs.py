@@ -189,7 +189,7 @@ BUGS = {
     "cut-omits-late-decisions": plant("leader/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
     "cut-omits-late-adds": plant("leader/cuts.rs", "writes.absorb(patches);", ""),
     "cut-read-before-decisions-arrive": plant("leader/cuts.rs", "transfer.clock < clock", "false"),
-    "cut-ignores-fetched-stops": plant("leader/fetch.rs", "self.preserve_records(&writes, shard, context)?;", ""),
+    "cut-ignores-fetched-stops": plant("leader/fetch.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
     "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
     "cut-lost-in-failover": plant("leader/mod.rs", "Cuts::load(shard, context.now)?", "Cuts::default()"),
     "cut-ignores-imports": plant("leader/imports.rs", "self.preserve_records(&writes, shard, context)?;", ""),

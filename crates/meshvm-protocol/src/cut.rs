@@ -13,7 +13,7 @@ use crate::RecordCursor;
 pub const CUT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
 /// The limit on `CutSettings::start_timeout`.
 pub const CUT_START_TIMEOUT_MAX: Duration = Duration::from_secs(16);
-/// A shard closes its cuts rather than copy more than this for one stop, atomic program or import batch.
+/// The before-images of one command take at most this, which keeps its log entry below the size limit of a message.
 pub const CUT_COPY_BYTES_MAX: usize = 32 << 20;
 const INITIAL_START_TIMEOUT: Duration = Duration::from_millis(500);
 

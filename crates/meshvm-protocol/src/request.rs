@@ -226,8 +226,8 @@ pub enum RequestError {
     #[error("{0}")]
     Invalid(String),
     #[error(
-        "shard {0} has closed the cut of this export, because the client was silent for too long or one stop replaced \
-         more than {CUT_COPY_BYTES_MAX} bytes of records; the output is incomplete, so repeat the command"
+        "shard {0} has closed the cut of this export, because the client was silent for too long or an atomic program \
+         added to more than {CUT_COPY_BYTES_MAX} bytes of the records of concurrent exports; the output is incomplete, so repeat the command"
     )]
     CutClosed(ShardId),
     #[error(

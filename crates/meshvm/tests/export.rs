@@ -175,25 +175,42 @@ fn every_export_has_the_total_while_transfers_run_and_nodes_crash() {
 }
 
 #[test]
-fn cut_that_times_out_or_would_copy_too_much_is_deleted_and_refuses_reads() {
+fn cut_that_times_out_is_deleted_and_refuses_reads() {
     let bank = Bank::start();
-    let assert_closed = |id| {
-        let outcome = bank.read_cut(id);
-        assert!(matches!(outcome, Err(ClientError::Refused(RequestError::CutClosed(_)))), "{outcome:?}");
-    };
     let id = bank.open_cut(1, Duration::from_secs(3));
     bank.import_records((0..50).map(|index| json!({"partition": index.to_string(), "key": "a", "value": 0})));
     bank.wait_until_cuts_are_deleted();
-    assert_closed(id);
+    let outcome = bank.read_cut(id);
+    assert!(matches!(outcome, Err(ClientError::Refused(RequestError::CutClosed(_)))), "{outcome:?}");
+}
 
-    let source = "from meshvm import delete, hop, put\ndef main(is_filling):\n for index in range(10):\n  \
-                  if is_filling or index == 0: hop('large')\n  \
-                  put(str(index), 'x' * 4_000_000) if is_filling else delete(str(index))";
-    bank.test.sandbox.write_file("large.py", source);
-    bank.test.run_client(&["run", "large.py", "--input=true"]).assert_success();
+#[test]
+fn cut_survives_a_stop_an_atomic_program_and_an_import_that_each_replace_40_megabytes() {
+    const PARTITIONS: [&str; 3] = ["plain", "atomic", "import"];
+    const KEY_COUNT: usize = 10;
+    let bank = Bank::start();
+    let import_values = |partition: &str, value: &Value| {
+        bank.import_records((0..KEY_COUNT).map(|key| json!({"partition": partition, "key": key, "value": value})))
+    };
+    PARTITIONS.iter().for_each(|partition| import_values(partition, &json!("x".repeat(4_000_000))));
+    let expected = bank.read_cut(bank.open_cut(1, CUT_TIMEOUT_MAX)).unwrap();
+    assert_eq!(expected.len(), ACCOUNT_COUNT + PARTITIONS.len() * KEY_COUNT);
+
     let id = bank.open_cut(2, CUT_TIMEOUT_MAX);
-    bank.test.run_client(&["run", "large.py", "--input=false"]).assert_success();
-    assert_closed(id);
+    for (partition, decorator) in [("plain", ""), ("atomic", "@atomic")] {
+        let source = format!(
+            "from meshvm import atomic, hop, put\n{decorator}\ndef main(request):\n hop('{partition}')\n \
+             for key in range({KEY_COUNT}): put(str(key), 0)"
+        );
+        bank.test.sandbox.write_file("replace.py", source);
+        bank.test.run_client(&["run", "replace.py", "--input=0"]).assert_success();
+    }
+    import_values("import", &json!(0));
+    for partition in PARTITIONS {
+        let records = bank.test.run_client(&["scan", partition]).assert_success().parse_json_lines();
+        assert!(records.len() == KEY_COUNT && records.iter().all(|record| record["value"] == 0), "{partition}");
+    }
+    assert!(bank.read_cut(id).unwrap() == expected);
 }
 
 #[test]

@@ -14,27 +14,29 @@ use crate::store::{Key, Memtable, TableReader, keys};
 /// What a page counts for each key beyond its bytes.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
-/// Returns the images that the cuts at `clocks` lack of the records in `writes`, or `None` if they are too large.
-pub(super) fn collect_before_images(
+/// Returns images that the cuts at `clocks` lack of the records among `keys`, and whether those are all. They take up to
+/// `bytes_max`, or are a single one.
+pub(super) fn collect_before_images<'a>(
     reader: &TableReader<'_>,
-    writes: &Memtable,
+    keys: impl Iterator<Item = &'a [u8]>,
     clocks: &[u32],
-) -> Result<Option<Memtable>> {
+    bytes_max: usize,
+) -> Result<(Memtable, bool)> {
     let (mut images, mut copied_bytes) = (Memtable::default(), 0);
-    for (key, _) in writes.iter_from(&[]).filter(|(key, _)| keys::is_record(key)) {
+    for key in keys.filter(|key| keys::is_record(key)) {
         for &clock in clocks {
             let image_key = keys::before_image(clock, key);
             if reader.get(&image_key)?.is_none() {
                 let document = reader.get_inline(key)?.unwrap_or_default();
                 copied_bytes += image_key.len() + document.len();
-                if copied_bytes > CUT_COPY_BYTES_MAX {
-                    return Ok(None);
+                if copied_bytes > bytes_max && !images.is_empty() {
+                    return Ok((images, false));
                 }
                 images.put(image_key, document.into());
             }
         }
     }
-    Ok(Some(images))
+    Ok((images, true))
 }
 
 /// Returns the writes that put `footprint` into the cuts at `clocks`, or `None` if they are too large. Its locks were

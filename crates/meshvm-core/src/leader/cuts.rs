@@ -8,7 +8,8 @@
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutSettings, CutStatus, RequestError, Response,
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutSettings, CutStatus,
+    RequestError, Response,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -25,7 +26,7 @@ use crate::io::{RequestId, Timestamp};
 use crate::locks::Footprint;
 use crate::state::Shard;
 use crate::store::{Key, Memtable, keys};
-use crate::token::TransferKind;
+use crate::token::{AttemptId, TransferKind};
 
 const OPEN_CUT_COUNT_MAX: usize = 16;
 /// A client may advance the clock by at most this, so that it cannot exhaust the clock by mistake.
@@ -81,12 +82,22 @@ impl Cuts {
         clocks
     }
 
+    /// Returns the started clocks of the cuts that lack a decision at `decision_clock`, and of those that have it.
+    fn split_started_clocks(&self, decision_clock: u32) -> (Vec<u32>, Vec<u32>) {
+        self.list_started_clocks().into_iter().partition(|&clock| clock <= decision_clock)
+    }
+
     /// Returns the clock of the cut, if it is open.
     fn renew(&mut self, id: CutId, now: Timestamp) -> Option<u32> {
         let cut = self.open_cuts.iter_mut().find(|cut| cut.id == id)?;
         cut.renewed_at = now;
         Some(cut.settings.clock)
     }
+}
+
+/// Returns the bytes of before-images that one command may have. They are in memory twice until it is committed.
+fn get_copy_limit(context: &Context) -> usize {
+    CUT_COPY_BYTES_MAX.min(context.memory.uncommitted_stops.limit / 2)
 }
 
 /// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
@@ -189,13 +200,42 @@ impl Leader {
         }
     }
 
-    /// Must be called before the command of each plain stop and import.
+    /// Must be called before the command of each plain stop and import. If it returns `false`, it has logged only some
+    /// of the before-images, and the command must be tried again later.
     #[inline]
-    pub(super) fn preserve_records(&mut self, writes: &Memtable, shard: &Shard, context: &mut Context) -> Result<()> {
+    pub(super) fn preserve_records(&mut self, writes: &Memtable, shard: &Shard, context: &mut Context) -> Result<bool> {
         if self.cuts.open_cuts.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
-        self.propose_before_images(writes, &self.cuts.list_started_clocks(), shard, context)
+        let keys = writes.iter_from(&[]).map(|(key, _)| key);
+        let (images, is_complete) = collect_before_images(
+            &self.proposals.read(shard),
+            keys,
+            &self.cuts.list_started_clocks(),
+            get_copy_limit(context),
+        )?;
+        self.propose_before_images(images, context);
+        Ok(is_complete)
+    }
+
+    /// The same for the commit of `attempt`, whose home decided it at `decision_clock`.
+    pub(super) fn preserve_locked_records(
+        &mut self,
+        attempt: AttemptId,
+        decision_clock: u32,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<bool> {
+        if self.cuts.open_cuts.is_empty() {
+            return Ok(true);
+        }
+        let Some(Footprint { writes, adds, .. }) = self.locks.index_modifications(attempt)? else { return Ok(true) };
+        let keys = writes.iter_from(&[]).map(|(key, _)| key).chain(adds.keys().map(|key| &key[..]));
+        let earlier_cuts = self.cuts.split_started_clocks(decision_clock).0;
+        let (images, is_complete) =
+            collect_before_images(&self.proposals.read(shard), keys, &earlier_cuts, get_copy_limit(context))?;
+        self.propose_before_images(images, context);
+        Ok(is_complete)
     }
 
     /// Returns the writes of the command that commits `footprint`, whose home decided it at `decision_clock`.
@@ -209,11 +249,9 @@ impl Leader {
         if self.cuts.open_cuts.is_empty() {
             return footprint.into_writes(&self.proposals.read(shard));
         }
-        let clocks = self.cuts.list_started_clocks();
-        let (earlier_cuts, later_cuts) = clocks.split_at(clocks.partition_point(|&clock| clock <= decision_clock));
+        let later_cuts = &self.cuts.split_started_clocks(decision_clock).1;
         let patches = patch_before_images(&self.proposals.read(shard), &footprint, later_cuts)?;
         let mut writes = footprint.into_writes(&self.proposals.read(shard))?;
-        self.propose_before_images(&writes, earlier_cuts, shard, context)?;
         match patches {
             Some(patches) => {
                 context.counters.before_images_patched += patches.len() as u64;
@@ -225,28 +263,16 @@ impl Leader {
     }
 
     /// An image that is committed without the command that follows it equals its record, so it is harmless.
-    fn propose_before_images(
-        &mut self,
-        writes: &Memtable,
-        clocks: &[u32],
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<()> {
-        let images = collect_before_images(&self.proposals.read(shard), writes, clocks)?;
-        match images {
-            None => self.abort_cuts(clocks, context),
-            Some(images) if images.is_empty() => {}
-            Some(images) => {
-                context.counters.before_images_logged += images.len() as u64;
-                let reservation = context.memory.uncommitted_stops.reserve(2 * images.memory_bytes());
-                self.proposals.add_writes(images, Completion::Nothing, context).reservations.push(reservation);
-            }
+    fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
+        if !images.is_empty() {
+            context.counters.before_images_logged += images.len() as u64;
+            let reservation = context.memory.uncommitted_stops.reserve(2 * images.memory_bytes());
+            self.proposals.add_writes(images, Completion::Nothing, context).reservations.push(reservation);
         }
-        Ok(())
     }
 
     fn abort_cuts(&mut self, clocks: &[u32], context: &Context) {
-        tracing::warn!(shard = %self.shard, "closing the cuts of exports, because one stop replaces too much data");
+        tracing::warn!(shard = %self.shard, "closing the cuts of exports, because one atomic program adds to too many of their records");
         self.close_cuts(|cut| clocks.contains(&cut.settings.clock), context);
     }
 

@@ -198,8 +198,9 @@ impl Leader {
             footprint =
                 Footprint { writes: footprint.into_writes(&self.proposals.read(shard))?, ..Footprint::default() };
         }
-        if attempt.is_none() {
-            self.preserve_records(&footprint.writes, shard, context)?;
+        if attempt.is_none() && !self.preserve_records(&footprint.writes, shard, context)? {
+            self.requeue(arrival);
+            return Ok(STOP_OVERHEAD_GAS + gas);
         }
         self.inbox.release(arrival.get_queue_key());
         if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {

@@ -106,9 +106,11 @@ impl Leader {
         let is_acceptable = self.is_uncontended(&token, shard) && context.memory.can_run_stop();
         let Some(writes) = decode_writes(&writes).ok().filter(|_| is_acceptable) else { return Ok(false) };
         let inbound = Inbound { id: token.id, holder: delegate };
-        self.inbox.admit_without_state(token, delegate);
         self.advance_cut_clock(token.transfer.clock, context);
-        self.preserve_records(&writes, shard, context)?;
+        if !self.preserve_records(&writes, shard, context)? {
+            return Ok(false);
+        }
+        self.inbox.admit_without_state(token, delegate);
         self.propose_stop(Some(inbound), stop, writes, None, Successor::Delegate(inbound), context);
         Ok(true)
     }

@@ -178,7 +178,12 @@ impl Leader {
                 self.interrupt_partition(partition);
                 writes.put(keys::record(partition, key), value[..].into());
             }
-            self.preserve_records(&writes, shard, context)?;
+            if !self.preserve_records(&writes, shard, context)? {
+                let image_count = context.counters.before_images_logged;
+                let reason = format!("node {} has copied {image_count} records for exports so far", context.node);
+                context.refuse(batch.request, create_busy_error(reason));
+                return Ok(());
+            }
             writes.put(keys::import(batch.import_id), encode(&(batch.batch_index + 1))[..].into());
         }
         self.respond_after(writes, batch.request, Response::Done, 0, context);

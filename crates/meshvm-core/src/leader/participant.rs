@@ -112,6 +112,12 @@ impl Leader {
     /// A long stop on the partition may go on: what it has accessed so far does not conflict with the released locks.
     fn propose_release(&mut self, release: Release, shard: &Shard, context: &mut Context) -> Result<()> {
         let Release { attempt, commit_clock, inbound } = release;
+        if let Some(clock) = commit_clock
+            && !self.preserve_locked_records(attempt, clock, shard, context)?
+        {
+            self.releases.push_front(release);
+            return Ok(());
+        }
         let (mut writes, mut stop_indexes) = (Memtable::default(), SmallVec::new());
         if let Some(ReleasedLocks { stop_indexes: indexes, modifications }) = self.locks.release(attempt)? {
             stop_indexes = indexes;

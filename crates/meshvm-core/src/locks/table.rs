@@ -86,6 +86,14 @@ impl LockTable {
         partitions.into_iter().try_for_each(|partition| self.index_partition(partition).map(drop))
     }
 
+    /// Indexes the partitions on which `id` holds locks, and returns all its writes and adds.
+    pub(crate) fn index_modifications(&mut self, id: AttemptId) -> Result<Option<&Footprint>> {
+        for (_, partition) in self.holders.get(&id).map(|holder| holder.stops.clone()).unwrap_or_default() {
+            self.index_partition(partition)?;
+        }
+        Ok(self.get_holder(id).and_then(Holder::get_modifications))
+    }
+
     pub(crate) fn get_holder(&self, id: AttemptId) -> Option<&Holder> {
         self.holders.get(&id)
     }
