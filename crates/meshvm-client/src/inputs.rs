@@ -19,6 +19,7 @@ pub struct Inputs {
     /// The programs to launch. `storage` may have others.
     ids: Arc<HashSet<String>>,
     hash: u128,
+    partition_prefix: Option<String>,
     storage: Storage,
 }
 
@@ -56,7 +57,12 @@ impl Inputs {
             }
         }
         let storage = Storage::File { file, chunk_hashes };
-        Ok(Self { ids: Arc::new(line_numbers.into_keys().collect()), hash: hasher.finish_128(), storage })
+        Ok(Self {
+            ids: Arc::new(line_numbers.into_keys().collect()),
+            hash: hasher.finish_128(),
+            partition_prefix: None,
+            storage,
+        })
     }
 
     /// Takes pairs of a program id and an input as JSON text.
@@ -84,7 +90,12 @@ impl Inputs {
             hasher.write(program_id.as_bytes());
             hasher.write(input_hash);
         }
-        Ok(Self { ids: Arc::new(ids), hash: hasher.finish_128(), storage: Storage::Memory(launches) })
+        Ok(Self {
+            ids: Arc::new(ids),
+            hash: hasher.finish_128(),
+            partition_prefix: None,
+            storage: Storage::Memory(launches),
+        })
     }
 
     /// Keeps only the programs `ids`, all of which must be present.
@@ -97,7 +108,7 @@ impl Inputs {
             }
             hasher.write(&XxHash3_128::oneshot(id.as_bytes()).to_le_bytes());
         }
-        Ok(Self { ids: Arc::new(ids.into_iter().collect()), hash: hasher.finish_128(), ..self })
+        Ok(Self { ids: Arc::new(ids.into_iter().collect()), hash: hasher.finish_128(), partition_prefix: None, ..self })
     }
 
     pub fn len(&self) -> u64 {
@@ -108,9 +119,19 @@ impl Inputs {
         self.ids.is_empty()
     }
 
-    /// Replaces the hash by which an interrupted job is recognized.
-    pub(crate) fn with_hash(self, hash: u128) -> Self {
-        Self { hash, ..self }
+    /// Marks the inputs as the partitions with `prefix`. An interrupted job is then recognized by the prefix, because its
+    /// programs may have created or emptied partitions.
+    pub(crate) fn with_partition_prefix(self, prefix: &str) -> Self {
+        let hash = XxHash3_128::oneshot(format!("partitions {prefix}").as_bytes());
+        Self { hash, partition_prefix: Some(prefix.to_owned()), ..self }
+    }
+
+    pub(crate) fn partition_prefix(&self) -> Option<&str> {
+        self.partition_prefix.as_deref()
+    }
+
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = &String> {
+        self.ids.iter()
     }
 
     pub(crate) fn hash(&self) -> u128 {

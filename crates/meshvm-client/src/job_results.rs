@@ -33,13 +33,17 @@ impl JobResults {
 impl Client {
     /// Waits until no client is launching programs of `job_id`, then starts to read its results.
     pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
-        let record = self.wait_until_launched(job_id).await?;
+        self.open_launched_results(&self.wait_until_launched(job_id).await?).await
+    }
+
+    /// Starts to read the results of the programs that the job has now.
+    pub(crate) async fn open_launched_results(&self, record: &JobRecord) -> Result<JobResults> {
         let job = record.number;
         let shards = self.get_progress_by_shard(job).await?;
         // A purged shard reports no programs, which must not pass for a complete answer.
-        refuse_deleted(self.get_job(job_id).await?)?;
+        refuse_deleted(self.get_job(&record.name).await?)?;
         let program_count = shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum();
-        let unknown_count = count_unknown_outcomes(&record, &shards);
+        let unknown_count = count_unknown_outcomes(record, &shards);
         let unread_count = Arc::new(AtomicU64::new(program_count));
         let (sender, mut batches) = TaskStream::new();
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {

@@ -64,7 +64,12 @@ pub struct JobRun {
 
 impl Client {
     /// Creates or resumes the job and launches its programs in the background.
-    pub async fn start_run(&self, definition: JobDefinition, inputs: Inputs, options: RunOptions) -> Result<JobRun> {
+    pub async fn start_run(
+        &self,
+        definition: JobDefinition,
+        mut inputs: Inputs,
+        options: RunOptions,
+    ) -> Result<JobRun> {
         let started_at = Instant::now();
         let (job, is_resumed) = if let Some(job_id) = &options.job_id {
             (self.create_job(job_id, definition.clone(), None).await?, false)
@@ -75,6 +80,12 @@ impl Client {
                 None => (self.create_job(&generate_job_id(), definition.clone(), Some(fingerprint)).await?, false),
             }
         };
+        let (_, mut heartbeats) = TaskStream::new();
+        let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(job.owner));
+        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
+        if !options.is_detached {
+            inputs = self.restore_partition_inputs(&job, inputs, is_resumed && job.program_count.is_some()).await?;
+        }
         let state = Arc::new(RunState {
             client: self.clone(),
             job: job.number,
@@ -88,9 +99,6 @@ impl Client {
         let (sender, mut batches) = TaskStream::new();
         batches.spawn(launch_inputs(state.clone(), inputs, options.rate, (!options.is_detached).then_some(sender)));
         batches.spawn(record_program_count(state.clone(), job.clone(), program_count));
-        let (_, mut heartbeats) = TaskStream::new();
-        let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(job.owner));
-        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
 
         let (counts, latencies) = Default::default();
         Ok(JobRun { job, is_resumed, program_count, owner, state, batches, heartbeats, counts, latencies, started_at })

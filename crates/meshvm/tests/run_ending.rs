@@ -27,6 +27,13 @@ fn start_cluster() -> TestCluster {
     test
 }
 
+fn wait_until_launch_is_recorded(test: &TestCluster) {
+    wait_until("the launch is recorded", TIMEOUT, || {
+        Ok(test.run_client(&["job", "list", "--json"]).assert_success().parse_json()["jobs"][0]["program_count"] == 1)
+    })
+    .unwrap();
+}
+
 #[test]
 fn run_that_cannot_print_its_job_id_is_resumed() {
     let test = start_cluster();
@@ -54,15 +61,32 @@ fn suspended_run_fails_if_another_run_has_resumed_its_job() {
 }
 
 #[test]
+fn resumed_run_over_partitions_ignores_those_that_its_programs_have_created_or_emptied() {
+    let test = start_cluster();
+    let source = "from meshvm import delete, hop, put\ndef main(request):\n hop(request['partition'])\n delete('k')\n \
+                  hop(request['partition'] + '/moved')\n put('k', 1)\n return 'x' * 2_000_000";
+    test.sandbox.write_file("move.py", source);
+    test.sandbox.write_file("records.jsonl", r#"{"partition": "p/1", "key": "k", "value": 1}"#);
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    let run = ["run", "move.py", "--partitions=p/"];
+    let mut client = test.spawn_client(&run);
+    client.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    wait_until_launch_is_recorded(&test);
+    client.kill().unwrap();
+    client.wait().unwrap();
+
+    let results = test.run_client(&run).assert_success().parse_json_lines();
+    assert_eq!(results.iter().map(|result| &result["id"]).collect::<Vec<_>>(), ["p/1"]);
+    assert_eq!(test.run_client(&["export"]).assert_success().parse_json()["partition"], "p/1/moved");
+}
+
+#[test]
 fn run_succeeds_if_it_is_terminated_while_it_releases_its_job() {
     let test = start_cluster();
     let mut client = test.spawn_client(&RUN);
     let (mut stdout, stderr) = (client.stdout.take().unwrap(), client.stderr.take().unwrap());
     stdout.read_exact(&mut [0]).unwrap();
-    wait_until("the launch is recorded", TIMEOUT, || {
-        Ok(test.run_client(&["job", "list", "--json"]).assert_success().parse_json()["jobs"][0]["program_count"] == 1)
-    })
-    .unwrap();
+    wait_until_launch_is_recorded(&test);
     // The client has its result, and cannot have sent the release.
     test.cluster.nodes().iter().for_each(|node| node.pause().unwrap());
     BufReader::new(stdout).skip_until(b'\n').unwrap();
