@@ -192,7 +192,7 @@ BUGS = {
     "cut-ignores-fetched-stops": plant("leader/fetch.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
     "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
     "cut-lost-in-failover": plant("leader/mod.rs", "Cuts::load(shard, context.now)?", "Cuts::default()"),
-    "cut-ignores-imports": plant("leader/imports.rs", "self.preserve_records(&writes, shard, context)?;", ""),
+    "cut-ignores-imports": plant("leader/imports.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
     "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",
