@@ -4,17 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use meshvm_protocol::{BATCH_BYTES, ShardId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::Result;
 use crate::task_stream::unwrap_task;
-use crate::{Client, Result};
+use crate::window::{Permit, Share, Window};
 
 /// One batch is committing while the next one is in transit.
 pub(crate) const PIPELINE_DEPTH: usize = 2;
-/// More unacknowledged bytes only queue at the disks, where they delay the commits of stops (journal/batching.md).
-const WINDOW_BYTES_PER_NODE: usize = 3 << 19;
-const WINDOW_BYTES_MIN: usize = 48 << 20;
 
 /// Consecutive items for one shard.
 pub(crate) struct Group<T> {
@@ -42,7 +40,7 @@ pub(crate) fn group_by_shard<T>(mut items: Vec<(ShardId, usize, T)>) -> Vec<Grou
 /// The contents of one request. Dropping `permit` makes room for more input.
 pub(crate) struct Batch<T> {
     pub(crate) items: Vec<T>,
-    pub(crate) permit: OwnedSemaphorePermit,
+    pub(crate) permit: Permit,
 }
 
 pub(crate) struct BatchReceiver<T> {
@@ -59,7 +57,7 @@ impl<T> BatchReceiver<T> {
             None => self.receiver.recv().await?,
         };
         while let Ok(mut next) = self.receiver.try_recv() {
-            if batch.permit.num_permits() + next.permit.num_permits() > BATCH_BYTES {
+            if batch.permit.byte_count() + next.permit.byte_count() > BATCH_BYTES {
                 self.overflow = Some(next);
                 break;
             }
@@ -74,8 +72,7 @@ impl<T> BatchReceiver<T> {
 pub(crate) struct ShardQueues<T, F> {
     create_task: F,
     senders: HashMap<ShardId, mpsc::UnboundedSender<Batch<T>>>,
-    byte_count_max: u32,
-    byte_budget: Arc<Semaphore>,
+    share: Arc<Share>,
     tasks: JoinSet<Result<()>>,
 }
 
@@ -84,23 +81,17 @@ where
     F: FnMut(ShardId, BatchReceiver<T>) -> Task,
     Task: Future<Output = Result<()>> + Send + 'static,
 {
-    pub(crate) fn new(client: &Client, create_task: F) -> Self {
-        let cluster_bytes = (client.map().members.len() * WINDOW_BYTES_PER_NODE).max(WINDOW_BYTES_MIN);
-        let byte_count_max = (client.options().unacknowledged_bytes_max as usize).clamp(1, cluster_bytes) as u32;
-        let byte_budget = Arc::new(Semaphore::new(byte_count_max as usize));
-        Self { create_task, byte_count_max, senders: HashMap::new(), byte_budget, tasks: JoinSet::new() }
+    pub(crate) fn new(window: &Arc<Window>, create_task: F) -> Self {
+        Self { create_task, senders: HashMap::new(), share: window.create_share(), tasks: JoinSet::new() }
     }
 
     /// Waits for room and queues `group`, or returns the error of a task that has failed.
     pub(crate) async fn push_group(&mut self, group: Group<T>) -> Result<()> {
-        let byte_count = group.byte_count.min(self.byte_count_max as usize) as u32;
         let permit = loop {
             tokio::select! {
                 biased;
                 Some(outcome) = self.tasks.join_next() => unwrap_task(outcome)?,
-                permit = self.byte_budget.clone().acquire_many_owned(byte_count) => {
-                    break permit.expect("the semaphore is never closed");
-                }
+                permit = self.share.acquire(group.byte_count) => break permit,
             }
         };
         let sender = self.senders.entry(group.shard).or_insert_with(|| {

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::batching::{BatchReceiver, PIPELINE_DEPTH, ShardQueues, group_by_shard};
 use crate::files::{FileOptions, RowShape, Source};
+use crate::window::Window;
 use crate::{Client, ClientError, Result};
 
 const CHECKPOINT_RECORDS_PER_NODE: u64 = 5000;
@@ -62,8 +63,9 @@ impl Client {
             |rows| (rows.len() as u64, group_by_shard(rows.into_iter().map(|(_, row)| row).collect())),
         );
 
+        let window = Window::new(self.map().members.len(), self.options().unacknowledged_bytes_max as usize);
         let mut queues =
-            ShardQueues::new(self, |shard, queue| import_shard(self.clone(), shard, queue, progress.clone()));
+            ShardQueues::new(&window, |shard, queue| import_shard(self.clone(), shard, queue, progress.clone()));
         let mut record_count = 0;
         let outcome = loop {
             match chunks.next().await {

@@ -32,8 +32,12 @@ impl Client {
         definition: JobDefinition,
         launches: Vec<Launch>,
     ) -> Result<u64> {
+        let byte_count = launches.iter().map(|launch| size_of_val(launch) + launch.packed_input.len()).sum();
         match self.send_request(shard, ShardRequest::Launch { job, definition, launches }).await? {
-            Response::Launched { new_count } => Ok(new_count),
+            Response::Launched { new_count, sync_time } => {
+                self.launch_window().record_acknowledgement(byte_count, sync_time);
+                Ok(new_count)
+            }
             _ => Err(ClientError::unexpected_response("a launch acknowledgement")),
         }
     }

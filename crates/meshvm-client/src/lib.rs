@@ -46,6 +46,7 @@ mod routing;
 mod run;
 mod task_stream;
 mod trace;
+mod window;
 
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};

@@ -189,8 +189,9 @@ async fn launch_inputs(
     rate: Option<NonZeroU32>,
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
-    let mut queues =
-        ShardQueues::new(&state.client, |shard, queue| run_shard(state.clone(), shard, queue, output.clone()));
+    let mut queues = ShardQueues::new(state.client.launch_window(), |shard, queue| {
+        run_shard(state.clone(), shard, queue, output.clone())
+    });
     let mut throttle = rate.map(Throttle::new);
     let mut chunks = inputs.into_launches();
     while let Some(launches) = chunks.next().await? {

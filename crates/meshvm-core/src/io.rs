@@ -47,6 +47,9 @@ pub trait Log: LogReader {
     /// A position after every appended record and not after any future record.
     fn end(&self) -> LogPosition;
 
+    /// How long the last sync took, including its write. It only paces clients.
+    fn get_last_sync_time(&self) -> Duration;
+
     /// Permits the deletion of the records before `position`.
     fn discard_before(&mut self, position: LogPosition);
 }

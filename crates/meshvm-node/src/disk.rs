@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshvm_core::{Checkpoint, FatalError, Log, LogPosition, LogReader, StoreCursor, StoreView, StoreWrite};
@@ -32,6 +32,10 @@ impl Log for SharedLog {
 
     fn end(&self) -> LogPosition {
         self.0.borrow().end()
+    }
+
+    fn get_last_sync_time(&self) -> Duration {
+        Duration::from_micros(self.0.borrow().statistics().last_sync_microseconds.load(Ordering::Relaxed))
     }
 
     fn discard_before(&mut self, position: LogPosition) {

@@ -1,5 +1,7 @@
 //! Client requests and their responses. Every request is safe to repeat.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -182,6 +184,8 @@ pub enum Response {
     /// `new_count` excludes the programs that an earlier request had launched.
     Launched {
         new_count: u64,
+        /// The duration of the node's last log sync, to which the client adapts its window.
+        sync_time: Duration,
     },
     Results(Vec<ProgramResult>),
     JobProgress(JobProgress),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_core::{Checkpoint, FatalError, Log, LogPosition, LogReader, StoreCursor, StoreView, StoreWrite};
@@ -162,6 +163,10 @@ impl Log for Disk {
 
     fn end(&self) -> LogPosition {
         self.0.borrow().image.log_end
+    }
+
+    fn get_last_sync_time(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn discard_before(&mut self, position: LogPosition) {

@@ -17,6 +17,7 @@ use self::discovery::discover_cluster;
 use self::link::{Link, ProbePacer};
 use self::shard_requests::Route;
 use self::topology::Topology;
+use crate::window::Window;
 use crate::{ClientError, Result};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,7 +30,7 @@ pub struct ClientOptions {
     pub connect_timeout: Duration,
     /// How long one request is repeated before the operation fails.
     pub request_timeout: Duration,
-    /// The launches or records that one run or import holds in memory until they are acknowledged.
+    /// The launches or records that the runs of a client, or one import, hold in memory until they are acknowledged.
     pub unacknowledged_bytes_max: u32,
     /// The threads that parse the rows of one import.
     pub import_thread_count_max: usize,
@@ -63,6 +64,7 @@ struct Shared {
     /// Indexed by shard id.
     routes: Vec<Route>,
     options: ClientOptions,
+    launch_window: Arc<Window>,
     probe_pacer: ProbePacer,
     last_warning_at: Mutex<Option<Instant>>,
 }
@@ -87,6 +89,7 @@ impl Client {
             last_refresh_at: Mutex::default(),
             seed_addresses: addresses.to_vec(),
             routes: map.all_shards().map(|_| Route::default()).collect(),
+            launch_window: Window::new(map.members.len(), options.unacknowledged_bytes_max as usize),
             map,
             options,
             probe_pacer: ProbePacer::default(),
@@ -128,5 +131,9 @@ impl Client {
 
     pub fn options(&self) -> &ClientOptions {
         &self.0.options
+    }
+
+    pub(crate) fn launch_window(&self) -> &Arc<Window> {
+        &self.0.launch_window
     }
 }

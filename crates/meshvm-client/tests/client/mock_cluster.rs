@@ -200,7 +200,7 @@ impl State {
                     let result = ProgramResult { program_id: launch.program_id, packed_outcome };
                     self.results.entry((job, shard)).or_default().push(result);
                 }
-                Response::Launched { new_count }
+                Response::Launched { new_count, sync_time: Duration::ZERO }
             }
             ShardRequest::GetJobProgress { job } => {
                 let launched_count = self.results.get(&(job, shard)).map_or(0, Vec::len) as u64;

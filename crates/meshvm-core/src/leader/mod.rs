@@ -90,6 +90,7 @@ const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Leader {
     shard: ShardId,
     pub epoch: Epoch,
+    pub start_time: Timestamp,
     inbox: Inbox,
     executor: Executor,
     module_waits: ModuleWaits,
@@ -126,6 +127,7 @@ impl Leader {
         Ok(Self {
             shard: shard.id,
             epoch,
+            start_time: context.now,
             inbox: Inbox::default(),
             executor: Executor::default(),
             module_waits: ModuleWaits::default(),
@@ -370,7 +372,8 @@ impl Leader {
                 (Completion::Launch { request, job, packed_inputs }, Applied::Launch { first_serial }) => {
                     let new_count = packed_inputs.len() as u64;
                     context.counters.programs_launched += new_count;
-                    context.respond(request, Response::Launched { new_count });
+                    let sync_time = context.log.0.borrow().get_last_sync_time();
+                    context.respond(request, Response::Launched { new_count, sync_time });
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);
                 }
                 (Completion::Stop(stop), Applied::Stop { sequence }) => {

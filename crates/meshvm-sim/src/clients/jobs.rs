@@ -75,7 +75,7 @@ impl Context {
                 let response = self.send_launches(job, shard, &programs).await;
                 let has_started_none = matches!(
                     response,
-                    Response::Launched { new_count: 0 }
+                    Response::Launched { new_count: 0, .. }
                         | Response::Error(RequestError::JobAbandoned | RequestError::JobDeleted)
                 );
                 require!(has_started_none, WritesApplyOnce, "a launch after the recovery got {response:?}");

@@ -25,6 +25,7 @@ const SUSPENSION_FACTOR: u32 = 50;
 pub struct LogStatistics {
     pub bytes_written: AtomicU64,
     pub sync_count: AtomicU64,
+    pub last_sync_microseconds: AtomicU64,
 }
 
 #[derive(Default)]
@@ -83,6 +84,7 @@ impl Committer {
         let (start, length) = (Instant::now(), group.iter().map(|batch| batch.length).sum::<usize>());
         let result = writer.commit_group(group, length as u64).map(|()| writer.position);
         let duration = start.elapsed();
+        writer.statistics.last_sync_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
         let is_slow = length <= INLINE_BYTES_MAX && duration > INLINE_DURATION_MAX;
         self.inline_allowed_at = start + duration + if is_slow { duration * SUSPENSION_FACTOR } else { duration / 2 };
         let is_synced = result.is_ok();
