@@ -54,8 +54,8 @@ BUGS = {
             Edit("replication/group.rs", "if epoch > self.epoch() {", "if epoch > self.epoch() && !self.is_leader() {"),
             Edit(
                 "replication/group.rs",
-                "let kind = message.kind;",
-                """let (kind, epoch, mut message) = (message.kind, message.epoch, message);
+                "let (kind, nonce) = (message.kind, message.nonce);",
+                """let (kind, nonce, epoch, mut message) = (message.kind, message.nonce, message.epoch, message);
                 if self.is_leader() && epoch > self.epoch() && self.raw.raft.lead_transferee.is_none() {
                     return;
                 }
@@ -88,7 +88,7 @@ BUGS = {
     ),
     "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
     "voting-after-disk-loss": plant(
-        "replication/group.rs", "rejoin: Some(Rejoin::new(context.draw_random())),", "rejoin: None,"
+        "replication/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"
     ),
     "import-applied-again": plant("leader/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),

@@ -49,7 +49,7 @@ impl Default for Config {
             checkpoint_log_bytes: 1 << 30,
             retained_log_bytes: 256 << 20,
             heartbeat_interval: Duration::from_millis(100),
-            election_timeout: Duration::from_millis(300),
+            election_timeout: Duration::from_millis(250),
             slice_gas: 200_000,
             backlog_max: 1_000_000,
             snapshot_chunk_bytes: 1 << 20,

@@ -221,6 +221,7 @@ impl Replica {
     /// Flushes the Raft group and applies the entries that are committed and durable.
     pub(crate) fn advance(&mut self, context: &mut Context) -> Result<()> {
         let applicable_index = self.group.flush(context)?;
+        self.check_leadership(context);
         while self.shard.applied.index < applicable_index {
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
             context.counters.fenced_commands +=

@@ -28,6 +28,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 const STEP_GAS: u64 = 400_000;
 const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
 const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
+/// The stops of fewer transfers do not delay a failover noticeably.
+const BUSY_TRANSFER_COUNT: usize = 200;
 
 pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
@@ -131,12 +133,14 @@ impl Node {
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
     /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
-        if self.context.has_recent_lock_wait() {
+        if self.context.has_recent_lock_wait() || self.context.get_recent_failover().is_some() {
             return Duration::ZERO;
         }
-        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
-        let transfer_count: usize = leaders.map(Leader::count_transfers).sum();
-        (BATCHING_DELAY_PER_TRANSFER * transfer_count as u32).min(BATCHING_DELAY_MAX)
+        (BATCHING_DELAY_PER_TRANSFER * self.count_transfers() as u32).min(BATCHING_DELAY_MAX)
+    }
+
+    fn count_transfers(&self) -> usize {
+        self.replicas.values().filter_map(|replica| replica.leader.as_ref()).map(Leader::count_transfers).sum()
     }
 
     /// Whether the node has recently led a shard with many times the stops of its others.
@@ -223,12 +227,16 @@ impl Node {
 
     /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
     fn run_programs(&mut self) -> Result<bool, FatalError> {
+        let failover_start =
+            self.context.get_recent_failover().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
         let context = &mut self.context;
         context.pacer.begin_step(
             self.replicas.values_mut().filter_map(|replica| replica.shard.last_stop_job.take()),
             context.now,
         );
         let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
+        // Each message of a failover would wait for the stops of the other shards.
+        leaders.retain(|(leader, _)| failover_start.is_none_or(|start| leader.start_time >= start));
         let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
         leaders.rotate_left(first_index);
         self.last_first_shard = leaders.first().map_or(ShardId::METADATA, |(_, shard)| shard.id);

@@ -1,5 +1,6 @@
 //! When a replica campaigns, votes, resigns, or hands its leadership back to the preferred replica.
 
+use std::mem;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId};
@@ -38,6 +39,8 @@ pub(super) struct Election {
     last_vote: Option<Timestamp>,
     /// Since the last contact with a leader, a replica with an older log has campaigned.
     has_stale_rival: bool,
+    /// Since the last contact with a leader, this replica has requested or granted a pre-vote.
+    has_begun_failover: bool,
     next_handover: Timestamp,
     handover_deadline: Option<Timestamp>,
 }
@@ -48,7 +51,14 @@ impl Election {
         self.next_campaign = context.now;
         self.failed_campaign_count = 0;
         self.deferred_epoch = None;
-        (self.last_vote, self.has_stale_rival) = (None, false);
+        (self.last_vote, self.has_stale_rival, self.has_begun_failover) = (None, false, false);
+    }
+
+    /// Only once, because a shard without a quorum holds pre-votes for ever.
+    fn begin_failover(&mut self, context: &mut Context) {
+        if !mem::replace(&mut self.has_begun_failover, true) {
+            context.begin_failover();
+        }
     }
 }
 
@@ -115,6 +125,9 @@ impl Group {
 
     /// Gives a candidate that this replica has supported the time to win.
     pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
+        if kind == RaftKind::PreVote {
+            self.election.begin_failover(context);
+        }
         // Only once, because a pre-candidate that cannot receive asks for ever.
         let epoch = self.epoch();
         if kind == RaftKind::PreVote && self.election.deferred_epoch.replace(epoch) == Some(epoch) {
@@ -149,6 +162,10 @@ impl Group {
             self.tick_handover(is_drained, context);
             return self.check_leader_health(context);
         }
+        // The voters' disks are probably as slow as this one, and a retry would discard their votes.
+        if self.raw.raft.state == StateRole::Candidate && !self.is_durable(context) {
+            self.election.next_campaign = self.election.next_campaign.max(context.now + context.liveness.get_timeout());
+        }
         let rank = if self.election.has_stale_rival { 0 } else { self.get_successor_rank(context) };
         let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * rank;
         if self.get_leader_silence(context.now) > timeout
@@ -157,6 +174,7 @@ impl Group {
         {
             self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
             tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
+            self.election.begin_failover(context);
             self.raw.campaign().expect("a voter can campaign");
         }
     }
@@ -173,7 +191,7 @@ impl Group {
             StateRole::Candidate => {
                 tracing::info!(shard = %self.shard, epoch = %role.0, "campaigning");
                 context.counters.elections_started += 1;
-                // Votes wait for two disks, and a retry discards them, so the timeout grows until it is enough.
+                // Votes wait for the disks, and a retry discards them, so the timeout grows until it is enough.
                 let factor = 1 << self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);
                 let timeout = context.liveness.get_timeout() * factor;
                 self.election.next_campaign = context.now + timeout + context.draw_jitter(timeout);

@@ -10,6 +10,7 @@ use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use raft::eraftpb::{ConfState, HardState};
 use raft::{INVALID_ID, RaftState, RawNode, StateRole};
 
+use super::ballot::Ballot;
 use super::configuration::Configurations;
 use super::election::Election;
 use super::raft_log::RaftStorage;
@@ -63,6 +64,7 @@ pub(crate) struct Group {
     /// Present from the start until all peers have answered.
     pub(super) rejoin: Option<Rejoin>,
     pub(super) election: Election,
+    ballot: Ballot,
     /// The end of this group's last log record.
     written_position: LogPosition,
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
@@ -78,6 +80,7 @@ impl Group {
         let saved = saved_vote.and_then(|vote| vote.configuration).filter(|saved| saved.version > published.version);
         let configurations = Configurations::new(saved.unwrap_or(published), &entries);
         let effective = *configurations.get_effective();
+        let nonce = context.draw_random();
         Self {
             shard,
             applicable_index: entries.applied_index(),
@@ -88,8 +91,9 @@ impl Group {
             floor: saved_vote.and_then(|vote| vote.floor),
             replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
             logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
-            rejoin: Some(Rejoin::new(context.draw_random())),
+            rejoin: Some(Rejoin::new(nonce)),
             election: Election::default(),
+            ballot: Ballot::new(nonce),
             written_position: 0,
             first_vote_position: 0,
             unsynced: VecDeque::new(),
@@ -190,7 +194,7 @@ impl Group {
     }
 
     fn step(&mut self, sender: NodeId, message: RaftMessage, context: &mut Context) {
-        let kind = message.kind;
+        let (kind, nonce) = (message.kind, message.nonce);
         match kind {
             RaftKind::Append if message.epoch < self.epoch() => {
                 context.counters.fenced_entries += message.entries.len() as u64;
@@ -209,6 +213,9 @@ impl Group {
             RaftKind::AppendResponse | RaftKind::PreVoteResponse | RaftKind::VoteResponse if !self.has_peer(sender) => {
                 return;
             }
+            RaftKind::VoteResponse if self.raw.raft.state == StateRole::Candidate && message.reject_hint.is_none() => {
+                return self.ballot.add_vote(sender, message);
+            }
             // The match index came from a delayed acknowledgement of a replica that the node has since deleted.
             RaftKind::AppendResponse
                 if self.is_learner(sender)
@@ -221,17 +228,23 @@ impl Group {
         let may_change_configuration = kind == RaftKind::Append
             && (!self.configurations.pending.is_empty()
                 || message.entries.iter().any(|(_, data)| ControlEntry::is_control_entry(data)));
-        if let Err(error) = self.raw.step(message.into_raft(sender, context.node)) {
-            tracing::warn!(shard = %self.shard, %sender, %error, "Raft refused a message");
-        }
+        self.step_raft(sender, message, context);
         if may_change_configuration {
             self.log_pending_changes(context);
             self.update_configurations(self.configurations.committed);
         }
         if matches!(kind, RaftKind::PreVote | RaftKind::Vote)
-            && self.raw.raft.msgs.last().is_some_and(|reply| reply.to == u64::from(sender.0) && !reply.reject)
+            && let Some(reply) = self.raw.raft.msgs.last_mut().filter(|reply| reply.to == u64::from(sender.0))
+            && !reply.reject
         {
+            reply.context = nonce.to_le_bytes().to_vec().into();
             self.defer_to_candidate(sender, kind, context);
+        }
+    }
+
+    fn step_raft(&mut self, sender: NodeId, message: RaftMessage, context: &Context) {
+        if let Err(error) = self.raw.step(message.into_raft(sender, context.node)) {
+            tracing::warn!(shard = %self.shard, %sender, %error, "Raft refused a message");
         }
     }
 
@@ -328,6 +341,11 @@ impl Group {
         self.raw.raft.raft_log.last_index()
     }
 
+    /// Whether everything that this group has logged is durable.
+    pub(super) fn is_durable(&self, context: &Context) -> bool {
+        self.written_position <= context.synced_position
+    }
+
     /// Sends `messages` once everything that this group has logged is durable.
     pub(super) fn send_when_durable(&mut self, ready_number: Option<u64>, messages: Vec<(NodeId, GroupMessage)>) {
         self.unsynced.push_back(Unsynced { position: self.written_position, ready_number, messages });
@@ -345,10 +363,15 @@ impl Group {
                     context.send_to_group(node, self.shard, message);
                 }
             }
-            if !self.raw.has_ready() {
+            if self.raw.has_ready() {
+                self.process_ready(context);
+            } else if self.is_durable(context)
+                && let Some((sender, vote)) = self.ballot.take_vote()
+            {
+                self.step_raft(sender, vote, context);
+            } else {
                 break;
             }
-            self.process_ready(context);
         }
         self.raw.store().failure.take().map_or(Ok(self.applicable_index), Err)
     }
@@ -387,9 +410,12 @@ impl Group {
             context.send_to_group(node, self.shard, GroupMessage::Raft(message));
         }
         let mut held_messages = Vec::new();
-        for (node, message) in ready.take_persisted_messages().into_iter().map(RaftMessage::from_raft) {
-            // A pre-vote promises nothing, so it need not wait for a busy disk.
-            if matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse) {
+        for (node, mut message) in ready.take_persisted_messages().into_iter().map(RaftMessage::from_raft) {
+            if message.kind == RaftKind::Vote {
+                message.nonce = self.ballot.nonce;
+            }
+            // A pre-vote promises nothing, and nor does a request for votes (see `ballot`).
+            if matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse | RaftKind::Vote) {
                 context.send_to_group(node, self.shard, GroupMessage::Raft(message));
             } else {
                 held_messages.push((node, GroupMessage::Raft(message)));

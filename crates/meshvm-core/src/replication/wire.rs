@@ -39,13 +39,23 @@ pub(crate) struct RaftMessage {
     committed_index: u64,
     /// Present if the request was rejected.
     pub(super) reject_hint: Option<u64>,
+    /// In a vote and its response, identifies the start of the candidate's replica. Otherwise 0.
+    pub(super) nonce: u64,
     pub entries: Vec<(Epoch, Bytes)>,
 }
 
 impl RaftMessage {
     /// An append without entries, which a follower answers by saying whether its log has `position`.
     pub(super) fn probe(epoch: Epoch, position: EntryId) -> Self {
-        Self { kind: RaftKind::Append, epoch, position, committed_index: 0, reject_hint: None, entries: Vec::new() }
+        Self {
+            kind: RaftKind::Append,
+            epoch,
+            position,
+            committed_index: 0,
+            reject_hint: None,
+            nonce: 0,
+            entries: Vec::new(),
+        }
     }
 
     pub(crate) fn entry_bytes(&self) -> usize {
@@ -60,6 +70,7 @@ impl RaftMessage {
             position: EntryId { epoch: Epoch(message.log_term), index: message.index },
             committed_index: message.commit,
             reject_hint: message.reject.then_some(message.reject_hint),
+            nonce: message.context[..].try_into().map_or(0, u64::from_le_bytes),
             entries: message.entries.into_iter().map(|entry| (Epoch(entry.term), entry.data)).collect(),
         };
         (NodeId(message.to as u32), converted)
