@@ -119,8 +119,8 @@ impl Inputs {
         self.ids.is_empty()
     }
 
-    /// Marks the inputs as the partitions with `prefix`. An interrupted job is then recognized by the prefix, because its
-    /// programs may have created or emptied partitions.
+    /// Marks the inputs as the partitions with `prefix`. An interrupted job is then recognized by the prefix, because
+    /// its programs may have created or emptied partitions.
     pub(crate) fn with_partition_prefix(self, prefix: &str) -> Self {
         let hash = XxHash3_128::oneshot(format!("partitions {prefix}").as_bytes());
         Self { hash, partition_prefix: Some(prefix.to_owned()), ..self }

@@ -19,7 +19,7 @@
 //! | Topic | Modules |
 //! |---|---|
 //! | Reaching a shard's leader | `routing` |
-//! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `results`; `dry_run` runs it in this process |
+//! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `window`, `results`; `dry_run` runs it in this process |
 //! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `recovery` |

@@ -231,7 +231,8 @@ pub enum RequestError {
     Invalid(String),
     #[error(
         "shard {0} has closed the cut of this export, because the client was silent for too long or an atomic program \
-         added to more than {CUT_COPY_BYTES_MAX} bytes of the records of concurrent exports; the output is incomplete, so repeat the command"
+         added to more than {CUT_COPY_BYTES_MAX} bytes of the records of concurrent exports; the output is incomplete, \
+         so repeat the command"
     )]
     CutClosed(ShardId),
     #[error(

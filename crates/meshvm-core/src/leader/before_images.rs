@@ -14,8 +14,8 @@ use crate::store::{Key, Memtable, TableReader, keys};
 /// What a page counts for each key beyond its bytes.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
-/// Returns images that the cuts at `clocks` lack of the records among `keys`, and whether those are all. They take up to
-/// `bytes_max`, or are a single one.
+/// Returns images that the cuts at `clocks` lack of the records among `keys`, and whether those are all. They take up
+/// to `bytes_max`, or are a single one.
 pub(super) fn collect_before_images<'a>(
     reader: &TableReader<'_>,
     keys: impl Iterator<Item = &'a [u8]>,

@@ -272,7 +272,10 @@ impl Leader {
     }
 
     fn abort_cuts(&mut self, clocks: &[u32], context: &Context) {
-        tracing::warn!(shard = %self.shard, "closing the cuts of exports, because one atomic program adds to too many of their records");
+        tracing::warn!(
+            shard = %self.shard,
+            "closing the cuts of exports, because one atomic program adds to too many of their records"
+        );
         self.close_cuts(|cut| clocks.contains(&cut.settings.clock), context);
     }
 

@@ -1,4 +1,5 @@
-//! Lets a candidate sync its own vote while the voters sync theirs, which saves a failover one sync (journal/failover.md).
+//! Lets a candidate sync its own vote while the voters sync theirs, which saves a failover one sync
+//! (journal/failover.md).
 //!
 //! The candidate asks for votes at once, but counts none before its own is durable. If it crashes before that, it may
 //! campaign in the same epoch again, and a voter that has lost its disk meanwhile cannot learn from it that the epoch

@@ -37,7 +37,8 @@ const FAULT_MARKER_FILE: &str = "crashed";
 const MAP_BYTES: usize = 1 << 42;
 /// Where the address space is limited, the map is halved down to this size.
 const MAP_BYTES_MIN: usize = 1 << 28;
-/// The values of a store up to this size are verified when it is opened, so that damage does not wait for its first use.
+/// The values of a store up to this size are verified when it is opened, so that damage does not wait for its first
+/// use.
 const VERIFIED_FILE_BYTES_MAX: u64 = 256 << 20;
 /// The capacity of LMDB's cursors. A deletion trusts a greater depth, and overwrites the thread's stack.
 const TREE_DEPTH_MAX: u32 = 32;

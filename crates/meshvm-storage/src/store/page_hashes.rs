@@ -129,8 +129,8 @@ impl PageVerifier {
         Ok(Self { map_address, page_bytes: hashes.commit.map_or(1, |commit| commit.page_bytes), hashes })
     }
 
-    /// Verifies the pages with the key and the checksum of `entry`; the checksum covers the rest. Skips `verified_page`,
-    /// and updates it.
+    /// Verifies the pages with the key and the checksum of `entry`; the checksum covers the rest. Skips
+    /// `verified_page`, and updates it.
     pub(super) fn verify_entry(&self, entry: &Entry<'_>, verified_page: &mut Option<u64>) -> io::Result<()> {
         let last_byte = entry.value.as_ptr().wrapping_add(entry.value.len() + TRAILER_BYTES - 1);
         for byte in [entry.key.as_ptr(), last_byte] {
@@ -143,7 +143,8 @@ impl PageVerifier {
         Ok(())
     }
 
-    /// Verifies the leaf of `entry` unless a write transaction has made it. Changing a damaged one can corrupt the heap.
+    /// Verifies the leaf of `entry` unless a write transaction has made it. Changing a damaged one can corrupt the
+    /// heap.
     pub(super) fn verify_committed_leaf(&self, entry: &Entry<'_>) -> io::Result<()> {
         let byte = entry.key.as_ptr();
         if self.hashes.table.get(self.locate_byte(byte).0) == UNUSED { Ok(()) } else { self.verify_page(byte) }

@@ -85,8 +85,8 @@ pub(crate) struct Arguments {
     /// Run the programs in this process against the cluster's records, list their writes and apply none
     #[arg(long, conflicts_with_all = ["detach", "job_id", "rate"])]
     dry_run: bool,
-    /// After the last result, close stdout, and count the job as interrupted unless a byte then arrives on stdin. Off by
-    /// default, because other callers send none; the Python client turns it on (journal/client-failover.md)
+    /// After the last result, close stdout, and count the job as interrupted unless a byte then arrives on stdin. Off
+    /// by default, because other callers send none; the Python client turns it on (journal/client-failover.md)
     #[arg(long, hide = true, conflicts_with_all = ["detach", "dry_run"])]
     await_reader: bool,
     #[command(flatten)]
@@ -218,7 +218,8 @@ async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bo
     loop {
         if let Ok(batch) = tokio::time::timeout(PROGRESS_INTERVAL, run.next_batch()).await {
             let Some(batch) = batch? else {
-                // Results that a power cut has lost would make the user repeat a run that the cluster counts as finished.
+                // Results that a power cut has lost would make the user repeat a run that the cluster counts as
+                // finished.
                 return if run.job.fingerprint.is_some() { output.finish_durably() } else { output.finish() };
             };
             output.write_block(&batch.json_lines, &progress_bar)?;

@@ -30,7 +30,7 @@ pub(super) struct Settings {
     /// The growth of the log that triggers a checkpoint [default: 1GiB]
     #[arg(long = "checkpoint-log-size", value_name = "SIZE", value_parser = parse_byte_count)]
     pub(super) checkpoint_log_bytes: Option<u64>,
-    /// How long a follower waits for its leader before it starts an election [default: 300]
+    /// How long a follower waits for its leader before it starts an election [default: 250]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(20..=60_000))]
     pub(super) election_timeout_ms: Option<u32>,
     /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 600]
