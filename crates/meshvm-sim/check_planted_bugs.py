@@ -198,7 +198,7 @@ BUGS = {
         "state/apply.rs",
         "self.last_stop_job = Some(program.job);",
         """if stop.inbound.is_none() && stop.outbound.kind == (crate::token::TransferKind::Hop { has_input: false }) {
-            self.table.active.delete(keys::launch_input(program.serial));
+            self.table.active.delete(keys::encode_launch_input(program.serial));
         }""",
     ),
     "input-part-taken-for-the-whole": Bug(

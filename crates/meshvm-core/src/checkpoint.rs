@@ -234,7 +234,8 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
         shard.table.index_footprints();
-        let (kept, logged_values) = shard.table.active.split_logged(keys::short_lived(), keep_position, keep_count);
+        let (kept, logged_values) =
+            shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count);
         keep_count -= logged_values.len();
         tables.push(shard.table.begin_checkpoint(kept));
         if let Some(table) = replica.snapshots.get_download_table() {

@@ -152,12 +152,12 @@ impl Replica {
     ) -> Result<()> {
         let read = |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.log)).transpose();
         let data = match payload {
-            PayloadId::Link(_, link) => read(&keys::link(link))?,
-            PayloadId::JobDefinition(job) => read(&keys::job_definition(job))?,
-            PayloadId::LaunchInput { serial, .. } => read(&keys::launch_input(serial))?,
+            PayloadId::Link(_, link) => read(&keys::encode_link(link))?,
+            PayloadId::JobDefinition(job) => read(&keys::encode_job_definition(job))?,
+            PayloadId::LaunchInput { serial, .. } => read(&keys::encode_launch_input(serial))?,
             PayloadId::InputPart { serial, range, .. } => {
                 let inputs = self.leader.as_mut().map(Leader::get_remote_inputs);
-                read_input_part(inputs, serial, range, || read(&keys::launch_input(serial)), context)?
+                read_input_part(inputs, serial, range, || read(&keys::encode_launch_input(serial)), context)?
             }
         };
         if let Some(data) = data {

@@ -25,7 +25,7 @@ pub(super) fn collect_before_images<'a>(
     let (mut images, mut copied_bytes) = (Memtable::default(), 0);
     for key in keys.filter(|key| keys::is_record(key)) {
         for &clock in clocks {
-            let image_key = keys::before_image(clock, key);
+            let image_key = keys::encode_before_image(clock, key);
             if reader.get(&image_key)?.is_none() {
                 let document = reader.get_inline(key)?.unwrap_or_default();
                 copied_bytes += image_key.len() + document.len();
@@ -49,7 +49,7 @@ pub(super) fn patch_before_images(
     let mut patches = Memtable::default();
     for (key, adds) in &footprint.adds {
         for &clock in clocks {
-            let image_key = keys::before_image(clock, key);
+            let image_key = keys::encode_before_image(clock, key);
             let Some(image) = reader.get_inline(&image_key)? else { continue };
             let sum = adds.apply(image);
             let sum = sum.ok_or_else(|| FatalError::Corrupt(format!("{adds:?} do not apply to {image_key:?}")))?;
@@ -63,7 +63,7 @@ pub(super) fn patch_before_images(
 }
 
 fn split_key(key: &[u8]) -> Result<RecordCursor> {
-    let names = keys::split_record(key)?;
+    let names = keys::decode_record(key)?;
     Ok(RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() })
 }
 
@@ -97,17 +97,17 @@ pub(super) fn read_cut_page(
     start_after: Option<RecordCursor>,
     limit: Option<u64>,
 ) -> Result<(Vec<Record>, Option<RecordCursor>)> {
-    let image_prefix = keys::before_image(clock, &[]);
+    let image_prefix = keys::encode_before_image(clock, &[]);
     let find_image = |first_key: &Key| {
         let mut image = None;
-        reader.scan(&image_prefix, &keys::before_image(clock, first_key), |key, value| {
+        reader.scan(&image_prefix, &keys::encode_before_image(clock, first_key), |key, value| {
             image = Some((&key[image_prefix.len()..], value.expect_inline()));
             Ok(ControlFlow::Break(()))
         })?;
         Ok::<_, FatalError>(image)
     };
-    let first_key = start_after.map(|cursor| keys::get_successor(&keys::record(&cursor.partition, &cursor.key)));
-    let first_key = first_key.unwrap_or_else(keys::all_records);
+    let first_key = start_after.map(|cursor| keys::get_successor(&keys::encode_record(&cursor.partition, &cursor.key)));
+    let first_key = first_key.unwrap_or_else(keys::get_record_prefix);
     let mut next_image = find_image(&first_key)?;
     // Adds the images up to `last_key`, and returns whether that key had one.
     let mut add_images = |page: &mut Page, last_key: Option<&[u8]>| {
@@ -121,7 +121,7 @@ pub(super) fn read_cut_page(
         Ok::<_, FatalError>(has_image)
     };
     let mut page = Page { records: Vec::new(), bytes: 0, limit, next: None };
-    reader.scan(&keys::all_records(), &first_key, |key, value| {
+    reader.scan(&keys::get_record_prefix(), &first_key, |key, value| {
         if !add_images(&mut page, Some(key))? && page.next.is_none() {
             page.add_record(key, value.expect_inline())?;
         }

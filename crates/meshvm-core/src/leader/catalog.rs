@@ -33,7 +33,7 @@ pub(super) fn decide_request(
                 Some(job) => job,
                 None => {
                     let number = JobNumber(1 + read_last_job(shard, reader)?.0);
-                    writes.put(keys::job_counter(), encode(&number)[..].into());
+                    writes.put(keys::encode_job_counter(), encode(&number)[..].into());
                     let job = JobRecord {
                         name,
                         number,
@@ -66,13 +66,13 @@ pub(super) fn decide_request(
 
 /// Returns the highest job number that the metadata shard may have assigned.
 pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber, FatalError> {
-    let counter = reader.get_inline(&keys::job_counter())?.map_or(Ok(0), decode)?;
+    let counter = reader.get_inline(&keys::encode_job_counter())?.map_or(Ok(0), decode)?;
     Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)))
 }
 
 fn find_job(name: &str, reader: &TableReader<'_>) -> Result<Option<JobRecord>, Failure> {
     check_length("the job id", name.len(), NAME_BYTES_MAX)?;
-    Ok(reader.get_inline(&keys::catalog(name))?.map(decode).transpose()?)
+    Ok(reader.get_inline(&keys::encode_catalog(name))?.map(decode).transpose()?)
 }
 
 fn get_job(name: String, reader: &TableReader<'_>) -> Result<JobRecord, Failure> {
@@ -80,8 +80,8 @@ fn get_job(name: String, reader: &TableReader<'_>) -> Result<JobRecord, Failure>
 }
 
 fn save_job(job: JobRecord, writes: &mut Memtable) -> JobRecord {
-    writes.put(keys::catalog(&job.name), encode(&job)[..].into());
-    match job.fingerprint.map(|fingerprint| keys::fingerprint(fingerprint, &job.name)) {
+    writes.put(keys::encode_catalog(&job.name), encode(&job)[..].into());
+    match job.fingerprint.map(|fingerprint| keys::encode_fingerprint(fingerprint, &job.name)) {
         Some(key) if job.is_resumable() => writes.put(key, [][..].into()),
         Some(key) => writes.delete(key),
         None => {}
@@ -95,11 +95,12 @@ fn list_jobs(
     reader: &TableReader<'_>,
 ) -> Result<Vec<JobRecord>, Failure> {
     check_length("the job id", start_after.as_ref().map_or(0, String::len), NAME_BYTES_MAX)?;
-    let prefix = fingerprint.map_or_else(|| keys::catalog(""), |fingerprint| keys::fingerprint(fingerprint, ""));
+    let prefix =
+        fingerprint.map_or_else(|| keys::encode_catalog(""), |fingerprint| keys::encode_fingerprint(fingerprint, ""));
     let first_key = start_after.map(|name| keys::get_successor(&keys::extend(&prefix, name.as_bytes())));
     let mut jobs = Vec::new();
     reader.scan(&prefix, &first_key.unwrap_or_default(), |key, _| {
-        let record = reader.get_inline(&keys::extend(&keys::catalog(""), &key[prefix.len()..]))?;
+        let record = reader.get_inline(&keys::extend(&keys::encode_catalog(""), &key[prefix.len()..]))?;
         let job: JobRecord = decode(record.ok_or_else(|| FatalError::Corrupt(format!("no job for key {key:?}")))?)?;
         if job.phase != JobPhase::Deleted {
             jobs.push(job);

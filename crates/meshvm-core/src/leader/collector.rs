@@ -61,14 +61,14 @@ impl Leader {
         let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
         let first_key = std::mem::take(&mut sweep.next_key);
         let mut links = Vec::new();
-        self.proposals.read(shard).scan(&keys::all_links(), &first_key, |key, _| {
+        self.proposals.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
             if budget == 0 {
                 sweep.next_key = key.into();
                 return Ok(ControlFlow::Break(()));
             }
             budget -= 1;
             links.extend(
-                keys::split_link(key).filter(|link| context.finished_programs.contains(link.home, link.serial)),
+                keys::decode_link(key).filter(|link| context.finished_programs.contains(link.home, link.serial)),
             );
             Ok(ControlFlow::Continue(()))
         })?;
@@ -80,7 +80,7 @@ impl Leader {
 
     /// Deletes `link` and passes the request on to its predecessor. If that is lost, a sweep finds the rest.
     pub(super) fn collect_superseded(&mut self, link: LinkId, shard: &Shard, context: &mut Context) -> Result<()> {
-        let Some(value) = self.proposals.read(shard).get(&keys::link(link))? else { return Ok(()) };
+        let Some(value) = self.proposals.read(shard).get(&keys::encode_link(link))? else { return Ok(()) };
         if let Some(previous) = get_previous_link(&value.read(&context.log)?) {
             context.send_to_leader(previous.shard, CustodyMessage::DropLink(LinkId { index: previous.index, ..link }));
         }
@@ -91,7 +91,7 @@ impl Leader {
     fn propose_collection(&mut self, links: Vec<LinkId>, context: &mut Context) {
         context.counters.links_collected += links.len() as u64;
         let mut deletions = Memtable::default();
-        links.iter().for_each(|&link| deletions.delete(keys::link(link)));
+        links.iter().for_each(|&link| deletions.delete(keys::encode_link(link)));
         self.proposals.open_batch().add(&Command::CollectLinks(links), Completion::Nothing);
         self.proposals.expose_writes(deletions, context);
     }

@@ -33,7 +33,7 @@ struct AttemptRecord {
 }
 
 fn read_record(reader: &TableReader<'_>, serial: u64) -> Result<Option<AttemptRecord>> {
-    reader.get_inline(&keys::attempt(serial))?.map(decode).transpose()
+    reader.get_inline(&keys::encode_attempt(serial))?.map(decode).transpose()
 }
 
 fn is_doomed(record: Option<AttemptRecord>, attempt: AttemptId) -> bool {
@@ -53,8 +53,9 @@ pub(super) struct Coordinator {
 impl Coordinator {
     pub(super) fn load(shard: &Shard) -> Result<Self> {
         let mut coordinator = Self::default();
-        shard.table.read().scan(&keys::all_attempts(), &[], |key, _| {
-            let serial = keys::split_attempt(key).ok_or_else(|| FatalError::Corrupt(format!("attempt key {key:?}")))?;
+        shard.table.read().scan(&keys::get_attempt_prefix(), &[], |key, _| {
+            let serial =
+                keys::decode_attempt(key).ok_or_else(|| FatalError::Corrupt(format!("attempt key {key:?}")))?;
             coordinator.wounded_serials.insert(serial);
             Ok(ControlFlow::Continue(()))
         })?;
@@ -106,7 +107,7 @@ impl Leader {
     /// Includes the uncommitted tail.
     fn is_finished(&self, serial: u64, shard: &Shard) -> Result<bool> {
         Ok(self.coordinator.finishing_serials.contains(&serial)
-            || shard.table.read().get(&keys::program_id(serial))?.is_none())
+            || shard.table.read().get(&keys::encode_program_id(serial))?.is_none())
     }
 
     /// Does not answer for a finished program, whose decision is on its way.
@@ -150,7 +151,7 @@ impl Leader {
             self.coordinator.wounded_serials.insert(attempt.serial);
             let mut writes = Memtable::default();
             let record = AttemptRecord { doomed_number: attempt.number, priority: 0, total_gas: 0 };
-            writes.put(keys::attempt(attempt.serial), encode(&record)[..].into());
+            writes.put(keys::encode_attempt(attempt.serial), encode(&record)[..].into());
             self.proposals.add_writes(writes, Completion::Wound(attempt), context);
         }
         Ok(())
@@ -190,9 +191,9 @@ impl Leader {
         if !is_final {
             let Attempt { number, priority, total_gas, .. } = attempt;
             let record = AttemptRecord { doomed_number: number, priority, total_gas };
-            writes.put(keys::attempt(program.serial), encode(&record)[..].into());
+            writes.put(keys::encode_attempt(program.serial), encode(&record)[..].into());
         } else if is_doomed || attempt.number > 1 {
-            writes.delete(keys::attempt(program.serial));
+            writes.delete(keys::encode_attempt(program.serial));
         }
         let commits = status == Status::Completed;
         let (participants, clock) = (attempt.participants, self.cuts.clock);

@@ -57,8 +57,8 @@ pub(super) struct Cuts {
 
 impl Cuts {
     pub(super) fn load(shard: &Shard, now: Timestamp) -> Result<Self> {
-        let Some(stored) = shard.table.read().get_inline(&keys::cuts())? else { return Ok(Self::default()) };
-        let mut cuts = Self { deletion_cursor: Some(keys::all_before_images()), ..decode(stored)? };
+        let Some(stored) = shard.table.read().get_inline(&keys::encode_cuts())? else { return Ok(Self::default()) };
+        let mut cuts = Self { deletion_cursor: Some(keys::get_before_image_prefix()), ..decode(stored)? };
         cuts.open_cuts.iter_mut().for_each(|cut| (cut.opened_at, cut.renewed_at) = (now, now));
         Ok(cuts)
     }
@@ -102,7 +102,7 @@ fn get_copy_limit(context: &Context) -> usize {
 
 /// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
 fn is_settled(shard: &Shard, clock: u32) -> Result<bool> {
-    let committed = shard.table.read().get_inline(&keys::cuts())?.map(decode::<Cuts>).transpose()?;
+    let committed = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Cuts>).transpose()?;
     let mut transfers = shard.ledger.outbox.values().flat_map(|queue| queue.unacknowledged.values());
     Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
         && !transfers
@@ -180,14 +180,14 @@ impl Leader {
 
     fn close_cuts(&mut self, is_selected: impl Fn(&OpenCut) -> bool, context: &Context) {
         if self.cuts.open_cuts.extract_if(.., |cut| is_selected(cut)).count() > 0 {
-            self.cuts.deletion_cursor = Some(keys::all_before_images());
+            self.cuts.deletion_cursor = Some(keys::get_before_image_prefix());
             self.propose_cuts(context);
         }
     }
 
     fn propose_cuts(&mut self, context: &Context) {
         let mut writes = Memtable::default();
-        writes.put(keys::cuts(), encode(&self.cuts)[..].into());
+        writes.put(keys::encode_cuts(), encode(&self.cuts)[..].into());
         self.proposals.add_writes(writes, Completion::Nothing, context);
     }
 
@@ -290,9 +290,11 @@ impl Leader {
             return Ok(());
         };
         let (open_clocks, mut deletions) = (self.cuts.list_started_clocks(), Memtable::default());
-        self.proposals.read(shard).scan(&keys::all_before_images(), &first_key, |key, _| {
-            let open_prefix =
-                open_clocks.iter().map(|&clock| keys::before_image(clock, &[])).find(|prefix| key.starts_with(prefix));
+        self.proposals.read(shard).scan(&keys::get_before_image_prefix(), &first_key, |key, _| {
+            let open_prefix = open_clocks
+                .iter()
+                .map(|&clock| keys::encode_before_image(clock, &[]))
+                .find(|prefix| key.starts_with(prefix));
             // Record keys start with a byte below 0xff, so this skips all images of an open cut.
             let next_key = open_prefix.map(|prefix| keys::extend(&prefix, &[0xff]));
             self.cuts.deletion_cursor = next_key.or((deletions.len() == DELETION_COUNT_MAX).then(|| key.into()));

@@ -59,7 +59,7 @@ impl Imports {
 }
 
 fn get_access(record: &Record) -> Access {
-    Access::Write(keys::record(&record.partition, &record.key))
+    Access::Write(keys::encode_record(&record.partition, &record.key))
 }
 
 fn get_queue_key(record: &Record) -> QueueKey {
@@ -91,20 +91,20 @@ impl Leader {
         context: &Context,
     ) -> Result<()> {
         let (mut open_keys, mut writes) = (Vec::new(), Memtable::default());
-        self.proposals.read(shard).scan(&keys::all_imports(), &[], |key, _| {
+        self.proposals.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
             open_keys.push(Key::from_slice(key));
             Ok(ControlFlow::Continue(()))
         })?;
         open_keys.into_iter().rev().skip(OPEN_IMPORT_COUNT_MAX - 1).for_each(|key| writes.delete(key));
         let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
-        writes.put(keys::import(import_id), encode(&0u64)[..].into());
+        writes.put(keys::encode_import(import_id), encode(&0u64)[..].into());
         self.respond_after(writes, request, Response::ImportOpened { import_id }, 0, context);
         Ok(())
     }
 
     pub(super) fn close_import(&mut self, request: RequestId, import_id: u128, context: &Context) {
         let mut writes = Memtable::default();
-        writes.delete(keys::import(import_id));
+        writes.delete(keys::encode_import(import_id));
         self.respond_after(writes, request, Response::Done, 0, context);
     }
 
@@ -145,7 +145,7 @@ impl Leader {
 
     /// Returns `None` unless the import is open.
     fn read_next_batch_index(&self, import_id: u128, shard: &Shard) -> Result<Option<u64>> {
-        self.proposals.read(shard).get_inline(&keys::import(import_id))?.map(decode).transpose()
+        self.proposals.read(shard).get_inline(&keys::encode_import(import_id))?.map(decode).transpose()
     }
 
     /// Returns the youngest holder of a lock on any of `records`, and the index of that record.
@@ -176,7 +176,7 @@ impl Leader {
         if batch.batch_index == next_index {
             for Record { partition, key, value } in &batch.records {
                 self.interrupt_partition(partition);
-                writes.put(keys::record(partition, key), value[..].into());
+                writes.put(keys::encode_record(partition, key), value[..].into());
             }
             if !self.preserve_records(&writes, shard, context)? {
                 let image_count = context.counters.before_images_logged;
@@ -184,7 +184,7 @@ impl Leader {
                 context.refuse(batch.request, create_busy_error(reason));
                 return Ok(());
             }
-            writes.put(keys::import(batch.import_id), encode(&(batch.batch_index + 1))[..].into());
+            writes.put(keys::encode_import(batch.import_id), encode(&(batch.batch_index + 1))[..].into());
         }
         self.respond_after(writes, batch.request, Response::Done, 0, context);
         Ok(())

@@ -154,7 +154,7 @@ impl Launcher {
         if let Some((input, _)) = self.cached_inputs.remove(&program.serial) {
             return Ok(input);
         }
-        let input = shard.table.read().get(&keys::launch_input(program.serial))?;
+        let input = shard.table.read().get(&keys::encode_launch_input(program.serial))?;
         input
             .ok_or_else(|| FatalError::Corrupt(format!("{program:?} has no launch input")))?
             .read_cached(&context.log, &mut self.last_read)

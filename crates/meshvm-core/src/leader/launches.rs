@@ -37,7 +37,7 @@ impl Leader {
         }
         let reader = self.proposals.read(shard);
         let mut writes = Memtable::default();
-        let (definition_key, encoded_definition) = (keys::job_definition(job), encode(&definition));
+        let (definition_key, encoded_definition) = (keys::encode_job_definition(job), encode(&definition));
         let is_atomic = match reader.get_inline(&definition_key)? {
             Some(stored) if stored == encoded_definition => None,
             Some(_) => return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}")))),
@@ -52,7 +52,7 @@ impl Leader {
             check_length("a program id", launch.program_id.len(), NAME_BYTES_MAX)?;
             check_length("a packed input", launch.packed_input.len(), INPUT_BYTES_MAX + 1)?;
             check_shard(&launch.program_id, context.map.locate_program(job, &launch.program_id), shard.id)?;
-            let key = keys::input_hash(job, &launch.program_id);
+            let key = keys::encode_input_hash(job, &launch.program_id);
             let known_hash = reader.overlay([&writes]).get_inline(&key)?;
             match known_hash.map(|hash| hash == launch.input_hash) {
                 Some(true) => {}

@@ -50,7 +50,7 @@ impl Leader {
         if let Some(job) = context.modules.get(number) {
             return Ok(Some(job));
         }
-        let definition = shard.table.read().get_inline(&keys::job_definition(number))?;
+        let definition = shard.table.read().get_inline(&keys::encode_job_definition(number))?;
         Ok(definition.and_then(|definition| load_job(number, definition, context)))
     }
 

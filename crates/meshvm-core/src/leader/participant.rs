@@ -33,7 +33,7 @@ pub(super) struct Release {
 pub(super) fn load_locks(shard: &Shard, context: &mut Context) -> Result<LockTable> {
     let (mut locks, mut cache) = (LockTable::default(), UnpackedCommands::default());
     if shard.ledger.footprint_count > 0 {
-        shard.table.read().scan(&keys::all_footprints(), &[], |_, value| {
+        shard.table.read().scan(&keys::get_footprint_prefix(), &[], |_, value| {
             let encoded = value.read_cached(&context.log, &mut cache)?;
             let record = FootprintRecord::decode(&encoded)?;
             context.observe_priority(record.owner.priority);
@@ -145,5 +145,5 @@ impl Leader {
 
 /// Returns the partition, and the key or prefix.
 pub(super) fn describe_access(access: &Access) -> Option<(String, String)> {
-    keys::split_record(access.get_key()).ok().map(|(partition, key)| (partition.to_owned(), key.to_owned()))
+    keys::decode_record(access.get_key()).ok().map(|(partition, key)| (partition.to_owned(), key.to_owned()))
 }

@@ -17,13 +17,13 @@ pub(super) fn list_partitions(
     start_after: Option<&str>,
 ) -> Result<(Vec<Record>, bool)> {
     // UTF-8 has no byte 0xff, so this follows every key of the partition.
-    let skip_partition = |partition: &str| keys::extend(&keys::record(partition, ""), &[0xff]);
-    let mut first_key = start_after.map_or_else(keys::all_records, skip_partition);
+    let skip_partition = |partition: &str| keys::extend(&keys::encode_record(partition, ""), &[0xff]);
+    let mut first_key = start_after.map_or_else(keys::get_record_prefix, skip_partition);
     let mut records = Vec::new();
     while records.len() < PAGE_LENGTH_MAX && prefix.len() <= PARTITION_BYTES_MAX {
         let mut next_partition = None;
-        reader.scan(&keys::all_records(), &first_key, |key, _| {
-            let names = keys::split_record(key)?;
+        reader.scan(&keys::get_record_prefix(), &first_key, |key, _| {
+            let names = keys::decode_record(key)?;
             next_partition = Some(names.0.to_owned());
             Ok(ControlFlow::Break(()))
         })?;
@@ -33,7 +33,7 @@ pub(super) fn list_partitions(
             records.push(Record { partition, key: String::new(), value: Bytes::new() });
         } else {
             let length = partition.len() + usize::from(*partition > *prefix);
-            first_key = keys::partitions_with_prefix(length.max(prefix.len()), prefix);
+            first_key = keys::encode_partition_name_prefix(length.max(prefix.len()), prefix);
         }
     }
     let has_more = records.len() == PAGE_LENGTH_MAX;

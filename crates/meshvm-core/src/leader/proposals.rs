@@ -117,7 +117,7 @@ impl Proposals {
         shard: &Shard,
         context: &Context,
     ) -> Result<Option<PartitionCopy>> {
-        let prefix = keys::record(partition, "");
+        let prefix = keys::encode_record(partition, "");
         let reader = self.read_partition(&prefix, 0, shard, context)?;
         PartitionCopy::read(&reader, &prefix, bytes_max, &mut PartitionCopy::default())
     }

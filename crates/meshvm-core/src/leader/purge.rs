@@ -52,7 +52,9 @@ impl Leader {
         let (mut deletions, mut next_key) = (Memtable::default(), None);
         let bytes_max = context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR;
         // In key order.
-        for prefix in [keys::input_hash(job, ""), keys::results_of_job(job), keys::job_definition(job)] {
+        for prefix in
+            [keys::encode_input_hash(job, ""), keys::encode_result_prefix(job), keys::encode_job_definition(job)]
+        {
             self.proposals.read(shard).scan(&prefix, &purge.next_key, |key, _| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
                     next_key.get_or_insert_with(|| Key::from_slice(key));

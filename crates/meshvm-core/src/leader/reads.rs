@@ -89,8 +89,10 @@ impl Leader {
             Some(_) => {}
             None => self.locks.index_all_partitions()?,
         }
-        let prefix =
-            query.partition.as_ref().map_or_else(keys::all_records, |name| keys::record(name, &query.key_prefix));
+        let prefix = query
+            .partition
+            .as_ref()
+            .map_or_else(keys::get_record_prefix, |name| keys::encode_record(name, &query.key_prefix));
         let modifiers = self
             .locks
             .iter_holders()
@@ -158,20 +160,24 @@ impl Leader {
         let reader = self.proposals.read(shard);
         if let Some(partition) = &query.partition {
             let start_after = query.start_after.as_ref().map(|cursor| cursor.key.as_str());
-            scan_partition(&reader, &keys::record(partition, ""), &query.key_prefix, start_after, |key, value| {
-                add_record(partition, &String::from_utf8_lossy(key), value)
-            })?;
+            scan_partition(
+                &reader,
+                &keys::encode_record(partition, ""),
+                &query.key_prefix,
+                start_after,
+                |key, value| add_record(partition, &String::from_utf8_lossy(key), value),
+            )?;
         } else if let Some(prefix) = &query.partition_prefix {
             let start_after = query.start_after.as_ref().map(|cursor| cursor.partition.as_str());
             (records, has_more) = list_partitions(&reader, prefix, start_after)?;
             bytes = records.iter().map(measure_record).sum();
         } else {
-            let mut first_key = keys::all_records();
+            let mut first_key = keys::get_record_prefix();
             if let Some(cursor) = &query.start_after {
-                first_key = keys::get_successor(&keys::record(&cursor.partition, &cursor.key));
+                first_key = keys::get_successor(&keys::encode_record(&cursor.partition, &cursor.key));
             }
-            reader.scan(&keys::all_records(), &first_key, |key, value| {
-                let names = keys::split_record(key)?;
+            reader.scan(&keys::get_record_prefix(), &first_key, |key, value| {
+                let names = keys::decode_record(key)?;
                 Ok(add_record(names.0, names.1, value.expect_inline()))
             })?;
         }

@@ -71,10 +71,10 @@ impl Reader {
         }
         let (mut results, mut bytes) = (Vec::new(), 0);
         let mut cache = UnpackedCommands::default();
-        let first_key = keys::result(self.job, self.first_index, &[]);
-        shard.table.read().scan(&keys::results_of_job(self.job), &first_key, |key, value| {
+        let first_key = keys::encode_result(self.job, self.first_index, &[]);
+        shard.table.read().scan(&keys::encode_result_prefix(self.job), &first_key, |key, value| {
             let program_id =
-                keys::split_result(key).ok_or_else(|| FatalError::Corrupt(format!("result key {key:?}")))?;
+                keys::decode_result(key).ok_or_else(|| FatalError::Corrupt(format!("result key {key:?}")))?;
             let packed_outcome = strip_trace(&value.read_cached(&context.log, &mut cache)?);
             bytes += key.len() + packed_outcome.len();
             results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });

@@ -56,10 +56,10 @@ impl Leader {
 
 fn find_unfinished(job: JobNumber, program_id: &str, first_serial: u64, shard: &Shard) -> Result<TraceResponse> {
     let (mut serials, mut next_serial, mut key_count) = (Vec::new(), None, 0);
-    if shard.table.read().get(&keys::input_hash(job, program_id))?.is_none() {
+    if shard.table.read().get(&keys::encode_input_hash(job, program_id))?.is_none() {
         return Ok(TraceResponse::Unfinished { serials, is_queued: false, next_serial });
     }
-    shard.table.read().scan(&keys::all_program_ids(), &keys::program_id(first_serial), |key, value| {
+    shard.table.read().scan(&keys::get_program_id_prefix(), &keys::encode_program_id(first_serial), |key, value| {
         let serial = key.last_chunk().map(|bytes| u64::from_be_bytes(*bytes));
         let serial = serial.ok_or_else(|| FatalError::Corrupt(format!("program id key {key:?}")))?;
         key_count += 1;
@@ -85,20 +85,24 @@ fn find_result(
     context: &Context,
 ) -> Result<Option<TraceResponse>> {
     let (mut response, mut index) = (None, first_index);
-    shard.table.read().scan(&keys::results_of_job(job), &keys::result(job, first_index, &[]), |key, value| {
-        if index - first_index == SCANNED_KEY_COUNT_MAX {
-            response = Some(TraceResponse::NextIndex(index));
-        } else if keys::split_result(key) == Some(program_id) {
-            let stored = value.read(&context.log)?;
-            let (outcome, trace) = split_trace(&stored);
-            response = Some(TraceResponse::Finished {
-                packed_outcome: stored.slice_ref(outcome),
-                trace: stored.slice_ref(trace),
-            });
-        }
-        index += 1;
-        Ok(if response.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-    })?;
+    shard.table.read().scan(
+        &keys::encode_result_prefix(job),
+        &keys::encode_result(job, first_index, &[]),
+        |key, value| {
+            if index - first_index == SCANNED_KEY_COUNT_MAX {
+                response = Some(TraceResponse::NextIndex(index));
+            } else if keys::decode_result(key) == Some(program_id) {
+                let stored = value.read(&context.log)?;
+                let (outcome, trace) = split_trace(&stored);
+                response = Some(TraceResponse::Finished {
+                    packed_outcome: stored.slice_ref(outcome),
+                    trace: stored.slice_ref(trace),
+                });
+            }
+            index += 1;
+            Ok(if response.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        },
+    )?;
     Ok(response)
 }
 
@@ -123,7 +127,7 @@ fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) 
 }
 
 fn read_link(id: LinkId, shard: &Shard, context: &Context) -> Result<Option<TraceResponse>> {
-    let link = shard.table.read().get(&keys::link(id))?.map(|value| value.read(&context.log)).transpose()?;
+    let link = shard.table.read().get(&keys::encode_link(id))?.map(|value| value.read(&context.log)).transpose()?;
     Ok(link.and_then(|link| {
         let (kept_bytes, suffix) = read_trace_change(&link)?;
         let previous = get_previous_link(&link).map(|location| (location.shard, location.index));

@@ -126,7 +126,7 @@ impl Shard {
         }
 
         let link = LinkId { index: self.applied.index, home: program.home, serial: program.serial };
-        self.table.active.insert_new(keys::link(link), block.resolve_payload(stop.link)?);
+        self.table.active.insert_new(keys::encode_link(link), block.resolve_payload(stop.link)?);
         *self.ledger.link_counts.entry(program.home).or_default() += 1;
 
         let sequence =
@@ -167,16 +167,16 @@ impl Shard {
 
     fn store_result(&mut self, program: ProgramKey, status: Status, outcome: Value) -> Result<()> {
         let ProgramKey { job, serial, .. } = program;
-        let program_id = self.table.read().get_inline(&keys::program_id(serial))?;
+        let program_id = self.table.read().get_inline(&keys::encode_program_id(serial))?;
         let (Some(program_id), Some(home_job)) = (program_id, self.ledger.jobs.get_mut(&job)) else {
             return Err(FatalError::Corrupt(format!("shard {} has no launch record of {program:?}", self.id)));
         };
-        let result_key = keys::result(job, home_job.progress.finished_count(), program_id);
+        let result_key = keys::encode_result(job, home_job.progress.finished_count(), program_id);
         *home_job.progress.finished_counts.entry(status).or_default() += 1;
         self.ledger.finished_serials.insert(serial..serial + 1);
         self.table.active.insert_new(result_key, outcome);
-        self.table.active.delete(keys::program_id(serial));
-        self.table.active.delete(keys::launch_input(serial));
+        self.table.active.delete(keys::encode_program_id(serial));
+        self.table.active.delete(keys::encode_launch_input(serial));
         Ok(())
     }
 
@@ -192,8 +192,8 @@ impl Shard {
         for launch in launches {
             let serial = self.ledger.next_serial;
             self.ledger.next_serial += 1;
-            self.table.active.insert_new(keys::program_id(serial), launch.program_id.as_bytes().into());
-            self.table.active.insert_new(keys::launch_input(serial), block.resolve_payload(launch.input)?);
+            self.table.active.insert_new(keys::encode_program_id(serial), launch.program_id.as_bytes().into());
+            self.table.active.insert_new(keys::encode_launch_input(serial), block.resolve_payload(launch.input)?);
             home_job.queued_serials.insert(serial..serial + 1);
             home_job.progress.launched_count += 1;
             home_job.progress.queued_count += 1;
@@ -211,7 +211,7 @@ impl Shard {
 
     /// The leader names each link once, so the count stays exact.
     fn delete_link(&mut self, link: LinkId) {
-        self.table.active.delete(keys::link(link));
+        self.table.active.delete(keys::encode_link(link));
         if let Some(count) = self.ledger.link_counts.get_mut(&link.home) {
             *count -= 1;
             if *count == 0 {

@@ -60,7 +60,7 @@ impl Shard {
         if step == RecoveryStep::DropLocks {
             self.ledger.footprint_count = 0;
             self.table.index_footprints();
-            self.delete_prefix(&keys::all_footprints())?;
+            self.delete_prefix(&keys::get_footprint_prefix())?;
         }
         Ok(())
     }
@@ -120,6 +120,6 @@ mod tests {
         shard.table.insert_footprint(attempt, 1, b"footprint"[..].into());
         shard.apply_recovery_step(Incarnation(1), RecoveryStep::DropLocks).unwrap();
         shard.table.index_footprints();
-        assert!(shard.table.read().get(&keys::footprint(attempt, 1)).unwrap().is_none());
+        assert!(shard.table.read().get(&keys::encode_footprint(attempt, 1)).unwrap().is_none());
     }
 }

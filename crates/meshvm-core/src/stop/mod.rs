@@ -65,7 +65,7 @@ impl RunningStop {
         let machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
         Self {
             machine,
-            partition_prefix: keys::record(partition, ""),
+            partition_prefix: keys::encode_record(partition, ""),
             writes: Memtable::default(),
             gaps: GapCache::default(),
             gas_used,

@@ -96,7 +96,7 @@ mod tests {
     const KEY_COUNT: u16 = 600;
 
     fn build_key(index: u16) -> Key {
-        keys::record("queue", &format!("{index:03}"))
+        keys::encode_record("queue", &format!("{index:03}"))
     }
 
     /// Two layers over `copy`, each with the cache of the view that ends with it.
@@ -125,7 +125,7 @@ mod tests {
                 found_keys.push(Key::from_slice(key));
                 Ok(if found_keys.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
             };
-            reader.scan(&keys::record("queue", ""), &build_key(first_index), visit).unwrap();
+            reader.scan(&keys::encode_record("queue", ""), &build_key(first_index), visit).unwrap();
             found_keys
         }
     }

@@ -70,7 +70,7 @@ pub(crate) fn get_successor(key: &[u8]) -> Key {
     extend(key, &[0])
 }
 
-pub(crate) fn all_records() -> Key {
+pub(crate) fn get_record_prefix() -> Key {
     join(Space::Record, &[])
 }
 
@@ -78,23 +78,23 @@ pub(crate) fn is_record(key: &[u8]) -> bool {
     key.first() == Some(&(Space::Record as u8))
 }
 
-pub(crate) fn record(partition: &str, key: &str) -> Key {
+pub(crate) fn encode_record(partition: &str, key: &str) -> Key {
     join(Space::Record, &[&(partition.len() as u16).to_be_bytes(), partition.as_bytes(), key.as_bytes()])
 }
 
-/// Returns `record(partition, "")` if `key` is the key of a record.
+/// Returns `encode_record(partition, "")` if `key` is the key of a record.
 pub(crate) fn get_partition_prefix(key: &[u8]) -> Option<&[u8]> {
     let length = key.get(1..)?.first_chunk().filter(|_| is_record(key))?;
     key.get(..1 + length.len() + usize::from(u16::from_be_bytes(*length)))
 }
 
 /// The beginning of the record keys of all partitions whose name has `length` bytes and starts with `prefix`.
-pub(crate) fn partitions_with_prefix(length: usize, prefix: &str) -> Key {
+pub(crate) fn encode_partition_name_prefix(length: usize, prefix: &str) -> Key {
     join(Space::Record, &[&(length as u16).to_be_bytes(), prefix.as_bytes()])
 }
 
-/// Inverts [`record`].
-pub(crate) fn split_record(key: &[u8]) -> Result<(&str, &str)> {
+/// Inverts [`encode_record`].
+pub(crate) fn decode_record(key: &[u8]) -> Result<(&str, &str)> {
     let split_names = || {
         let (length, rest) = key.get(1..)?.split_first_chunk()?;
         let (partition, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
@@ -113,7 +113,7 @@ pub(crate) struct LinkId {
 }
 
 /// The keys of the links, footprints and launch inputs, which live only as long as their programs run.
-pub(crate) fn short_lived() -> Range<Key> {
+pub(crate) fn get_short_lived_range() -> Range<Key> {
     join(Space::Link, &[])..join(Space::ProgramId, &[])
 }
 
@@ -124,16 +124,16 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 9] {
         .map(|space| join(space, &[]))
 }
 
-pub(crate) fn all_links() -> Key {
+pub(crate) fn get_link_prefix() -> Key {
     join(Space::Link, &[])
 }
 
-pub(crate) fn link(id: LinkId) -> Key {
+pub(crate) fn encode_link(id: LinkId) -> Key {
     join(Space::Link, &[&id.index.to_be_bytes(), &id.home.0.to_be_bytes(), &id.serial.to_be_bytes()])
 }
 
-/// Inverts [`link`].
-pub(crate) fn split_link(key: &[u8]) -> Option<LinkId> {
+/// Inverts [`encode_link`].
+pub(crate) fn decode_link(key: &[u8]) -> Option<LinkId> {
     let (index, rest) = key.get(1..)?.split_first_chunk()?;
     let (home, serial) = rest.split_first_chunk()?;
     Some(LinkId {
@@ -143,29 +143,29 @@ pub(crate) fn split_link(key: &[u8]) -> Option<LinkId> {
     })
 }
 
-pub(crate) fn all_footprints() -> Key {
+pub(crate) fn get_footprint_prefix() -> Key {
     join(Space::Footprint, &[])
 }
 
-pub(crate) fn footprint(AttemptId { home, serial, number }: AttemptId, stop_index: u32) -> Key {
+pub(crate) fn encode_footprint(AttemptId { home, serial, number }: AttemptId, stop_index: u32) -> Key {
     let (home, serial) = (home.0.to_be_bytes(), serial.to_be_bytes());
     join(Space::Footprint, &[&home, &serial, &number.to_be_bytes(), &stop_index.to_be_bytes()])
 }
 
-pub(crate) fn attempt(serial: u64) -> Key {
+pub(crate) fn encode_attempt(serial: u64) -> Key {
     join(Space::Attempt, &[&serial.to_be_bytes()])
 }
 
-pub(crate) fn all_attempts() -> Key {
+pub(crate) fn get_attempt_prefix() -> Key {
     join(Space::Attempt, &[])
 }
 
-/// Inverts [`attempt`].
-pub(crate) fn split_attempt(key: &[u8]) -> Option<u64> {
+/// Inverts [`encode_attempt`].
+pub(crate) fn decode_attempt(key: &[u8]) -> Option<u64> {
     Some(u64::from_be_bytes(key.get(1..)?.try_into().ok()?))
 }
 
-pub(crate) fn launch_input(serial: u64) -> Key {
+pub(crate) fn encode_launch_input(serial: u64) -> Key {
     join(Space::LaunchInput, &[&serial.to_be_bytes()])
 }
 
@@ -174,63 +174,63 @@ pub(crate) fn list_unfinished_program_prefixes() -> [Key; 3] {
     [Space::LaunchInput, Space::ProgramId, Space::Attempt].map(|space| join(space, &[]))
 }
 
-pub(crate) fn all_program_ids() -> Key {
+pub(crate) fn get_program_id_prefix() -> Key {
     join(Space::ProgramId, &[])
 }
 
-pub(crate) fn program_id(serial: u64) -> Key {
+pub(crate) fn encode_program_id(serial: u64) -> Key {
     join(Space::ProgramId, &[&serial.to_be_bytes()])
 }
 
-pub(crate) fn input_hash(job: JobNumber, program_id: &str) -> Key {
+pub(crate) fn encode_input_hash(job: JobNumber, program_id: &str) -> Key {
     join(Space::InputHash, &[&job.0.to_be_bytes(), program_id.as_bytes()])
 }
 
-pub(crate) fn results_of_job(job: JobNumber) -> Key {
+pub(crate) fn encode_result_prefix(job: JobNumber) -> Key {
     join(Space::Result, &[&job.0.to_be_bytes()])
 }
 
-pub(crate) fn result(job: JobNumber, result_index: u64, program_id: &[u8]) -> Key {
+pub(crate) fn encode_result(job: JobNumber, result_index: u64, program_id: &[u8]) -> Key {
     join(Space::Result, &[&job.0.to_be_bytes(), &result_index.to_be_bytes(), program_id])
 }
 
-/// Returns the program id in a key made by [`result`].
-pub(crate) fn split_result(key: &[u8]) -> Option<&str> {
+/// Returns the program id in a key made by [`encode_result`].
+pub(crate) fn decode_result(key: &[u8]) -> Option<&str> {
     str::from_utf8(key.get(1 + 2 * size_of::<u64>()..)?).ok()
 }
 
-pub(crate) fn job_definition(job: JobNumber) -> Key {
+pub(crate) fn encode_job_definition(job: JobNumber) -> Key {
     join(Space::JobDefinition, &[&job.0.to_be_bytes()])
 }
 
-pub(crate) fn all_imports() -> Key {
+pub(crate) fn get_import_prefix() -> Key {
     join(Space::Import, &[])
 }
 
-pub(crate) fn import(import_id: u128) -> Key {
+pub(crate) fn encode_import(import_id: u128) -> Key {
     join(Space::Import, &[&import_id.to_be_bytes()])
 }
 
-pub(crate) fn catalog(job_name: &str) -> Key {
+pub(crate) fn encode_catalog(job_name: &str) -> Key {
     join(Space::Catalog, &[job_name.as_bytes()])
 }
 
-pub(crate) fn fingerprint(fingerprint: u128, job_name: &str) -> Key {
+pub(crate) fn encode_fingerprint(fingerprint: u128, job_name: &str) -> Key {
     join(Space::Fingerprint, &[&fingerprint.to_be_bytes(), job_name.as_bytes()])
 }
 
-pub(crate) fn job_counter() -> Key {
+pub(crate) fn encode_job_counter() -> Key {
     join(Space::JobCounter, &[])
 }
 
-pub(crate) fn cuts() -> Key {
+pub(crate) fn encode_cuts() -> Key {
     join(Space::Cuts, &[])
 }
 
-pub(crate) fn all_before_images() -> Key {
+pub(crate) fn get_before_image_prefix() -> Key {
     join(Space::BeforeImage, &[])
 }
 
-pub(crate) fn before_image(clock: u32, record_key: &[u8]) -> Key {
+pub(crate) fn encode_before_image(clock: u32, record_key: &[u8]) -> Key {
     join(Space::BeforeImage, &[&clock.to_be_bytes(), record_key])
 }

@@ -97,14 +97,14 @@ impl Table {
 
     pub(crate) fn delete_footprint(&mut self, attempt: AttemptId, stop_index: u32) {
         if self.deferred_footprints.remove(&(attempt, stop_index)).is_none() {
-            self.active.delete(keys::footprint(attempt, stop_index));
+            self.active.delete(keys::encode_footprint(attempt, stop_index));
         }
     }
 
     /// Makes the footprints so far readable. Must precede a checkpoint.
     pub(crate) fn index_footprints(&mut self) {
         for ((attempt, stop_index), value) in mem::take(&mut self.deferred_footprints) {
-            self.active.insert_new(keys::footprint(attempt, stop_index), value);
+            self.active.insert_new(keys::encode_footprint(attempt, stop_index), value);
         }
     }
 
