@@ -49,6 +49,9 @@ In every run of both planners each hop had exactly one state message or one fetc
 - Alternation costs up to 26% more bytes than steady contention, because a state settles at a node that stays contended. With only the
   two contended partitions (one seed, 2.56 s of contention) it was 44 MB steady, 46 MB at 80 ms, 64 MB at 20 ms, and 105 MB always moving.
 
+Three seeds are too few for the test's limit of 1.5 times the steady bytes. At 20 ms they gave 1.18, 1.57 and 1.67 on builds with the
+same planner, and 30 seeds gave 1.48, 1.42 and 1.36. The test now uses 30, and the limit is still close.
+
 ## Real processes
 
 16 nodes on a busy 32-core VM. `bench main` is one run each. `bench large-state --programs 1000 --seed 1` is the median of three

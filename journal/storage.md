@@ -109,7 +109,8 @@ Values of 200 bytes, on a busy 32-core VM, alternating runs:
 | With them | 3.5, 3.5, 3.3 | 8.4, 6.8, 7.0 | 1.1, 1.0, 1.0 | 0.66 to 1.03 |
 
 The reads are of 7.5 million values, and the commits of 4 million in tmpfs. Opening the larger store, with about 3.4 GB in use,
-takes 1.4 s from the page cache and 5.5 to 6.4 s without it.
+takes 1.4 s from the page cache and 5.5 to 6.4 s without it. In one profile of the main job, the function that hashes pages, states and
+logged values had 1.6% of the samples, which bounds the cost of the reads.
 
 The parser also ends a second kind of failure. Of 2,432 bit flips in the meta pages, 23 made every start or commit fail with an
 error of the system, such as `ENOMEM`. Of 12,000 other damaged pages, 10 did so too, and with 8 a commit took over 10 s. All were in

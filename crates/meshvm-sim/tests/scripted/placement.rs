@@ -1,5 +1,6 @@
 //! Programs with large states, while contention alternates between two nodes.
 
+use std::thread;
 use std::time::Duration;
 
 use meshvm_protocol::Placement;
@@ -14,7 +15,7 @@ const BATCH_INTERVAL_MS: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum InputMode {
-    /// The input stays at the home until a stop needs too many parts. That hop varies widely, so this takes more seeds.
+    /// The input stays at the home until a stop needs too many parts.
     Default,
     /// The state carries its input from the first hop on.
     Carried,
@@ -51,7 +52,8 @@ fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> M
     let template = ProgramInput { stop_count: 200, padding: "x".repeat(STATE_BYTES), ..Default::default() };
     let programs = build_programs(2, template);
     let mut total = Measurement::default();
-    let seed_count = if mode == InputMode::Default { 8 } else { 3 };
+    // With carried inputs, the ratios that 3 seeds give vary from 1.2 to 1.7 between builds.
+    let seed_count = if mode == InputMode::Default { 8 } else { 30 };
     for seed in 0..seed_count {
         let mut scenario = Scenario { seed, ..build_scenario(0, []) };
         if mode == InputMode::Carried {
@@ -86,10 +88,12 @@ fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> M
 }
 
 fn check_alternating_contention(mode: InputMode) {
-    let steady = measure_placement(mode, Placement::Auto, CONTENTION_DURATION_MS);
-    let always_moving = measure_placement(mode, Placement::Move, CONTENTION_DURATION_MS);
-    let measurements = [20, 80, 320].map(|period_ms| (period_ms, measure_placement(mode, Placement::Auto, period_ms)));
-    for (period_ms, alternating) in measurements {
+    let start = |placement, period_ms| thread::spawn(move || measure_placement(mode, placement, period_ms));
+    let measurements = [20, 80, 320].map(|period_ms| (period_ms, start(Placement::Auto, period_ms)));
+    let references = [Placement::Auto, Placement::Move].map(|placement| start(placement, CONTENTION_DURATION_MS));
+    let [steady, always_moving] = references.map(|thread| thread.join().unwrap());
+    for (period_ms, thread) in measurements {
+        let alternating = thread.join().unwrap();
         let case = format!("period {period_ms} ms: {alternating:?}, steady: {steady:?}, moving: {always_moving:?}");
         assert!(alternating.fetched_stop_count > 0 && alternating.abandoned_fetch_count > 0, "{case}");
         assert_eq!(alternating.input_part_count > 0, mode == InputMode::Default, "{case}");
