@@ -110,7 +110,8 @@ impl Store {
         self.page_hashes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns a view of the last commit. Pages that later commits free are not reused while it exists.
+    /// Returns a view of the last commit, and blocks during one. Pages that later commits free are not reused while the
+    /// view exists.
     pub fn take_snapshot(&self) -> io::Result<StoreSnapshot> {
         self.paths.call_lmdb(|| StoreSnapshot::new(self.clone()))
     }
