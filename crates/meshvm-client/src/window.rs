@@ -15,9 +15,8 @@ const SMALL_CLUSTER_BYTES: usize = 48 << 20;
 const SHRINK_FACTOR_MAX: usize = 12;
 /// A sync that takes longer has waited in the device's queue.
 const SYNC_TIME_MAX: Duration = Duration::from_millis(20);
-/// The parts of the acknowledged bytes by which the window changes. It is steady if a fifth of them meet a slow sync,
-/// so a few slow nodes do not shrink it.
-const DECREASE_DIVISOR: usize = 2;
+/// After a fast sync the window grows by this part of the acknowledged bytes, and after a slow one it shrinks by half to
+/// all of them. So a few slow nodes of many do not shrink it.
 const INCREASE_DIVISOR: usize = 8;
 
 struct Usage {
@@ -48,10 +47,8 @@ impl Window {
     pub(crate) fn record_acknowledgement(&self, byte_count: usize, sync_time: Duration) {
         let mut usage = self.lock_usage();
         usage.limit_bytes = if sync_time > SYNC_TIME_MAX {
-            usage
-                .limit_bytes
-                .saturating_sub(byte_count / DECREASE_DIVISOR)
-                .max(self.bytes_max.div_ceil(SHRINK_FACTOR_MAX))
+            let decrease = byte_count as f64 * sync_time.div_duration_f64(2 * SYNC_TIME_MAX).min(1.0);
+            usage.limit_bytes.saturating_sub(decrease as usize).max(self.bytes_max.div_ceil(SHRINK_FACTOR_MAX))
         } else {
             (usage.limit_bytes + byte_count / INCREASE_DIVISOR).min(self.bytes_max)
         };
@@ -139,7 +136,7 @@ mod tests {
         let window = Window::new(3, usize::MAX);
         let share = window.create_share();
         let (slow, fast) = (2 * SYNC_TIME_MAX, SYNC_TIME_MAX / 2);
-        let mut one_slow_node = vec![fast; 7];
+        let mut one_slow_node = vec![fast; 15];
         one_slow_node.insert(0, slow);
         for (sync_times, expected_mib) in [(one_slow_node, 48), (vec![slow], 4), (vec![fast], 48)] {
             sync_times.iter().cycle().take(800).for_each(|&sync_time| window.record_acknowledgement(MIB, sync_time));

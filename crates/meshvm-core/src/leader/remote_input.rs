@@ -24,7 +24,7 @@ use crate::error::Result;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::{Body, InputRange, PayloadId};
-use crate::state::Shard;
+use crate::state::{HomeJob, Shard};
 use crate::token::{ProgramKey, TransferId};
 
 /// Above this many programs in flight per pair of nodes, requests share their system calls.
@@ -40,6 +40,7 @@ const PART_COUNT_MAX: usize = 7;
 /// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
 const BYTES_PER_GAS: usize = 3;
 const RETRY_COUNT_MAX: u32 = 6;
+const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Wait {
@@ -55,6 +56,8 @@ pub(crate) struct RemoteInputs {
     /// At a stop, by home and serial.
     waits: FxHashMap<(ShardId, u64), Wait>,
     next_sweep: Timestamp,
+    /// The unfinished programs of all jobs with this home, and when to count them again.
+    unfinished_count: (u64, Timestamp),
 }
 
 impl RemoteInputs {
@@ -74,7 +77,7 @@ impl RemoteInputs {
         shard: &Shard,
         context: &mut Context,
     ) {
-        if input.len() >= estimate_request_cost(program, shard, context)
+        if input.len() >= estimate_request_cost(self.count_unfinished(program, shard, context.now), context)
             && context.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
             && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
         {
@@ -82,6 +85,15 @@ impl RemoteInputs {
                 context.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
             self.resident.insert(program.serial, (mem::take(input), reservation, job_reservation));
         }
+    }
+
+    /// Returns the unfinished programs of this home. Those of other jobs than `program`'s are counted periodically.
+    fn count_unfinished(&mut self, program: ProgramKey, shard: &Shard, now: Timestamp) -> u64 {
+        let count = |job: &HomeJob| job.progress.launched_count - job.progress.finished_count();
+        if now >= self.unfinished_count.1 {
+            self.unfinished_count = (shard.ledger.jobs.values().map(count).sum(), now + COUNT_INTERVAL);
+        }
+        self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job]))
     }
 
     /// Repeats the requests to `homes`, whose leaders have changed.
@@ -97,11 +109,10 @@ impl RemoteInputs {
     }
 }
 
-/// Returns what one request per hop costs a program of this job, in bytes that it could carry instead.
-fn estimate_request_cost(program: ProgramKey, shard: &Shard, context: &Context) -> usize {
-    let progress = &shard.ledger.jobs[&program.job].progress;
-    let program_count =
-        (progress.launched_count - progress.finished_count()) * u64::from(context.map.data_shard_count());
+/// Returns what one request per hop costs, in bytes that a program could carry instead, if each home has
+/// `unfinished_count` programs.
+fn estimate_request_cost(unfinished_count: u64, context: &Context) -> usize {
+    let program_count = unfinished_count * u64::from(context.map.data_shard_count());
     let programs_per_pair = program_count as f64 / context.map.members.len().pow(2) as f64;
     let unbatched_bytes = context.config.input_request_cost_bytes;
     let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_pair).min(1.0);
