@@ -36,6 +36,8 @@ class Bug:
     simulator_arguments: tuple[str, ...] = ()
     # Also passed to the run without the bug.
     mode_arguments: tuple[str, ...] = ()
+    # A test of the simulator's library that must fail, for a bug that needs an order which no seed reaches.
+    test_name: str | None = None
 
 
 def plant(path: str, old: str, new: str) -> Bug:
@@ -89,6 +91,14 @@ BUGS = {
     "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
     "voting-after-disk-loss": plant(
         "replication/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"
+    ),
+    "vote-of-an-earlier-start-counts": Bug(
+        (Edit("replication/ballot.rs", "vote.nonce == self.nonce &&", ""),),
+        test_name="vote_for_an_earlier_start_elects_no_second_leader",
+    ),
+    "votes-counted-before-fsync": Bug(
+        (Edit("replication/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),
+        test_name="vote_counts_once_the_candidate_has_synced_its_own",
     ),
     "import-applied-again": plant("leader/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
@@ -246,15 +256,19 @@ def apply_edit(source_directory: Path, edit: Edit) -> str:
     return source
 
 
+def run_cargo(workspace: Path, subcommand: str, *arguments: str) -> subprocess.CompletedProcess[str]:
+    environment = {**os.environ, **BUILD_ENVIRONMENT, "CARGO_TARGET_DIR": str(workspace / "target")}
+    command = ["cargo", subcommand, "--quiet", "--release", "--package", "meshvm-sim", *arguments]
+    return subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+
+
 def build_simulator(workspace: Path, bug: Bug) -> Path:
     source_directory = workspace / "crates/meshvm-core/src"
     # Copying without the modification times makes Cargo rebuild the previous bug's files.
     shutil.copytree(workspace / "original", source_directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
     for edit in bug.edits:
         (source_directory / edit.path).write_text(apply_edit(source_directory, edit))
-    environment = {**os.environ, **BUILD_ENVIRONMENT, "CARGO_TARGET_DIR": str(workspace / "target")}
-    command = ["cargo", "build", "--quiet", "--release", "--package", "meshvm-sim"]
-    build = subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
+    build = run_cargo(workspace, "build")
     if build.returncode != 0:
         sys.exit(build.stderr)
     return workspace / "target/release/meshvm-sim"
@@ -264,6 +278,19 @@ def find_failure(simulator: Path, arguments: list[str]) -> re.Match[str] | None:
     """Returns the simulator's line about the first failed seed, with the seed as group 1."""
     run = subprocess.run([simulator, *arguments], capture_output=True, text=True, check=False)
     return re.search(r"^seed (\d+): .*", run.stdout, re.MULTILINE)
+
+
+def check_bug(workspace: Path, bug: Bug, control: Path, simulator_arguments: list[str]) -> str:
+    """Returns the verdict. `control` is the simulator without a planted bug."""
+    simulator = build_simulator(workspace, bug)
+    if bug.test_name:
+        output = run_cargo(workspace, "test", "--lib", bug.test_name).stdout
+        panic = re.search(r"panicked at .*\n(.*)", output)
+        return f"caught by {bug.test_name}: {panic[1]}" if panic else "MISSED"
+    failure = find_failure(simulator, [*simulator_arguments, *bug.mode_arguments, *bug.simulator_arguments])
+    if failure and find_failure(control, ["--seed", failure[1], "--count", "1", *bug.mode_arguments]):
+        return f"UNDECIDED, because seed {failure[1]} fails without a planted bug too"
+    return f"caught by {failure[0][:200]}" if failure else "MISSED"
 
 
 def main() -> int:
@@ -289,13 +316,7 @@ def main() -> int:
             shutil.copy(manifest, workspace)
         control = Path(shutil.copy(build_simulator(workspace, Bug()), workspace / "control"))
         for name in arguments.names or BUGS:
-            bug = BUGS[name]
-            bug_arguments = [*simulator_arguments, *bug.mode_arguments, *bug.simulator_arguments]
-            failure = find_failure(build_simulator(workspace, bug), bug_arguments)
-            if failure and find_failure(control, ["--seed", failure[1], "--count", "1", *bug.mode_arguments]):
-                verdict = f"UNDECIDED, because seed {failure[1]} fails without a planted bug too"
-            else:
-                verdict = f"caught by {failure[0][:200]}" if failure else "MISSED"
+            verdict = check_bug(workspace, BUGS[name], control, simulator_arguments)
             missed_count += not verdict.startswith("caught")
             print(f"{name}: {verdict}", flush=True)
     return int(missed_count > 0)

@@ -7,6 +7,8 @@
 mod checks;
 mod clients;
 mod disk;
+#[cfg(test)]
+mod election_tests;
 mod faults;
 mod history;
 mod machine;
