@@ -1,7 +1,8 @@
 //! A model of one shard's founding by `cluster init`, and of the rejoin rule after restarts and disk losses.
 //!
-//! Three replicas run a reduced Raft, in which a vote or an append arrives together with its answer. The answers to a
-//! rejoin query are given at different times. Membership changes are left to `meshvm-sim`, and so is the replicated
+//! Three replicas run a reduced Raft, in which an append arrives together with its answer. The answers to a rejoin
+//! query are given at different times, and a vote may be delayed.
+//! Membership changes are left to `meshvm-sim`, and so is the replicated
 //! index, which only stops more shards.
 
 use stateright::{Model, Property, Representative};
@@ -27,6 +28,8 @@ pub enum RejoinDefect {
     NoEntryCheck,
     /// `cluster init` is not refused by a cluster that has data.
     NoDataCheck,
+    /// A candidate counts a vote that an earlier start of its replica has requested.
+    NoVoteNonce,
 }
 
 /// The disk losses that the search injects.
@@ -47,6 +50,8 @@ pub struct RejoinModel {
     /// The total number of restarts, with or without a loss.
     pub fault_count_max: u8,
     pub disk_losses: DiskLosses,
+    /// Whether a restart can lose the vote of a candidate for itself, and a vote can arrive late.
+    pub has_delayed_votes: bool,
     pub defect: Option<RejoinDefect>,
 }
 
@@ -106,6 +111,10 @@ enum Loss {
 struct Replica {
     disk: Disk,
     role: Role,
+    /// The durable `epoch` and `has_voted`, until a candidate has synced its vote.
+    durable_vote: Option<(u8, bool)>,
+    /// The epoch of a vote that is on its way to this replica.
+    delayed_vote: Option<u8>,
     /// `cluster init` has told this process that the cluster is new.
     may_initialize: bool,
     /// For the fault rules only: what the disk has lost since the last completed rejoin.
@@ -121,6 +130,12 @@ impl Replica {
         !self.is_rejoining() && self.disk.floor == (0, 0)
     }
 
+    /// Returns `None` if the replica refuses.
+    fn grant_vote(&mut self, candidate: &Disk) -> Option<()> {
+        let is_complete = candidate.get_last_entry() >= self.disk.get_position();
+        (is_complete && self.observe_epoch(candidate.epoch) && !self.disk.has_voted).then(|| self.disk.has_voted = true)
+    }
+
     fn may_campaign(&self) -> bool {
         !self.is_rejoining() && self.disk.get_last_entry() >= self.disk.floor
     }
@@ -130,6 +145,7 @@ impl Replica {
         if self.is_rejoining() {
             return false;
         }
+        self.durable_vote = None;
         if epoch > self.disk.epoch {
             (self.disk.epoch, self.disk.has_voted, self.role) = (epoch, false, Role::Follower);
         }
@@ -190,6 +206,12 @@ pub enum RejoinAction {
         candidate: usize,
         peer: usize,
     },
+    DelayVote {
+        candidate: usize,
+        peer: usize,
+    },
+    CountDelayedVote(usize),
+    SyncVote(usize),
     Propose(usize),
     Replicate {
         leader: usize,
@@ -253,6 +275,10 @@ impl RejoinModel {
         let replica = &mut cluster.replicas[index];
         (replica.role, replica.loss) = (Role::Rejoining(Answers::default()), loss.or(replica.loss));
         replica.may_initialize = false;
+        if let Some(vote) = replica.durable_vote.take().filter(|_| loss.is_none()) {
+            (replica.disk.epoch, replica.disk.has_voted) = vote;
+        }
+        replica.delayed_vote.take_if(|_| !self.has_defect(RejoinDefect::NoVoteNonce));
         cluster.fault_count += 1;
         // Until `cluster init` has ended, a shard that has lost even its first commit looks new to it.
         let first_commit = cluster.committed.first().map_or((0, 0), |entry| (entry.epoch, 1));
@@ -261,6 +287,16 @@ impl RejoinModel {
             || cluster.replicas.iter().any(|replica| replica.may_initialize && replica.loss.is_some());
         (is_allowed && !(has_lost_everything && is_founding)).then_some(())
     }
+}
+
+/// The candidate syncs its own vote first.
+fn count_vote(cluster: &mut RejoinCluster, index: usize) {
+    let candidate = &mut cluster.replicas[index];
+    (candidate.role, candidate.durable_vote, candidate.delayed_vote) = (Role::Leader, None, None);
+    // A late winner may lack the commits of later epochs.
+
+    let is_late = cluster.committed.last().is_some_and(|entry| entry.epoch > candidate.disk.epoch);
+    cluster.has_contradiction |= !is_late && !candidate.disk.log.starts_with(&cluster.committed);
 }
 
 /// The peer takes the leader's whole log, which commits it.
@@ -290,6 +326,8 @@ impl Model for RejoinModel {
             replicas: std::array::from_fn(|_| Replica {
                 disk: Disk::default(),
                 role,
+                durable_vote: None,
+                delayed_vote: None,
                 may_initialize: true,
                 loss: None,
             }),
@@ -318,7 +356,15 @@ impl Model for RejoinModel {
                     actions.push(EvaluateAnswers(index));
                 }
                 Role::Follower => {}
-                Role::Candidate => actions.extend(peers.map(|peer| Vote { candidate: index, peer })),
+                Role::Candidate => {
+                    actions.extend(peers.clone().map(|peer| Vote { candidate: index, peer }));
+                    actions.extend(
+                        peers.filter(|_| self.has_delayed_votes).map(|peer| DelayVote { candidate: index, peer }),
+                    );
+                    actions
+                        .extend((replica.delayed_vote == Some(replica.disk.epoch)).then_some(CountDelayedVote(index)));
+                    actions.extend(replica.durable_vote.map(|_| SyncVote(index)));
+                }
                 Role::Leader => {
                     actions.extend(peers.map(|peer| Replicate { leader: index, peer }));
                     actions.extend((cluster.entry_count < self.entry_count_max).then_some(Propose(index)));
@@ -349,19 +395,24 @@ impl Model for RejoinModel {
                 answers.epoch = answers.epoch.max(disk.epoch);
                 answers.position = answers.position.max(disk.get_position());
                 answers.blank_count += u8::from(!disk.is_founded);
+                replicas[peer].durable_vote = None;
             }
             RejoinAction::EvaluateAnswers(index) => self.evaluate_answers(&mut replicas[index])?,
             RejoinAction::Campaign(index) => {
-                let Replica { disk, role, .. } = &mut replicas[index];
+                let Replica { disk, role, durable_vote, .. } = &mut replicas[index];
+                *durable_vote = durable_vote.or(self.has_delayed_votes.then_some((disk.epoch, disk.has_voted)));
                 (disk.epoch, disk.has_voted, *role) = (disk.epoch + 1, true, Role::Candidate);
             }
             RejoinAction::Vote { candidate, peer } => {
-                let [candidate, voter] = replicas.get_disjoint_mut([candidate, peer]).ok()?;
-                let is_complete = candidate.disk.get_last_entry() >= voter.disk.get_position();
-                (is_complete && voter.observe_epoch(candidate.disk.epoch) && !voter.disk.has_voted).then_some(())?;
-                (voter.disk.has_voted, candidate.role) = (true, Role::Leader);
-                cluster.has_contradiction |= !candidate.disk.log.starts_with(&cluster.committed);
+                replicas[peer].grant_vote(&previous.replicas[candidate].disk)?;
+                count_vote(&mut cluster, candidate);
             }
+            RejoinAction::DelayVote { candidate, peer } => {
+                replicas[peer].grant_vote(&previous.replicas[candidate].disk)?;
+                replicas[candidate].delayed_vote = Some(replicas[candidate].disk.epoch);
+            }
+            RejoinAction::CountDelayedVote(index) => count_vote(&mut cluster, index),
+            RejoinAction::SyncVote(index) => replicas[index].durable_vote = None,
             RejoinAction::Propose(index) => {
                 let disk = &mut replicas[index].disk;
                 disk.log.push(Entry { epoch: disk.epoch, serial: cluster.entry_count });

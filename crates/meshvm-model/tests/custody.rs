@@ -71,7 +71,7 @@ fn protocol_is_safe_within_larger_bounds() {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+#[ignore = "is slow; run it with --release after a change to the protocol"]
 fn recovery_is_safe_within_larger_bounds() {
     assert_safe(CustodyModel { fault_count_max: 1, ..RECOVERING_MODEL });
     assert_safe(CustodyModel { is_fetching: true, ..RECOVERING_MODEL });

@@ -10,8 +10,10 @@ const MODEL: RejoinModel = RejoinModel {
     entry_count_max: 2,
     fault_count_max: 2,
     disk_losses: DiskLosses::BeyondPromise,
+    has_delayed_votes: false,
     defect: None,
 };
+const DELAYING_MODEL: RejoinModel = RejoinModel { epoch_max: 1, has_delayed_votes: true, ..MODEL };
 
 fn assert_safe(model: RejoinModel) {
     let checker = model.checker().symmetry().threads(2).spawn_dfs().join();
@@ -32,11 +34,13 @@ fn find_stuck_state(model: RejoinModel) -> Option<RejoinCluster> {
 #[test]
 fn no_commit_is_lost_silently() {
     assert_safe(MODEL);
+    assert_safe(DELAYING_MODEL);
 }
 
 #[test]
 #[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
 fn no_commit_is_lost_silently_within_larger_bounds() {
+    assert_safe(RejoinModel { epoch_max: 2, ..DELAYING_MODEL });
     assert_safe(RejoinModel { fault_count_max: 3, ..MODEL });
     assert_safe(RejoinModel { epoch_max: 3, entry_count_max: 3, ..MODEL });
 }
@@ -46,6 +50,13 @@ fn only_losses_beyond_the_promise_stall_the_shard() {
     let model = RejoinModel { epoch_max: 1, entry_count_max: 1, ..MODEL };
     assert_eq!(find_stuck_state(RejoinModel { disk_losses: DiskLosses::WithinPromise, ..model }), None);
     assert!(find_stuck_state(model).is_some());
+}
+
+#[test]
+fn vote_needs_its_nonce_only_if_a_disk_is_lost_during_a_restart() {
+    let model = RejoinModel { defect: Some(RejoinDefect::NoVoteNonce), ..DELAYING_MODEL };
+    assert_counterexample(model);
+    assert_safe(RejoinModel { disk_losses: DiskLosses::WithinPromise, ..model });
 }
 
 #[test]
