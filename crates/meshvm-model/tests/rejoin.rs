@@ -53,10 +53,9 @@ fn only_losses_beyond_the_promise_stall_the_shard() {
 }
 
 #[test]
-fn vote_needs_its_nonce_only_if_a_disk_is_lost_during_a_restart() {
+fn one_lost_disk_and_one_restart_lose_a_commit_without_the_nonce_of_a_vote() {
     let model = RejoinModel { defect: Some(RejoinDefect::NoVoteNonce), ..DELAYING_MODEL };
-    assert_counterexample(model);
-    assert_safe(RejoinModel { disk_losses: DiskLosses::WithinPromise, ..model });
+    assert_counterexample(RejoinModel { disk_losses: DiskLosses::WithinPromise, ..model });
 }
 
 #[test]
