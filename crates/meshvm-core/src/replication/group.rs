@@ -228,13 +228,14 @@ impl Group {
         let may_change_configuration = kind == RaftKind::Append
             && (!self.configurations.pending.is_empty()
                 || message.entries.iter().any(|(_, data)| ControlEntry::is_control_entry(data)));
+        let reply_index = self.raw.raft.msgs.len();
         self.step_raft(sender, message, context);
         if may_change_configuration {
             self.log_pending_changes(context);
             self.update_configurations(self.configurations.committed);
         }
         if matches!(kind, RaftKind::PreVote | RaftKind::Vote)
-            && let Some(reply) = self.raw.raft.msgs.last_mut().filter(|reply| reply.to == u64::from(sender.0))
+            && let Some(reply) = self.raw.raft.msgs.get_mut(reply_index)
             && !reply.reject
         {
             reply.context = nonce.to_le_bytes().to_vec().into();
