@@ -9,6 +9,8 @@ use meshvm_sim::{JobPlan, ProgramInput, Scenario, run_scenario};
 use crate::{LAUNCH_TIME, build_programs, build_scenario, get_time};
 
 const STATE_BYTES: usize = 512 << 10;
+/// The traffic of one run besides the moves of large states: replication, fetches, inputs and the small programs.
+const OTHER_BYTES_MAX: u64 = 6 << 20;
 /// Longer than the large programs take.
 const CONTENTION_DURATION_MS: u32 = 1600;
 const BATCH_INTERVAL_MS: usize = 20;
@@ -21,12 +23,21 @@ enum InputMode {
     Carried,
 }
 
+impl InputMode {
+    fn get_seed_count(self) -> u64 {
+        // With carried inputs, the ratios that 3 seeds give vary from 1.2 to 1.7 between builds.
+        if self == Self::Default { 8 } else { 30 }
+    }
+}
+
 /// Sums over the seeds.
 #[derive(Debug, Default)]
 struct Measurement {
     peer_message_bytes: u64,
     /// From the launch to the last result of a large program.
     duration: Duration,
+    /// Of the large programs.
+    hop_count: u64,
     fetched_stop_count: u64,
     abandoned_fetch_count: u64,
     input_part_count: u64,
@@ -52,9 +63,7 @@ fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> M
     let template = ProgramInput { stop_count: 200, padding: "x".repeat(STATE_BYTES), ..Default::default() };
     let programs = build_programs(2, template);
     let mut total = Measurement::default();
-    // With carried inputs, the ratios that 3 seeds give vary from 1.2 to 1.7 between builds.
-    let seed_count = if mode == InputMode::Default { 8 } else { 30 };
-    for seed in 0..seed_count {
+    for seed in 0..mode.get_seed_count() {
         let mut scenario = Scenario { seed, ..build_scenario(0, []) };
         if mode == InputMode::Carried {
             scenario.config.input_request_cost_bytes = 1 << 30;
@@ -79,6 +88,7 @@ fn measure_placement(mode: InputMode, placement: Placement, period_ms: u32) -> M
         assert!(end_time < get_time(CONTENTION_DURATION_MS), "{case}: the contention ended before {end_time:?}");
         total.duration += end_time - LAUNCH_TIME;
         total.peer_message_bytes += report.peer_message_bytes;
+        total.hop_count += programs.iter().map(|program| u64::from(program.stop_count)).sum::<u64>();
         total.fetched_stop_count += counters["fetched_stops_committed"];
         total.input_part_count += counters["input_parts_requested"];
         total.abandoned_fetch_count += counters["fetches_abandoned"];
@@ -98,6 +108,12 @@ fn check_alternating_contention(mode: InputMode) {
         assert!(alternating.fetched_stop_count > 0 && alternating.abandoned_fetch_count > 0, "{case}");
         assert_eq!(alternating.input_part_count > 0, mode == InputMode::Default, "{case}");
         assert!(alternating.peer_message_bytes < steady.peer_message_bytes * 3 / 2, "{case}");
+        // A large state moves only after a failed fetch, never because an estimate has changed.
+        let bytes_max =
+            alternating.abandoned_fetch_count * STATE_BYTES as u64 + mode.get_seed_count() * OTHER_BYTES_MAX;
+        assert!(alternating.peer_message_bytes < bytes_max, "{case}");
+        // One partition of four is contended, and not even every visit to it may move the state.
+        assert!(alternating.abandoned_fetch_count < alternating.hop_count / 4, "{case}");
         assert!(alternating.duration < steady.duration * 5 / 4, "{case}");
         // A planner that stopped fetching after a conflict would be equally expensive at every period.
         assert!(alternating.peer_message_bytes < always_moving.peer_message_bytes / 2, "{case}");
