@@ -89,9 +89,7 @@ BUGS = {
         )
     ),
     "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
-    "voting-after-disk-loss": plant(
-        "replication/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"
-    ),
+    "voting-after-disk-loss": plant("replication/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"),
     "vote-of-an-earlier-start-counts": Bug(
         (Edit("replication/ballot.rs", "vote.nonce == self.nonce &&", ""),),
         test_name="vote_for_an_earlier_start_elects_no_second_leader",
@@ -101,6 +99,11 @@ BUGS = {
         test_name="vote_counts_once_the_candidate_has_synced_its_own",
     ),
     "import-applied-again": plant("leader/imports.rs", "if batch.batch_index == next_index {", "if true {"),
+    "import-applied-after-its-end": plant(
+        "leader/imports.rs",
+        "let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)? else {",
+        "let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)?.or(Some(0)) else {",
+    ),
     "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
     "voting-before-catching-up": plant("replication/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
