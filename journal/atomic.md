@@ -126,4 +126,4 @@ asks their homes whether they have committed.
 - **A false alarm of the checker**, in 1 of 70,000 seeds: the VM truncates exception messages, which carried the reads of
   failed programs.
 
-All 15 planted bugs of `check_planted_bugs.py` that concern atomic programs were caught, each within 500 seeds.
+[The simulator](simulator.md#planted-bugs) catches all planted bugs that concern atomic programs.

@@ -34,17 +34,8 @@ Only the last was built; the others were rejected by reasoning.
 
 ## Do the checks fail without the mechanism?
 
-| Planted bug | First failing seed |
-|---|---|
-| No before-images | 1 |
-| Fetched stops log no before-images | 1 |
-| A cut never times out | 9 |
-| Late decisions count as after the cut | 17 |
-| Transfers carry no clock | 21 |
-| A cut is opened below the shard's clock | 113 |
-| Late adds miss the before-images | 333 |
-| Reads begin before the decisions have arrived | 1,011 |
-| Requests are not deferred while a cut starts | None of 10,000. `write_that_follows_one_after_the_cut_is_not_in_the_cut` constructs the case with real processes, and fails. |
+[The simulator](simulator.md#planted-bugs) catches ten planted bugs of cuts. It missed one in 10,000 seeds: requests that are not deferred
+while a cut starts. `write_that_follows_one_after_the_cut_is_not_in_the_cut` constructs that case with real processes, and fails.
 
 With real processes, 400,000 accounts on 4 nodes and 20,000 atomic transfers/s, the total was right in 10 of 10 exports
 (0.63 to 0.72 s each), and wrong in 10 of 10 with `--allow-inconsistent` (0.55 to 0.76 s). The machine was busy.

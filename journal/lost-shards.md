@@ -47,8 +47,24 @@ after two replicas have restarted together, the leader compares its sequence num
 
 The replicated index gains almost nothing here, because the simulator's copies are only seconds old, and the third
 replica seldom both lags and knows better. It stays because it is certain, not best effort, for the case that operators
-produce: yesterday's images on two nodes. A scripted test has that case. The other 24 seeds were not examined one by one.
-Some must remain, since a rollback that no other disk has seen is the same state as a power cut.
+produce: yesterday's images on two nodes. A scripted test has that case.
+
+A scratch build then found the first entry at which each of the 24 seeds contradicted a commit, and printed what every node knew
+at that moment, or at its next start.
+
+| Evidence | Seeds | Now |
+|---|---|---|
+| A node had a later map than the metadata shard. | 3 | The audit compares map versions. |
+| The third replica had a floor beyond the new log. In the seed that was traced to the end, it had heard of those entries during its own rejoin, and answered the others with its disk alone. | 5 | An answer includes what its sender has heard. |
+| A copy with the lost entries, or with another history, was put back later. | 2 | Unchanged. |
+| None on any node. These look like a power cut. One ran a stop twice, after all three nodes of its cluster had lost entries. | 14 | Unchanged. |
+
+In none had another shard a sequence number that would have shown the loss, so asking more nodes would not have helped. The two changes
+and the fix of bug 9 of [the simulator](simulator.md) took 2,000 seeds from 44 failures to 34. Each has a scripted test that fails without it.
+
+Of 3,000 further seeds on the earlier code, 57 failed, and 7 of those ran a stop twice or gave a second result. In one of the 7, a node
+that was down had such a sequence number. The other 6 had none against some shard that had lost entries. So "never duplicated" cannot
+hold for two old copies, and the guarantees say so.
 
 The first version of the index stalled 4 of 2,000 seeds with a single disk loss: a voter that was leaving lacked the
 index, and counted as the second loss. Only members of every possible configuration count now.

@@ -46,11 +46,20 @@ In every run of both planners each hop had exactly one state message or one fetc
   about 250 hops until `f` has aged. The two constants were not varied separately.
 - The damped planner gained nothing over `--placement fetch` here: in one seed at 80 ms their counters were identical.
 - Fetching takes about 1.5 times as long as moving in the simulator, which charges for round trips and not for bytes.
-- Alternation costs up to 26% more bytes than steady contention, because a state settles at a node that stays contended. With only the
+- Alternation costs more bytes than steady contention (26% above, 42% over 30 seeds), because a state settles at a node that stays contended. With only the
   two contended partitions (one seed, 2.56 s of contention) it was 44 MB steady, 46 MB at 80 ms, 64 MB at 20 ms, and 105 MB always moving.
 
 Three seeds are too few for the test's limit of 1.5 times the steady bytes. At 20 ms they gave 1.18, 1.57 and 1.67 on builds with the
 same planner, and 30 seeds gave 1.48, 1.42 and 1.36. The test now uses 30, and the limit is still close.
+
+The test also runs with the default handling of inputs, under the same limits. A program then begins with its input at the home, and most
+take it once a stop needs too many parts. Over 8 seeds a run sent 14.5 MB steady, and 13.6, 17.1 and 11.1 MB at 20, 80 and 320 ms,
+against 129 MB always moving.
+
+The ratio says little about bouncing. Steady contention costs what it does only because the two large programs conflict with each other:
+with one, the ratio is 6.4. A large heap instead of a carried input gave 1.50 over 24 seeds, which is the limit, and that variant was
+not kept. With default inputs, the undamped planner passes every ratio. So the test also requires that failed fetches account for all
+bytes but 6 MiB per run, which that planner fails in both modes.
 
 ## Real processes
 

@@ -78,37 +78,43 @@ What the 100,000 seeds reached:
 | 6 | 5 of about 26,000 | A leader with a stalled disk resigns when followers commit without it. With full memtables it proposed nothing, so it never did. | It proposes an empty entry each second. |
 | 7 | A counter, in 3 of 100,000 passing seeds | A delayed link from one shard was taken for another shard's link with the same log index. The state hash caught it and the rebuild was repeated. | Requests name the shard, and the counter now fails a seed. |
 | 8 | 10 of 8,957 with atomic programs | With the token and lock pools full, plain stops that waited for a lock took the only free slot in turn, and the holder's token was never admitted. | Tokens of programs that may hold locks or claims are always kept. |
+| 9 | 1 of 675 beyond the promise | Only a joined node without replicas had the latest map. No other node knew it, so none asked it, and `cluster recover` waited for ever. | Such a node sends its map with each poll. |
+| 10 | The check for leaked keys, in 3 of 1,500 beyond the promise | A recovery dropped only the locks that a checkpoint or an election had indexed. A later leader could load the others. | It indexes them first. |
 
 Only bug 2 gave a wrong answer. The first failures of all were the simulator's own: its log discarded the record that contained the
 discard position.
 
 ## Planted bugs
 
-Seeds run from 0 on several threads, so the first to be reported varies a little. The script also has the bugs of atomic programs.
+All 69 are caught. The run took 13 minutes on 4 threads, on the code of `dbc557a`; `import-applied-after-its-end` ran on `b34993a`.
+Seeds run from 0 on several threads, so the first to be reported varies a little. The two votes need an order of messages that is left
+to the tests of `election_tests.rs`.
 
-| Bug | Seed | Violation |
+| Mechanism | Bugs, each with the first seed that failed |
+|---|---|
+| The hop | `no-deduplication` 1, `offer-before-commit` 4, `read-without-quorum` 110, `uncommitted-tail-not-read` 2, `fetched-copy-not-invalidated` 5, `links-collected-early` 1, `links-never-collected` 0 |
+| Log and elections | `no-epoch-check` 1, `acknowledgement-before-fsync` 2, `voting-after-disk-loss` 13, `vote-of-an-earlier-start-counts` (test), `votes-counted-before-fsync` (test), `voting-before-catching-up` 21, `checkpoint-before-fsync` 204, `snapshot-acknowledged-before-checkpoint` 509 |
+| Imports | `import-applied-again` 11, `import-within-a-stop` 242, `import-applied-after-its-end` 35 |
+| Membership | `rejoin-ignores-later-configurations` 2,211, `learner-admitted-without-nonce` 23, `follower-keeps-old-configuration` 23, `replica-deleted-before-removal` 3, `map-not-logged` 10 |
+| Founding, and two empty disks | `empty-disks-start-a-shard` 2, `founding-takes-a-delayed-request` 2, `founding-ignores-entries` 10, `one-disk-continues-a-shard` 45 |
+| Recovery | `recovery-reuses-serials` 64, `recovery-keeps-queued-launches` 11, `recovery-accepts-old-transfers` 11, `recovery-accepts-old-launches` 11, `recovery-reuses-sequence-numbers` 21, `recovery-keeps-locks` 11, `recovery-keeps-recent-locks` 429 |
+| Atomic programs | `atomic-reads-take-no-lock` 1, `atomic-scans-allow-phantoms` 3, `atomic-scan-lock-ends-early` 137, `atomic-adds-overtake-readers` 65, `atomic-own-writes-unseen` 1, `atomic-doomed-attempt-commits` 3, `atomic-failure-commits` 1, `atomic-wound-answered-before-commit` 175, `atomic-no-wounds` 3, `atomic-locks-lost-in-failover` 11, `atomic-plain-stops-ignore-locks` 15, `atomic-fetch-ignores-locks` 15, `atomic-import-ignores-locks` 1, `atomic-scan-command-ignores-locks` 101, `atomic-claims-never-dropped` 1, `atomic-read-skips-committed-holder` 11 |
+| Export cuts | `cut-no-before-images` 1, `cut-transfers-carry-no-clock` 81, `cut-omits-late-decisions` 81, `cut-omits-late-adds` 1,909, `cut-read-before-decisions-arrive` 647, `cut-ignores-fetched-stops` 1, `cut-opened-in-the-past` 1, `cut-lost-in-failover` 1, `cut-ignores-imports` 1, `cut-never-times-out` 1 |
+| Inputs at the home | `input-deleted-after-the-first-stop` 18, `input-part-taken-for-the-whole` 112, `input-part-of-another-home` 12, `input-wait-ends-without-a-new-offer` 389, `input-cache-never-swept` 213 |
+| Purge | `purge-before-the-last-result` 12, `purge-ends-after-one-batch` 6, `purge-skips-a-key-per-batch` 6, `purge-reopens-the-job` 0 |
+
+Those that were missed at first, within 1,500 seeds unless noted:
+
+| Bug | Why | Added |
 |---|---|---|
-| `no-deduplication` | 2 | An outbox entry remains |
-| `no-epoch-check` | 1 | A program is lost |
-| `offer-before-commit` | 2 | A stop takes two tickets |
-| `acknowledgement-before-fsync` (lying disks) | 3 | An imported record is missing |
-| `voting-after-disk-loss` | 15 | A program is lost |
-| `voting-before-catching-up` | 340 | The cluster stalls |
-| `import-applied-again` | 17 | A read is stale |
-| `import-within-a-stop` | 59 | The records differ from the replay |
-| `read-without-quorum` | 101 | A stop is seen with two tickets |
-| `uncommitted-tail-not-read` | 0 | No uninterrupted run gives the ticket order |
-| `fetched-copy-not-invalidated` | 5 | The same |
-| `links-collected-early` | 1 | A program is lost |
-| `links-never-collected` | 0 | Links remain |
-| `checkpoint-before-fsync` | 38 | Replay starts beyond the log's end |
-| `snapshot-acknowledged-before-checkpoint` | 182 | Replay finds a gap |
-| `learner-admitted-without-nonce` | 142 | The cluster stalls |
-| `empty-disks-start-a-shard` | 4 | An imported record is missing |
-| `recovery-accepts-old-transfers` | 103 | A leader's command is fenced |
-| `recovery-accepts-old-launches` | 4 | A retried launch is accepted |
-| `recovery-reuses-sequence-numbers` | 2 | A program is lost |
-| `recovery-keeps-locks` | 21 | Locks remain |
+| `map-not-logged` | A node gets the map again from its peers, almost always in time. | A node must not start with an older map than it has synced. |
+| `cut-opened-in-the-past` | The client now refuses such a cut too. Only a delayed request reaches the shard's check. | Some exporters pause past their timeout, and their `Open` arrives again. |
+| `cut-ignores-imports` | The checker skipped the imported record. | An export has the imports before it, and none after its cut. |
+| `input-wait-ends-without-a-new-offer` | Few seeds left inputs at home, and none lost all replicas of a home meanwhile. | Every fifth seed does both. |
+| `recovery-accepts-old-transfers` (674 seeds) | The recovery reached all shards within milliseconds. | Each step reaches each shard up to 2 s late. |
+
+The bugs of founding and purge, and `input-cache-never-swept`, came with what catches them: delayed and racing requests of
+`cluster init`, early purges, and checks that no key of a job and no cached input remains.
 
 `no-epoch-check` lets followers take a deposed leader's entries. The receiver's check of an offer's epoch has no planted bug: a zombie
 offers only committed transfers, so deduplication alone keeps them safe, and the check only ends the zombie sooner.
