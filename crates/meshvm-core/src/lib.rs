@@ -40,6 +40,7 @@ mod context;
 mod delegate;
 mod elected_leader;
 mod error;
+mod failover_priority;
 mod finished_programs;
 mod idle;
 mod io;

@@ -18,6 +18,7 @@ use self::outgoing::Receipts;
 use crate::balancer::Balancer;
 use crate::config::{Config, Identity};
 use crate::delegate::FetchPlan;
+use crate::failover_priority::FailoverPriority;
 use crate::finished_programs::FinishedPrograms;
 use crate::io::{Effects, Log, LogPosition, LogReader, StoreView, Timestamp};
 use crate::liveness::Liveness;
@@ -34,10 +35,6 @@ use crate::token::QueueKey;
 
 /// A contended lock queries the homes of its holders, so every node hears of it about this often.
 const LOCK_WAIT_MEMORY: Duration = Duration::from_millis(500);
-/// Enough for an election and the first commits on a busy machine.
-const FAILOVER_PRIORITY_DURATION: Duration = Duration::from_millis(250);
-/// Bounds the share of time that a flapping link can take from the node's other shards.
-const FAILOVER_PRIORITY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The node's log, shared with the Raft groups, which read old entries back.
 #[derive(Clone)]
@@ -110,8 +107,7 @@ pub(crate) struct Context {
     last_priority: u64,
     /// When a stop last met a lock here, or met one of an attempt that has its home here.
     pub last_lock_wait: Option<Timestamp>,
-    /// When a replica of this node last began to replace a lost leader.
-    last_failover: Option<Timestamp>,
+    pub failover_priority: FailoverPriority,
 }
 
 impl Context {
@@ -146,7 +142,7 @@ impl Context {
             random_count: 0,
             last_priority: 0,
             last_lock_wait: None,
-            last_failover: None,
+            failover_priority: FailoverPriority::default(),
             config,
         }
     }
@@ -178,7 +174,7 @@ impl Context {
     }
 
     pub(crate) fn needs_tick(&self) -> bool {
-        self.get_recent_failover().is_some()
+        self.failover_priority.get_start(self.now).is_some()
             || self.routes.has_watches()
             || !self.receipts.is_empty()
             || !self.congested_queues.is_empty()
@@ -203,17 +199,6 @@ impl Context {
     /// Whether latency matters more than CPU, because the stops behind a lock wait for each commit of its holder.
     pub(crate) fn has_recent_lock_wait(&self) -> bool {
         self.last_lock_wait.is_some_and(|time| self.now - time < LOCK_WAIT_MEMORY)
-    }
-
-    pub(crate) fn begin_failover(&mut self) {
-        if self.last_failover.is_none_or(|start| self.now - start >= FAILOVER_PRIORITY_INTERVAL) {
-            self.last_failover = Some(self.now);
-        }
-    }
-
-    /// Returns the start of a failover that has priority over the node's other work (journal/failover.md).
-    pub(crate) fn get_recent_failover(&self) -> Option<Timestamp> {
-        self.last_failover.filter(|&start| self.now - start < FAILOVER_PRIORITY_DURATION)
     }
 
     pub(crate) fn observe_priority(&mut self, priority: u64) {

@@ -133,10 +133,14 @@ impl Node {
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
     /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
-        if self.context.has_recent_lock_wait() || self.context.get_recent_failover().is_some() {
+        if self.context.has_recent_lock_wait() || self.get_failover_start().is_some() {
             return Duration::ZERO;
         }
         (BATCHING_DELAY_PER_TRANSFER * self.count_transfers() as u32).min(BATCHING_DELAY_MAX)
+    }
+
+    fn get_failover_start(&self) -> Option<Timestamp> {
+        self.context.failover_priority.get_start(self.context.now)
     }
 
     fn count_transfers(&self) -> usize {
@@ -227,8 +231,7 @@ impl Node {
 
     /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
     fn run_programs(&mut self) -> Result<bool, FatalError> {
-        let failover_start =
-            self.context.get_recent_failover().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
+        let failover_start = self.get_failover_start().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
         let context = &mut self.context;
         context.pacer.begin_step(
             self.replicas.values_mut().filter_map(|replica| replica.shard.last_stop_job.take()),

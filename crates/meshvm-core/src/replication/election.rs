@@ -1,6 +1,5 @@
 //! When a replica campaigns, votes, resigns, or hands its leadership back to the preferred replica.
 
-use std::mem;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId};
@@ -39,25 +38,29 @@ pub(super) struct Election {
     last_vote: Option<Timestamp>,
     /// Since the last contact with a leader, a replica with an older log has campaigned.
     has_stale_rival: bool,
-    /// Since the last contact with a leader, this replica has requested or granted a pre-vote.
-    has_begun_failover: bool,
+    /// The epoch in which this replica has first requested or granted a pre-vote, since it last heard from a leader.
+    failover_epoch: Option<Epoch>,
     next_handover: Timestamp,
     handover_deadline: Option<Timestamp>,
 }
 
 impl Election {
-    pub(super) fn record_leader_contact(&mut self, leader: NodeId, context: &Context) {
+    pub(super) fn record_leader_contact(&mut self, leader: NodeId, epoch: Epoch, context: &mut Context) {
+        if self.failover_epoch.take() == Some(epoch) {
+            context.failover_priority.cancel();
+        }
         self.last_leader_contact = Some(context.liveness.get_contact_time(leader, context.now));
         self.next_campaign = context.now;
         self.failed_campaign_count = 0;
         self.deferred_epoch = None;
-        (self.last_vote, self.has_stale_rival, self.has_begun_failover) = (None, false, false);
+        (self.last_vote, self.has_stale_rival) = (None, false);
     }
 
     /// Only once, because a shard without a quorum holds pre-votes for ever.
-    fn begin_failover(&mut self, context: &mut Context) {
-        if !mem::replace(&mut self.has_begun_failover, true) {
-            context.begin_failover();
+    fn begin_failover(&mut self, epoch: Epoch, context: &mut Context) {
+        if self.failover_epoch.is_none() {
+            self.failover_epoch = Some(epoch);
+            context.failover_priority.begin(context.now);
         }
     }
 }
@@ -126,7 +129,7 @@ impl Group {
     /// Gives a candidate that this replica has supported the time to win.
     pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
         if kind == RaftKind::PreVote {
-            self.election.begin_failover(context);
+            self.election.begin_failover(self.epoch(), context);
         }
         // Only once, because a pre-candidate that cannot receive asks for ever.
         let epoch = self.epoch();
@@ -174,7 +177,7 @@ impl Group {
         {
             self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
             tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
-            self.election.begin_failover(context);
+            self.election.begin_failover(self.epoch(), context);
             self.raw.campaign().expect("a voter can campaign");
         }
     }

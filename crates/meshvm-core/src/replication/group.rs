@@ -200,7 +200,7 @@ impl Group {
                 context.counters.fenced_entries += message.entries.len() as u64;
             }
             RaftKind::Append => {
-                self.election.record_leader_contact(sender, context);
+                self.election.record_leader_contact(sender, message.epoch, context);
                 // The leader resends what is dropped here.
                 let backlog = context.log.end() - context.synced_position;
                 if backlog > context.memory.log_backlog_limit || context.memory.must_await_checkpoint() {
@@ -256,7 +256,7 @@ impl Group {
                 if self.raw.raft.leader_id != u64::from(sender.0) {
                     self.raw.raft.become_follower(epoch.0, sender.0.into());
                 }
-                self.election.record_leader_contact(sender, context);
+                self.election.record_leader_contact(sender, epoch, context);
                 // Unlike Raft's own heartbeat, this names the entry's epoch, so it is safe after a disk loss.
                 if committed.index > 0 {
                     self.raw.raft.raft_log.maybe_commit(committed.index, committed.epoch.0);
