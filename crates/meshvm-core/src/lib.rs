@@ -25,7 +25,7 @@
 //! | The driver's interface | `io`, `config`, `error`, `metrics` |
 //! | Shared types | `message`, `token`, `codec` |
 //! | Durability | `checkpoint` writes the store, and `startup` reads it and the log |
-//! | Failover | `liveness`, `idle`, `elected_leader`, `routes` |
+//! | Failover | `liveness`, `idle`, `elected_leader`, `failover_priority`, `routes` |
 //! | Lost entries | `audit` detects them, and `shard_override` restarts the shard |
 //! | Move or fetch | `planner` chooses, and `delegate` carries out a fetch |
 //! | Load | `memory`, `pacing`, `balancer`, `throttle` |
