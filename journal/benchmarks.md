@@ -80,5 +80,5 @@ seconds; the series in `docs/performance.md` is not repeated here.
 | | `hot` | 13.08, 9.07, 7.25 | 10.35, 6.25, 5.11 |
 
 Before inputs stayed at the home, `6871b9e` took a median of 7.24, 2.47 and 9.44 s on 16 nodes, against 4.26, 1.48 and 4.88 s.
-Its failovers were faster: p50 0.40 to 0.74 s and at worst 1.25 s, against 0.6 to 1.4 s and 2.8 s now. Twice as many nodes
-share the disk, and all 50,000 programs are in motion instead of a tenth of them. Which of the two matters was not measured.
+Its failovers were faster: p50 0.40 to 0.74 s and at worst 1.25 s, against 0.6 to 1.4 s and 2.8 s afterwards.
+[failover.md](failover.md) has the causes.

@@ -15,7 +15,7 @@ round trip.
 
 | Rule | Reason |
 |---|---|
-| An input stays at home if it is larger than the cost of a request: 64 KiB, falling to 8 KiB as the job reaches 4 programs per pair of nodes | Two unbatched messages cost as much as 64 KB ([placement](placement.md)). Requests share system calls only when several programs use each link. |
+| An input stays at home if it is larger than the cost of a request: 64 KiB, falling to 8 KiB as all jobs together reach 4 programs per pair of nodes | Two unbatched messages cost as much as 64 KB ([placement](placement.md)). Requests share system calls only when several programs use each link. |
 | A stop requests the whole input if it misses over a quarter of it or an eighth part, or if its requests and repeated gas outweigh it | The program then carries its input to the end, so the choice never bounces. |
 | A state keeps up to 16 parts of at most 1 KiB that its last stop read | A program that reads `request["x"]` at every stop would otherwise request the keys of `request` every time. |
 | While a state waits for a congested partition, its custodian runs the stop on a sample of that partition, at most 1 s old, and requests the missing part (`leader/input_prefetch.rs`) | The hot leader then runs the stop once instead of twice. |

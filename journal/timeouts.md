@@ -12,7 +12,7 @@ because they heard no follower. But long timeouts make a failover slow.
 | Election timeout | Probes and leader queries | Failover p50 / worst (ms) |
 |---|---|---|
 | 350 ms + 3 x the node's longest recent step, at most 200 ms, or the lateness of two peers | multiples of the measured hop latency | 334 to 536 / 670 to 716 in three runs of 10 s; 1,011 / 1,496 in a later run of 25 s, which includes checkpoints |
-| 300 ms + 3 x what **two** nodes are late by beyond 50 ms; a node's own pause only shifts its timers | the same | see `docs/performance.md` |
+| 300 ms + 3 x what **two** nodes are late by beyond 50 ms; a node's own pause only shifts its timers | the same | see below |
 
 One long step, such as freezing the memtables, is not evidence of overload, yet it had nearly tripled the timeout for seconds.
 
@@ -56,13 +56,8 @@ With that rule, two runs of `main` on 40 nodes of the same busy VM had no electi
 The target was met in one of these nine runs, so **the changes above did not make it reliable**. These runs were not traced. At `ae68aaa` the
 slow runs had less throughput, and a local trace was dominated by syncs, which points to the one disk that all nodes share.
 
-## What remains
+## What remained
 
-An election and the first stop need four syncs in a row: the candidate's vote, the follower's vote, the leader's first entry, and the stop. When
-28 nodes share one saturated disk, each can take 30 to 150 ms.
-
-- A bound on the log batch in front of a vote would not help: candidates had at most 350 KB unsynced. The queue is the device's.
-- Sending the vote request before the candidate's own vote is durable would save one sync, but the rejoin rule relies on that order.
-- Not built: a window for launches that follows the sync latency. The first 50,000 launches raise it to about 150 ms for two seconds.
-- Not built: staggered checkpoints. Under an even load, 30 of 32 nodes finished theirs within 6 s, each taking up to 2.1 s. In that run the
-  eight failovers took 301 to 767 ms, so it does not show that checkpoints cause the outliers of 2 to 3 s on other VMs.
+An election and the first stop needed four syncs in a row, on a disk that all nodes saturate. A bound on the log batch in front of a vote would
+not have helped: candidates had at most 350 KB unsynced, and the queue was the device's. [failover.md](failover.md) continues from here, and lowers
+the base timeout to 250 ms.

@@ -1,0 +1,78 @@
+# Failover under full load
+
+## Problem
+
+The target is 0.5 s (p50) and 1 s (worst) from the fault of the busiest leader until all its shards commit stops again. After
+[the timeouts](timeouts.md) were tuned, `bench failover` still measured a p50 of 0.7 to 1.4 s and up to 2.8 s.
+
+## Where the time went
+
+A scratch build logged every sync above 50 ms, every step above 40 ms, each phase of an election, and the device's counters once a
+second. On a 32-vCPU VM with 32 nodes it showed two regimes, between which the VM's disk changes by itself.
+
+| Regime | Disk | Idle CPU | A log sync | From the first pre-vote to the end |
+|---|---|---|---|---|
+| CPU-bound | 0.6 to 1.5 GB/s | 0 to 20% | 13 to 22 ms | 270 to 480 ms |
+| Disk-bound | 0.44 GB/s | 55 to 70% | 100 to 400 ms | 580 to 1,260 ms |
+
+The path had the candidate's vote, the voter's vote, the leader's first entry and the first stop, one after another. Each waits for the
+sync in progress and then for its own, and on a busy node also for about four rounds of 10 ms. The benchmark adds up to one more commit,
+because it waits for a stop after it has first seen the new leader. It was left as it is.
+
+Three guesses were wrong. The slow failovers did not coincide with checkpoints. Indexing a new leader's records takes 3 to 57 ms per shard,
+and stalled no writes. Deleting log segments discards up to 1.2 GB in a second, and no failover in such a second stood out.
+
+## Changes
+
+| Change | Effect |
+|---|---|
+| [A launch window that follows the sync time](launch-window.md) | Removes most of the disk-bound regime's queue. This is the largest gain. |
+| The candidate asks for votes before its own is durable (`replication/ballot.rs`) | One sync less. Not timed by itself. |
+| An election timeout of 250 ms instead of 300 | 50 ms for a pause or a cut. |
+| For 250 ms, the successors do not batch and, if busy, run only their new shards (`failover_priority.rs`) | See below. |
+
+With the other three changes in place, on otherwise idle VMs, two runs of 60 and 36 s each, in ms:
+
+| The successors | p50 | Worst |
+|---|---|---|
+| Work as usual | 455, 397 | 762, 995 |
+| Do not batch | 399, 406 | 1,081, 661 |
+| **Do not batch, and pause their other shards** | 437, 448 | 781, 744 |
+
+Two earlier pairs of 24 s had worst times of 514 and 1,063 ms without the pause, and 472 and 761 ms with it. So the pause does nothing for the
+median, and was kept for the tail, on a small sample. Its cost is that two nodes serve none of their other shards for 250 ms. It ends early if
+the leader was only late, and happens at most once a second.
+
+## The early vote request
+
+A voter that loses its disk learns from its peers in which epoch it may have voted. That relied on the candidate having made the epoch durable
+before it asked. Without that order, a candidate can forget the epoch, campaign in it again, and count a delayed vote whose sender has since
+voted for another. So a vote returns a nonce of the candidate's start, and counts only after the candidate's log is durable. The
+[model](model.md) finds two leaders in one epoch without the nonce.
+
+The first version counted the votes before raft-rs had been told of the sync, and failed its assertion in simulator seed 53.
+
+| Not built | Reason |
+|---|---|
+| The voter answers before its vote is durable | A crash of the voter and a lost disk of the candidate could then reuse an epoch. |
+| Serve before the first entry commits, if the voter's log equals the candidate's | The first offers need a round trip anyway, so it would save less than a sync. |
+| Small group commits on all nodes but the successors | It helps only nodes that share a disk. |
+| Staggered checkpoints, recycled log segments | The traces did not blame them. |
+
+## The cost on oversubscribed machines
+
+Four clusters of 50 one-core VMs with 4 nodes each ran 3 jobs of 25,000 programs on `0c6e876` and 3 on `275e6fb`, half of them in each order.
+
+| | Wall time: median, range (s) | Elections without a fault, in all 12 jobs (801 shards) |
+|---|---|---|
+| Before | 26.6, 25.1 to 47.8 | 365 |
+| After | 26.5, 24.8 to 44.1 | 379 |
+
+Two earlier comparisons had looked like a regression. In one, on 100 machines, the new code took 23.5 to 45.8 s against 23.1 to 27.4 s, but its
+slowest jobs were the first to use that much of the machines' memory. In the other it took 30 to 50 s against 26 to 35 s, with six times the
+elections, but on different machines. Only the crossover controls for both.
+
+## What remains
+
+When the disk suddenly slows down, the stops that are already in flight queue about 70 MB, which no launch window holds back. Failovers in
+that second are the slowest, and come close to 1 s. A host that takes 15 to 25% of the vCPUs' time also pushes the p50 above 0.5 s.
