@@ -19,8 +19,8 @@ The path had the candidate's vote, the voter's vote, the leader's first entry an
 sync in progress and then for its own, and on a busy node also for about four rounds of 10 ms. The benchmark adds up to one more commit,
 because it waits for a stop after it has first seen the new leader. It was left as it is.
 
-Three guesses were wrong. The slow failovers did not coincide with checkpoints. Indexing a new leader's records takes 3 to 57 ms per shard,
-and stalled no writes. Deleting log segments discards up to 1.2 GB in a second, and no failover in such a second stood out.
+Two guesses were wrong. Failovers were as slow without a checkpoint as with one. Indexing a new leader's records takes 3 to 57 ms per shard,
+and stalled no writes. Deleting log segments discards up to 1.2 GB in a second; its effect was not isolated.
 
 ## Changes
 
@@ -57,7 +57,7 @@ The first version counted the votes before raft-rs had been told of the sync, an
 | The voter answers before its vote is durable | A crash of the voter and a lost disk of the candidate could then reuse an epoch. |
 | Serve before the first entry commits, if the voter's log equals the candidate's | The first offers need a round trip anyway, so it would save less than a sync. |
 | Small group commits on all nodes but the successors | It helps only nodes that share a disk. |
-| Staggered checkpoints, recycled log segments | The traces did not blame them. |
+| Staggered checkpoints, recycled log segments | Failovers of 1.4 s had neither a checkpoint nor a deletion. |
 
 ## The cost on oversubscribed machines
 
@@ -75,4 +75,4 @@ elections, but on different machines. Only the crossover controls for both.
 ## What remains
 
 When the disk suddenly slows down, the stops that are already in flight queue about 70 MB, which no launch window holds back. Failovers in
-that second are the slowest, and come close to 1 s. A host that takes 15 to 25% of the vCPUs' time also pushes the p50 above 0.5 s.
+that second are the slowest, and come close to 1 s. A host that took 10 to 29% of the vCPUs' time gave a p50 of 0.67 s and a worst of 1.35 s.

@@ -42,6 +42,7 @@ All on 8 threads of a 32-core machine that other work had overloaded.
 | `b3a264f`, `--beyond-promise` | 3,000,000 to 3,007,999; 3,490 stalled and were recovered | 1 | 65 h | 534 s on 3 threads |
 | `f098299` | 5,000,000 to 5,049,999 | 0 | 216 h | 634 s on 10 threads |
 | `f85032b` | 7,000,000 to 7,099,999 | 0 | 432 h | 701 s on 24 threads |
+| `275e6fb`, with early vote requests | 0 to 99,999 | 0 | 434 h | 473 s on 26 threads |
 
 The two failures at `6871b9e` were stalls after two overlapping faults, which the simulator had counted as one (lost-shards.md).
 The two at `b3a264f` were exports that broke real-time order (consistent-export.md), and the one beyond the promise was a recovery
