@@ -20,8 +20,7 @@ When the disk fell to 0.44 GB/s, syncs took 100 to 400 ms, and a [failover](fail
 The throughputs mostly show for how long the disk was slow. The last two rows also have the early vote request and the shorter election timeout.
 
 A node returns the duration of its last sync with each acknowledgement. After a slow one the window shrinks by half to all of the acknowledged
-bytes, and after a fast one it grows by an eighth of them, so a few slow nodes of many do not shrink it. Separate clients adapt independently,
-each down to a twelfth of its window. Imports keep a fixed window.
+bytes, and after a fast one it grows by an eighth of them, so a few slow nodes of many do not shrink it. Separate clients adapt independently. Imports keep a fixed window.
 
 `main` does not pay for it. In alternating runs on a contended host it took 5.92 and 5.53 s with a fixed window, 5.33 and 5.21 s with a threshold of 30 ms,
 and 5.55 and 5.14 s with 20 ms.
@@ -31,6 +30,13 @@ and 5.55 and 5.14 s with 20 ms.
 | The latency of the acknowledgement as the signal | It is as high on a cluster that is bound by its CPUs, where a smaller window gains nothing. |
 | A window at the node | Its unit would be a request of up to 1 MiB, and one per node is already too much for a shared disk. |
 | One semaphore for all runs | A run that waits for a stalled shard would hold all of it. Each run is guaranteed an equal part instead. |
+
+## The floor
+
+At first the window could shrink to a twelfth. On 400 nodes of one VM every sync takes over 20 ms, because there are so many, and a smaller window only
+makes the batches smaller: `main` took 33.2 and 28.6 s, alternating with 21.8 and 21.2 s before the change. With floors of 50, 110 and 192 MiB it took 20.5,
+18.6 and 16.4 s, in that order. Batches depend on the programs per pair of nodes, so the floor is now 4 KiB per pair, and at least 4 MiB. That changes
+nothing up to 32 nodes, and from 222 nodes on the window is fixed.
 
 ## A side effect
 

@@ -11,8 +11,10 @@ use tokio::sync::Notify;
 
 const BYTES_PER_NODE: usize = 3 << 19;
 const SMALL_CLUSTER_BYTES: usize = 48 << 20;
-/// The window keeps this part of its size, so that a disk which others saturate slows launches but does not stop them.
-const SHRINK_FACTOR_MAX: usize = 12;
+/// A disk that others saturate slows launches, but does not stop them.
+const BYTES_MIN: usize = 4 << 20;
+/// With fewer programs in flight, too few messages share a packet or a sync. So a large cluster's window does not shrink.
+const BYTES_PER_NODE_PAIR_MIN: usize = 4 << 10;
 /// A sync that takes longer has waited in the device's queue.
 const SYNC_TIME_MAX: Duration = Duration::from_millis(20);
 /// After a fast sync the window grows by this part of the acknowledged bytes, and after a slow one it shrinks by half to
@@ -26,6 +28,7 @@ struct Usage {
 }
 
 pub(crate) struct Window {
+    bytes_min: usize,
     bytes_max: usize,
     usage: Mutex<Usage>,
     release_signal: Notify,
@@ -33,9 +36,10 @@ pub(crate) struct Window {
 
 impl Window {
     pub(crate) fn new(node_count: usize, bytes_max: usize) -> Arc<Self> {
-        let bytes_max = (node_count * BYTES_PER_NODE).max(SMALL_CLUSTER_BYTES).min(bytes_max).max(1);
+        let bytes_max = bytes_max.clamp(1, (node_count * BYTES_PER_NODE).max(SMALL_CLUSTER_BYTES));
+        let bytes_min = (node_count.pow(2) * BYTES_PER_NODE_PAIR_MIN).max(BYTES_MIN).min(bytes_max);
         let usage = Mutex::new(Usage { limit_bytes: bytes_max, used_bytes: 0, share_count: 0 });
-        Arc::new(Self { bytes_max, usage, release_signal: Notify::new() })
+        Arc::new(Self { bytes_min, bytes_max, usage, release_signal: Notify::new() })
     }
 
     pub(crate) fn create_share(self: &Arc<Self>) -> Arc<Share> {
@@ -48,7 +52,7 @@ impl Window {
         let mut usage = self.lock_usage();
         usage.limit_bytes = if sync_time > SYNC_TIME_MAX {
             let decrease = byte_count as f64 * sync_time.div_duration_f64(2 * SYNC_TIME_MAX).min(1.0);
-            usage.limit_bytes.saturating_sub(decrease as usize).max(self.bytes_max.div_ceil(SHRINK_FACTOR_MAX))
+            usage.limit_bytes.saturating_sub(decrease as usize).max(self.bytes_min)
         } else {
             (usage.limit_bytes + byte_count / INCREASE_DIVISOR).min(self.bytes_max)
         };
@@ -141,6 +145,15 @@ mod tests {
         for (sync_times, expected_mib) in [(one_slow_node, 48), (vec![slow], 4), (vec![fast], 48)] {
             sync_times.iter().cycle().take(800).for_each(|&sync_time| window.record_acknowledgement(MIB, sync_time));
             assert_eq!(acquire_all(&share).len(), expected_mib);
+        }
+    }
+
+    #[test]
+    fn the_floor_grows_with_the_pairs_of_nodes() {
+        for (node_count, expected_mib) in [(32, 4), (64, 16), (400, 192)] {
+            let window = Window::new(node_count, 192 * MIB);
+            (0..200).for_each(|_| window.record_acknowledgement(MIB, 2 * SYNC_TIME_MAX));
+            assert_eq!(acquire_all(&window.create_share()).len(), expected_mib);
         }
     }
 
