@@ -75,6 +75,9 @@ seconds; the series in `docs/performance.md` is not repeated here.
 | `87b656e`, quiet host | `main` | 5.15, 4.35, 4.25 | 4.51, 4.22, 4.13 |
 | | `scan` | 2.05, 1.82, 2.18 | 1.34, 1.48, 1.49 |
 | | `hot` | 7.05, 8.60, 6.86 | 4.67, 5.31, 5.68 |
+| `34b486f` | `main` | 4.32, 4.33, 4.44 | 3.91, 4.31, 4.45 |
+| | `scan` | 1.81, 2.08, 1.93 | 1.33, 1.41, 1.47 |
+| | `hot` | 8.42, 7.58, 6.89 | 5.45, 5.74, 4.85 |
 | `8821a49`, host contended in the first two rounds | `main` | 5.97, 6.27, 4.84 | 4.88, 5.84, 4.75 |
 | | `scan` | 2.94, 3.19, 2.43 | 1.96, 2.00, 1.66 |
 | | `hot` | 13.08, 9.07, 7.25 | 10.35, 6.25, 5.11 |
@@ -82,3 +85,7 @@ seconds; the series in `docs/performance.md` is not repeated here.
 Before inputs stayed at the home, `6871b9e` took a median of 7.24, 2.47 and 9.44 s on 16 nodes, against 4.26, 1.48 and 4.88 s.
 Its failovers were faster: p50 0.40 to 0.74 s and at worst 1.25 s, against 0.6 to 1.4 s and 2.8 s afterwards.
 [failover.md](failover.md) has the causes.
+
+The series at `275e6fb` is 12% slower on `main` than that at `34b486f`, on another VM. Side by side, `0c6e876`, which precedes
+the failover changes and the store's page hashes, and `275e6fb` do not differ: 4.44 to 6.09 s against 4.55 to 6.07 s in six runs each on a contended host, and 4.75 to 5.16 s against 4.97 to 5.12 s in
+four on another VM.
