@@ -75,7 +75,7 @@ elections, but on different machines. Only the crossover controls for both.
 ## What remains
 
 In nine runs of 60 s, 3 of 174 failovers took over 1 s: 1.14, 1.24 and 4.63 s. Those runs were not traced, so their causes are unknown. In three traced
-runs the slowest took 934 ms, while a sync on some node took 984 ms. These VMs' disks stall for up to 1.7 s, and a commit needs both survivors' disks.
+runs the slowest took 934 ms, during a checkpoint period in which the cluster had 197 syncs above 50 ms.
 
 - When the disk suddenly slows down, the stops that are already in flight can queue about 70 MB, which no launch window holds back.
 - A successor that must wait for a checkpoint was the suspect for the 4.63 s. In the three traced runs, one node waited once, for 35 ms.
