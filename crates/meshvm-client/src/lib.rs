@@ -60,6 +60,6 @@ pub use records::write_record_line;
 pub use recovery::RecoveryClient;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use routing::{Client, ClientOptions, query_node_status};
-pub use run::{JobRun, RunOptions, RunProgress, RunSummary};
+pub use run::{JobRun, RunOptions, RunProgress, RunSummary, find_percentile_ms};
 pub use task_stream::TaskStream;
 pub use trace::{Position, ProgramTrace, TracedStop};

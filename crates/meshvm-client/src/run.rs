@@ -143,13 +143,9 @@ impl JobRun {
     /// Waits for the end of the run, discarding unread results.
     pub async fn summarize(&mut self) -> Result<RunSummary> {
         while self.next_batch().await?.is_some() {}
-        let mut get_percentile_ms = |percent: usize| {
-            let index = (self.latencies.len() * percent).div_ceil(100).checked_sub(1)?;
-            Some(self.latencies.select_nth_unstable(index).1.as_secs_f64() * 1e3)
-        };
         Ok(RunSummary {
-            latency_p50_ms: get_percentile_ms(50),
-            latency_p99_ms: get_percentile_ms(99),
+            latency_p50_ms: find_percentile_ms(&mut self.latencies, 50),
+            latency_p99_ms: find_percentile_ms(&mut self.latencies, 99),
             job_id: self.job.name.clone(),
             program_count: self.program_count,
             new_count: self.state.new_count.load(Relaxed),
@@ -157,6 +153,12 @@ impl JobRun {
             elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
         })
     }
+}
+
+/// Returns the nearest-rank percentile in milliseconds, or `None` if `durations` is empty. Reorders `durations`.
+pub fn find_percentile_ms(durations: &mut [Duration], percent: usize) -> Option<f64> {
+    let index = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
+    Some(durations.select_nth_unstable(index).1.as_secs_f64() * 1e3)
 }
 
 fn compute_fingerprint(definition: &JobDefinition, inputs: &Inputs) -> u128 {

@@ -204,6 +204,5 @@ fn format_value(name: &str, value: &Value) -> String {
 
 /// Returns the nearest-rank percentile in milliseconds, or NaN if there are no durations.
 pub(super) fn compute_percentile_ms(durations: &mut [Duration], percent: usize) -> f64 {
-    let index = (durations.len() * percent).div_ceil(100).checked_sub(1);
-    index.map_or(f64::NAN, |index| durations.select_nth_unstable(index).1.as_secs_f64() * 1e3)
+    meshvm_client::find_percentile_ms(durations, percent).unwrap_or(f64::NAN)
 }
