@@ -28,8 +28,12 @@ and stalled no writes. Deleting log segments discards up to 1.2 GB in a second; 
 |---|---|
 | [A launch window that follows the sync time](launch-window.md) | Removes most of the disk-bound regime's queue. This is the largest gain. |
 | The candidate asks for votes before its own is durable (`replication/ballot.rs`) | One sync less. Not timed by itself. |
-| An election timeout of 250 ms instead of 300 | 50 ms for a pause or a cut. |
+| An election timeout of 250 ms instead of 300 | 50 ms for a pause or a cut, by construction. By itself on 50 one-core VMs it gave 21 to 61 false elections per job, against 0 to 44 on 50 others. |
 | For 250 ms, the successors do not batch and, if busy, run only their new shards (`failover_priority.rs`) | See below. |
+
+By itself, on a VM with other load and in one run each, the priority took pauses and cuts from 575 to 793 ms (without one of 1,608 ms on a slow
+disk) to 513 to 691 ms without batching, and to 494 to 557 ms with the other shards paused as well. On the slow disk it did not help: 0.9 to 1.8 s,
+against 0.9 to 1.6 s.
 
 With the other three changes in place, on otherwise idle VMs, two runs of 60 and 36 s each, in ms:
 
