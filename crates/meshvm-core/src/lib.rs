@@ -75,5 +75,5 @@ pub use message::{Lane, PeerMessage};
 pub use node::Node;
 pub use startup::Startup;
 
-/// The version of the log records, commands, keys and checkpoints that the core writes.
-pub const DISK_FORMAT_VERSION: u32 = 1;
+/// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
+pub const DISK_FORMAT_VERSION: u32 = 2;

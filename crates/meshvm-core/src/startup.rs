@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{ClusterMap, ShardId};
 
 use crate::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica};
@@ -136,10 +137,10 @@ fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
         return Ok(Manifest::default());
     }
     match decode(&bytes)? {
-        DISK_FORMAT_VERSION => decode(&bytes),
+        version @ 1..=DISK_FORMAT_VERSION => decode_as_version(version, || decode(&bytes)),
         // Not `Corrupt`: another release can read the data, so it must stay where it is.
         version => Err(std::io::Error::other(format!(
-            "the checkpoint has format version {version}, but this release reads version {DISK_FORMAT_VERSION}"
+            "the checkpoint has format version {version}, but this release reads versions up to {DISK_FORMAT_VERSION}"
         ))
         .into()),
     }

@@ -4,6 +4,7 @@
 
 mod cluster_map;
 mod cut;
+pub mod format;
 mod ids;
 mod job;
 mod packing;

@@ -35,7 +35,9 @@ struct FormatHeader {
 pub enum DataDirectoryError {
     #[error("the data directory {0} is in use by a running node")]
     Locked(PathBuf),
-    #[error("the data directory {path} has format version {actual}, but this release supports version {expected}")]
+    #[error(
+        "the data directory {path} has format version {actual}, but this release supports versions up to {expected}"
+    )]
     UnknownVersion { path: PathBuf, actual: u32, expected: u32 },
     #[error("the data directory {path} belongs to cluster {actual}, not to cluster {expected}")]
     ForeignCluster { path: PathBuf, actual: ClusterId, expected: ClusterId },
@@ -56,6 +58,9 @@ pub struct DataDirectory {
 
 impl DataDirectory {
     /// Locks `path`, and initializes it or checks that it belongs to `metadata`. Members' addresses may have changed.
+    ///
+    /// A directory of an earlier format version is migrated by one atomic replacement of `node.json`, which precedes
+    /// every write in the new format. The old log records and stored values remain valid.
     pub fn open(path: &Path, metadata: NodeMetadata) -> Result<Self, DataDirectoryError> {
         create_directory(path)?;
         let directory = Self { path: path.to_owned(), metadata, _lock: acquire_lock(path)? };
@@ -96,7 +101,7 @@ impl DataDirectory {
     fn check_metadata(&self) -> Result<(), DataDirectoryError> {
         let (path, expected) = (self.path.clone(), &self.metadata);
         if let Some(FormatHeader { format_version: actual }) = parse_metadata(&path)?
-            && actual != expected.format_version
+            && actual > expected.format_version
         {
             return Err(DataDirectoryError::UnknownVersion { path, actual, expected: expected.format_version });
         }

@@ -29,10 +29,14 @@ fn other_identities_and_a_second_start_are_refused() {
     assert_refused(build_metadata(6, "a", 4), "cluster 5, not to cluster 6");
     assert_refused(build_metadata(5, "a", 8), "shard count");
     assert_refused(NodeMetadata { node: NodeId(2), ..metadata.clone() }, "node 1, not to node 2");
-    assert_refused(NodeMetadata { format_version: 2, ..metadata }, "format version 1");
 
     DataDirectory::open(&path, build_metadata(5, "b", 4)).unwrap();
     assert_eq!(read_metadata(&path).unwrap(), Some(build_metadata(5, "b", 4)));
+
+    // A migration that crashed has left a partial temporary file.
+    fs::write(path.join("node.tmp"), "{").unwrap();
+    DataDirectory::open(&path, NodeMetadata { format_version: 2, ..metadata.clone() }).unwrap();
+    assert_refused(metadata, "has format version 2");
 }
 
 #[test]

@@ -43,8 +43,8 @@ fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/fixtures")
 }
 
-fn get_current_fixture_path() -> PathBuf {
-    get_fixture_directory().join(format!("version-{DISK_FORMAT_VERSION}.tar.zst"))
+fn get_fixture_path(version: u32) -> PathBuf {
+    get_fixture_directory().join(format!("version-{version}.tar.zst"))
 }
 
 fn sort_records(mut records: Vec<Value>) -> Vec<Value> {
@@ -141,7 +141,9 @@ fn check_fixture(fixture_path: &Path) {
 
 #[test]
 fn programs_of_every_fixture_finish_with_the_expected_results_and_records() {
-    assert!(get_current_fixture_path().exists(), "format version {DISK_FORMAT_VERSION} has no fixture");
+    for version in 1..DISK_FORMAT_VERSION {
+        assert!(get_fixture_path(version).exists(), "format version {version} has no fixture");
+    }
     for entry in fs::read_dir(get_fixture_directory()).unwrap() {
         let path = entry.unwrap().path();
         eprintln!("checking {}", path.display());
@@ -152,6 +154,6 @@ fn programs_of_every_fixture_finish_with_the_expected_results_and_records() {
 #[test]
 #[ignore = "writes into the source tree"]
 fn write_fixture_of_the_current_version() {
-    generator::write_fixture(&get_current_fixture_path());
-    check_fixture(&get_current_fixture_path());
+    generator::write_fixture(&get_fixture_path(DISK_FORMAT_VERSION));
+    check_fixture(&get_fixture_path(DISK_FORMAT_VERSION));
 }
