@@ -5,6 +5,7 @@ mod dashboard;
 mod error;
 mod jobs;
 mod metrics;
+mod non_finite;
 mod records;
 
 use std::sync::{Arc, LazyLock};
@@ -95,6 +96,10 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
         .route("/v1/jobs/{id}/trace", get(jobs::trace_program))
         .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", "no such method; see /openapi.json")
+        })
+        .layer(middleware::from_fn(non_finite::encode_non_finite_floats))
         .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
         .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .layer(middleware::from_fn(run_on_handler_runtime))

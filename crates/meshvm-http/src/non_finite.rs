@@ -1,0 +1,58 @@
+//! Values may contain `NaN`, `Infinity` and `-Infinity`, which the client writes as literals and JSON does not have.
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::Request;
+use axum::http::HeaderValue;
+use axum::http::header::{ACCEPT, CONTENT_LENGTH, CONTENT_TYPE, VARY};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures_util::TryStreamExt;
+use memchr::memmem;
+
+use crate::error::ApiError;
+
+const JSON5: &str = "application/json5";
+const JSON5_LINES: &str = "application/x-ndjson5";
+const LITERALS: [&[u8]; 3] = [b"NaN", b"Infinity", b"-Infinity"];
+
+/// Turns the literals of every JSON response into strings. If the request accepts JSON5, which has the literals, they
+/// remain and the content type changes instead.
+pub(crate) async fn encode_non_finite_floats(request: Request, next: Next) -> Result<Response, ApiError> {
+    let accepts_json5 =
+        request.headers().get_all(ACCEPT).iter().any(|value| value.to_str().is_ok_and(|types| types.contains(JSON5)));
+    let (mut parts, body) = next.run(request).await.into_parts();
+    let is_stream = match parts.headers.get(CONTENT_TYPE).map(HeaderValue::as_bytes) {
+        Some(b"application/json") if parts.status.is_success() => false,
+        Some(b"application/x-ndjson") => true,
+        _ => return Ok(Response::from_parts(parts, body)),
+    };
+    parts.headers.append(VARY, ACCEPT.into());
+    let body = if accepts_json5 {
+        parts.headers.insert(CONTENT_TYPE, HeaderValue::from_static(if is_stream { JSON5_LINES } else { JSON5 }));
+        body
+    } else if is_stream {
+        Body::from_stream(body.into_data_stream().map_ok(quote_literals))
+    } else {
+        parts.headers.remove(CONTENT_LENGTH);
+        quote_literals(to_bytes(body, usize::MAX).await.map_err(ApiError::internal)?).into()
+    };
+    Ok(Response::from_parts(parts, body))
+}
+
+/// `json` consists of whole values, as each block of a stream does.
+fn quote_literals(json: Bytes) -> Bytes {
+    if LITERALS.iter().all(|literal| memmem::find(&json, literal).is_none()) {
+        return json;
+    }
+    let (mut output, mut rest, mut is_in_string) = (Vec::with_capacity(json.len()), &json[..], false);
+    while let Some(&byte) = rest.first() {
+        let literal = LITERALS.iter().find(|literal| !is_in_string && rest.starts_with(literal));
+        let token_length = literal.map_or(if byte == b'\\' { 2 } else { 1 }, |literal| literal.len());
+        let token;
+        (token, rest) = rest.split_at(token_length.min(rest.len()));
+        let quote = literal.map(|_| &b'"');
+        output.extend(quote.into_iter().chain(token).chain(quote));
+        is_in_string ^= byte == b'"';
+    }
+    output.into()
+}
