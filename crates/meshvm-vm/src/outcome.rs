@@ -55,6 +55,8 @@ pub enum Status {
     Cancelled,
     /// An atomic program has lost a lock conflict in its last allowed attempt.
     Conflict,
+    /// A plain program was running at the cut of a restored backup, which has the writes of any number of its stops.
+    Unknown,
 }
 
 /// The end of a program.
