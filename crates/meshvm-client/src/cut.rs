@@ -26,16 +26,17 @@ struct Cut {
 }
 
 impl Client {
-    /// Streams every record as of one instant, as blocks of JSON lines, while jobs and imports go on. The records of a
-    /// partition are in key order, but blocks of different shards interleave.
-    pub fn export_records(&self) -> TaskStream<Vec<u8>> {
+    /// Streams the partitions that start with `partition_prefix` as of one instant, as blocks of JSON lines, while jobs
+    /// and imports go on. The records of a partition are in key order, but blocks of different shards interleave.
+    pub fn export_records(&self, partition_prefix: &str) -> TaskStream<Vec<u8>> {
+        let partition_prefix = partition_prefix.to_owned();
         let (sender, mut blocks) = TaskStream::new();
         let open_shards = Mutex::new(self.map().data_shards().collect());
         let mut cut = Cut { client: self.clone(), id: CutId(rand::random()), open_shards };
         blocks.spawn(async move {
             cut.open().await?;
             let shards = || cut.client.map().data_shards();
-            let read_shard = |shard| cut.send_shard_records(shard, &sender);
+            let read_shard = |shard| cut.send_shard_records(shard, &partition_prefix, &sender);
             let reads = stream::iter(shards().map(Ok)).try_for_each_concurrent(EXPORT_CONCURRENCY, read_shard);
             tokio::select! {
                 outcome = reads => outcome,
@@ -87,10 +88,16 @@ impl Cut {
         }
     }
 
-    async fn send_shard_records(&self, shard: ShardId, output: &mpsc::Sender<Vec<u8>>) -> Result<()> {
+    async fn send_shard_records(
+        &self,
+        shard: ShardId,
+        partition_prefix: &str,
+        output: &mpsc::Sender<Vec<u8>>,
+    ) -> Result<()> {
         let mut start_after = None;
         loop {
-            let response = self.send_request(shard, CutRequest::Read { start_after, limit: None }).await?;
+            let request = CutRequest::Read { partition_prefix: partition_prefix.to_owned(), start_after, limit: None };
+            let response = self.send_request(shard, request).await?;
             let Response::CutPage { records, next } = response else {
                 return Err(ClientError::unexpected_response("a page of a cut"));
             };

@@ -55,8 +55,9 @@ impl Client {
     }
 
     /// Like [`Client::export_records`], but without a cut: each block is current when it is read.
-    pub fn export_current_records(&self) -> TaskStream<Vec<u8>> {
-        self.stream_records(self.map().data_shards().collect(), RecordQuery::default())
+    pub fn export_current_records(&self, partition_prefix: &str) -> TaskStream<Vec<u8>> {
+        let query = RecordQuery { partition_filter: partition_prefix.to_owned(), ..RecordQuery::default() };
+        self.stream_records(self.map().data_shards().collect(), query)
     }
 
     /// Returns one page of records, and whether more follow.

@@ -27,6 +27,7 @@ pub(crate) struct GetQuery {
 #[serde(deny_unknown_fields)]
 pub(crate) struct ScanQuery {
     partition: Option<String>,
+    partitions: Option<String>,
     prefix: Option<String>,
     start_after: Option<String>,
     limit: Option<u64>,
@@ -49,10 +50,15 @@ pub(crate) async fn read_records(
 ) -> Result<Response, ApiError> {
     let client = api.get_client().await?;
     let mut blocks = match query?.0 {
-        ScanQuery { partition: Some(partition), prefix, start_after, limit } => {
+        ScanQuery { partition: Some(_), partitions: Some(_), .. } => {
+            return Err(ApiError::invalid("the parameters partition and partitions exclude each other"));
+        }
+        ScanQuery { partition: Some(partition), partitions: None, prefix, start_after, limit } => {
             client.scan_records(&partition, &prefix.unwrap_or_default(), start_after.as_deref(), limit)
         }
-        ScanQuery { prefix: None, start_after: None, limit: None, .. } => client.export_records(),
+        ScanQuery { partitions, prefix: None, start_after: None, limit: None, .. } => {
+            client.export_records(&partitions.unwrap_or_default())
+        }
         _ => return Err(ApiError::invalid("prefix, start_after and limit require the parameter partition")),
     };
     // Waiting for the first block lets an early failure set the status code.

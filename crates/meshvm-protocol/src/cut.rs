@@ -42,6 +42,8 @@ pub enum CutRequest {
     Start,
     /// Valid once every shard has answered `Start` with `is_settled`.
     Read {
+        /// Selects the partitions that start with this.
+        partition_prefix: String,
         start_after: Option<RecordCursor>,
         limit: Option<u64>,
     },

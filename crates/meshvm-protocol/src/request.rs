@@ -154,6 +154,8 @@ pub struct RecordQuery {
     pub limit: Option<u64>,
     /// Without `partition`: returns instead one empty record for each partition that starts with this.
     pub partition_prefix: Option<String>,
+    /// Without `partition` and `partition_prefix`: selects the records of the partitions that start with this.
+    pub partition_filter: String,
 }
 
 impl RecordQuery {
@@ -164,7 +166,7 @@ impl RecordQuery {
             key_prefix: key_prefix.to_owned(),
             start_after: start_after.map(|key| RecordCursor { partition: partition.to_owned(), key: key.to_owned() }),
             limit,
-            partition_prefix: None,
+            ..Self::default()
         }
     }
 }

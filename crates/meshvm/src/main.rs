@@ -8,11 +8,12 @@ mod exit_code;
 mod file_arguments;
 mod logging;
 mod options;
+mod path_arguments;
 mod text;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const EXAMPLES: &str = "\
@@ -38,7 +39,9 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { command, options, logging } = CommandLine::parse();
+    let matches = path_arguments::add_url_checks(CommandLine::command()).get_matches();
+    let CommandLine { command, options, logging } =
+        CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     logging.install_subscriber(matches!(command, commands::Command::Node(_)));
     // A command may connect to every node, a node has up to two sockets per peer and lane, and the usual soft limit is
     // 1,024 descriptors.
@@ -49,5 +52,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn command_line_definition_is_consistent() {
-    <CommandLine as clap::CommandFactory>::command().debug_assert();
+    path_arguments::add_url_checks(CommandLine::command()).debug_assert();
 }

@@ -86,7 +86,10 @@ impl Bank {
         for shard in self.client.map().data_shards() {
             let mut cursor = Some(None);
             while let Some(start_after) = cursor {
-                let request = ShardRequest::Cut(id, CutRequest::Read { start_after, limit: Some(10) });
+                let request = ShardRequest::Cut(
+                    id,
+                    CutRequest::Read { partition_prefix: String::new(), start_after, limit: Some(10) },
+                );
                 let Response::CutPage { records, next } = self.send_request(shard, request)? else { panic!() };
                 all_records.extend(records);
                 cursor = next.map(Some);
@@ -271,4 +274,49 @@ fn node_refuses_an_import_batch_with_a_malformed_value() {
         assert!(message.starts_with(r#"the value of key "malformed" of partition "p" is malformed: "#), "{message}");
     }
     assert_eq!(bank.test.run_client(&["scan", "p"]).assert_success().stdout, "");
+}
+
+#[test]
+fn export_selects_partitions_by_prefix_across_name_lengths_and_pages() {
+    let bank = Bank::start();
+    let longest_name = format!("account/1{}", "x".repeat(meshvm_protocol::PARTITION_BYTES_MAX - "account/1".len()));
+    let names = ["", "account", "account/1", "account/1é", "accounts/1", &longest_name];
+    let value = "x".repeat(meshvm_protocol::BATCH_BYTES / 2);
+    bank.import_records(
+        names.iter().flat_map(|name| [0, 1, 2].map(|key| json!({"partition": name, "key": key, "value": value}))),
+    );
+    let export = |options: &[&str]| {
+        let records = bank.test.run_client(&[&["export"], options].concat()).assert_success().parse_json_lines();
+        let mut keys: Vec<_> = records
+            .iter()
+            .map(|record| ["partition", "key"].map(|name| record[name].as_str().unwrap().to_owned()))
+            .collect();
+        keys.sort();
+        keys
+    };
+    let all_keys = export(&[]);
+    for (prefix, expected_count) in [("account/1", 111 + 9), ("", ACCOUNT_COUNT + 18), (&longest_name, 3), ("b", 0)] {
+        let expected: Vec<_> =
+            all_keys.iter().filter(|[partition, _]| partition.starts_with(prefix)).cloned().collect();
+        assert_eq!(expected.len(), expected_count);
+        assert_eq!(export(&["--partitions", prefix]), expected);
+        assert_eq!(export(&["--partitions", prefix, "--allow-inconsistent"]), expected);
+    }
+}
+
+#[test]
+fn url_is_refused_as_a_path() {
+    let sandbox = support::Sandbox::new();
+    for command in [
+        "backup",
+        "restore",
+        "import",
+        "export --output",
+        "job results x --output",
+        "run p.py --input=0 -o",
+        "cluster up --data-dir",
+    ] {
+        sandbox.run_meshvm(&format!("{command} s3://bucket/x")).assert_error("only local paths are supported");
+    }
+    assert!(!sandbox.get_path("s3:").exists());
 }

@@ -9,7 +9,7 @@ use meshvm_protocol::{BATCH_BYTES, CUT_COPY_BYTES_MAX, Record, RecordCursor};
 
 use crate::error::{FatalError, Result};
 use crate::locks::Footprint;
-use crate::store::{Key, Memtable, TableReader, keys};
+use crate::store::{Memtable, TableReader, keys};
 
 /// What a page counts for each key beyond its bytes.
 const KEY_OVERHEAD_BYTES: usize = 32;
@@ -67,66 +67,79 @@ fn split_key(key: &[u8]) -> Result<RecordCursor> {
     Ok(RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() })
 }
 
-struct Page {
-    records: Vec<Record>,
-    bytes: usize,
-    limit: Option<u64>,
-    /// Set once the page is full.
-    next: Option<RecordCursor>,
+/// Visits, in order, the keys that start with `prefix` and are not less than `first_key`, as the cut at `clock` has
+/// them. Their values must be inline. Returns `Break` if `visit` did.
+pub(super) fn scan_cut<'a>(
+    reader: &TableReader<'a>,
+    clock: u32,
+    prefix: &[u8],
+    first_key: &[u8],
+    mut visit: impl FnMut(&'a [u8], CutValue<'a>) -> Result<ControlFlow<()>>,
+) -> Result<ControlFlow<()>> {
+    let image_prefix = keys::encode_before_image(clock, prefix);
+    let find_image = |first_key: &[u8]| {
+        let mut image = None;
+        reader.scan(&image_prefix, &keys::encode_before_image(clock, first_key), |key, value| {
+            image = Some((&key[image_prefix.len() - prefix.len()..], value.expect_inline()));
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok::<_, FatalError>(image)
+    };
+    let mut next_image = find_image(first_key)?;
+    // Visits the images up to the key of `current`, and then `current` unless it has an image.
+    let mut advance = |mut current: Option<(&'a [u8], &'a [u8])>| {
+        let last_key = current.map(|(key, _)| key);
+        while let Some((key, image)) = next_image.filter(|(key, _)| last_key.is_none_or(|last_key| *key <= last_key)) {
+            if visit(key, CutValue::Image(image))?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            (current, next_image) = (current.filter(|_| Some(key) != last_key), find_image(&keys::get_successor(key))?);
+        }
+        current.map_or(Ok(ControlFlow::Continue(())), |(key, value)| visit(key, CutValue::Current(value)))
+    };
+    let mut flow = ControlFlow::Continue(());
+    reader.scan(prefix, first_key, |key, value| {
+        flow = advance(Some((key, value.expect_inline())))?;
+        Ok(flow)
+    })?;
+    if flow.is_break() { Ok(flow) } else { advance(None) }
 }
 
-impl Page {
-    /// Absent records count too, so the work for one page is bounded.
-    fn add_record(&mut self, table_key: &[u8], document: &[u8]) -> Result<()> {
-        self.bytes += KEY_OVERHEAD_BYTES + table_key.len() + document.len();
-        if !document.is_empty() {
-            let RecordCursor { partition, key } = split_key(table_key)?;
-            self.records.push(Record { partition, key, value: Bytes::copy_from_slice(document) });
-        }
-        if self.bytes >= BATCH_BYTES || self.limit.is_some_and(|limit| self.records.len() as u64 >= limit) {
-            self.next = Some(split_key(table_key)?);
-        }
-        Ok(())
-    }
+#[derive(Clone, Copy)]
+pub(super) enum CutValue<'a> {
+    /// The value of a key without a before-image.
+    Current(&'a [u8]),
+    Image(&'a [u8]),
 }
 
 /// Returns records of the cut at `clock`, in key order, and the cursor after which more may follow.
 pub(super) fn read_cut_page(
     reader: &TableReader<'_>,
     clock: u32,
+    partition_prefix: &str,
     start_after: Option<RecordCursor>,
     limit: Option<u64>,
 ) -> Result<(Vec<Record>, Option<RecordCursor>)> {
-    let image_prefix = keys::encode_before_image(clock, &[]);
-    let find_image = |first_key: &Key| {
-        let mut image = None;
-        reader.scan(&image_prefix, &keys::encode_before_image(clock, first_key), |key, value| {
-            image = Some((&key[image_prefix.len()..], value.expect_inline()));
-            Ok(ControlFlow::Break(()))
-        })?;
-        Ok::<_, FatalError>(image)
-    };
     let first_key = start_after.map(|cursor| keys::get_successor(&keys::encode_record(&cursor.partition, &cursor.key)));
-    let first_key = first_key.unwrap_or_else(keys::get_record_prefix);
-    let mut next_image = find_image(&first_key)?;
-    // Adds the images up to `last_key`, and returns whether that key had one.
-    let mut add_images = |page: &mut Page, last_key: Option<&[u8]>| {
-        let mut has_image = false;
-        while page.next.is_none()
-            && let Some((key, image)) = next_image.filter(|(key, _)| last_key.is_none_or(|last_key| *key <= last_key))
-        {
-            page.add_record(key, image)?;
-            (has_image, next_image) = (Some(key) == last_key, find_image(&keys::get_successor(key))?);
+    let first_key = first_key.unwrap_or_default();
+    let (mut records, mut bytes, mut next) = (Vec::new(), 0, None);
+    let mut add_record = |table_key: &[u8], (CutValue::Current(document) | CutValue::Image(document)): CutValue<'_>| {
+        // Absent records count too, so the work for one page is bounded.
+        bytes += KEY_OVERHEAD_BYTES + table_key.len() + document.len();
+        if !document.is_empty() {
+            let RecordCursor { partition, key } = split_key(table_key)?;
+            records.push(Record { partition, key, value: Bytes::copy_from_slice(document) });
         }
-        Ok::<_, FatalError>(has_image)
+        if bytes < BATCH_BYTES && limit.is_none_or(|limit| (records.len() as u64) < limit) {
+            return Ok(ControlFlow::Continue(()));
+        }
+        next = Some(split_key(table_key)?);
+        Ok(ControlFlow::Break(()))
     };
-    let mut page = Page { records: Vec::new(), bytes: 0, limit, next: None };
-    reader.scan(&keys::get_record_prefix(), &first_key, |key, value| {
-        if !add_images(&mut page, Some(key))? && page.next.is_none() {
-            page.add_record(key, value.expect_inline())?;
+    for prefix in keys::iter_record_prefixes(partition_prefix, &first_key) {
+        if scan_cut(reader, clock, &prefix, &first_key, &mut add_record)?.is_break() {
+            break;
         }
-        Ok(if page.next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-    })?;
-    add_images(&mut page, None)?;
-    Ok((page.records, page.next))
+    }
+    Ok((records, next))
 }

@@ -125,9 +125,10 @@ impl Leader {
                 context.respond(request_id, Response::CutStatus(status));
                 return Ok(());
             }
-            (CutRequest::Read { start_after, limit }, Some(clock)) if clock <= self.cuts.clock => {
+            (CutRequest::Read { partition_prefix, start_after, limit }, Some(clock)) if clock <= self.cuts.clock => {
                 start_after.iter().try_for_each(check_cursor)?;
-                let (records, next) = read_cut_page(&self.proposals.read(shard), clock, start_after, limit)?;
+                let (records, next) =
+                    read_cut_page(&self.proposals.read(shard), clock, &partition_prefix, start_after, limit)?;
                 let bytes = records.iter().map(measure_record).sum();
                 self.respond_after(
                     Memtable::default(),

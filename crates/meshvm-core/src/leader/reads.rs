@@ -176,10 +176,17 @@ impl Leader {
             if let Some(cursor) = &query.start_after {
                 first_key = keys::get_successor(&keys::encode_record(&cursor.partition, &cursor.key));
             }
-            reader.scan(&keys::get_record_prefix(), &first_key, |key, value| {
-                let names = keys::decode_record(key)?;
-                Ok(add_record(names.0, names.1, value.expect_inline()))
-            })?;
+            let mut flow = ControlFlow::Continue(());
+            for prefix in keys::iter_record_prefixes(&query.partition_filter, &first_key) {
+                reader.scan(&prefix, &first_key, |key, value| {
+                    let names = keys::decode_record(key)?;
+                    flow = add_record(names.0, names.1, value.expect_inline());
+                    Ok(flow)
+                })?;
+                if flow.is_break() {
+                    break;
+                }
+            }
         }
         drop(reader);
         self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);

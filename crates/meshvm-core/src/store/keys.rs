@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use meshvm_protocol::{JobNumber, ShardId};
+use meshvm_protocol::{JobNumber, PARTITION_BYTES_MAX, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -91,6 +91,16 @@ pub(crate) fn get_partition_prefix(key: &[u8]) -> Option<&[u8]> {
 /// The beginning of the record keys of all partitions whose name has `length` bytes and starts with `prefix`.
 pub(crate) fn encode_partition_name_prefix(length: usize, prefix: &str) -> Key {
     join(Space::Record, &[&(length as u16).to_be_bytes(), prefix.as_bytes()])
+}
+
+/// Yields, in order, the key prefixes that cover the records from `first_key` on whose partition starts with
+/// `partition_prefix`. Keys sort by the length of the partition name first, so each length has its own range.
+pub(crate) fn iter_record_prefixes(partition_prefix: &str, first_key: &[u8]) -> impl Iterator<Item = Key> {
+    let lengths = (!partition_prefix.is_empty()).then_some(partition_prefix.len()..=PARTITION_BYTES_MAX);
+    let prefixes = lengths.into_iter().flatten().map(|length| encode_partition_name_prefix(length, partition_prefix));
+    prefixes
+        .chain(partition_prefix.is_empty().then(get_record_prefix))
+        .filter(move |prefix| first_key < &prefix[..] || first_key.starts_with(prefix))
 }
 
 /// Inverts [`encode_record`].

@@ -84,7 +84,13 @@ impl Context {
         let (mut all_records, mut start_after) = (Vec::new(), None);
         loop {
             let limit = Some(self.get_scheduler().random.random_range(1..=200));
-            match self.call_shard(shard, ShardRequest::Cut(id, CutRequest::Read { start_after, limit })).await {
+            match self
+                .call_shard(
+                    shard,
+                    ShardRequest::Cut(id, CutRequest::Read { partition_prefix: String::new(), start_after, limit }),
+                )
+                .await
+            {
                 Response::CutPage { records, next } => {
                     all_records.extend(records);
                     start_after = next;

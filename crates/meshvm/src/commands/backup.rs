@@ -101,7 +101,7 @@ pub(crate) fn create_backup(arguments: BackupArguments, options: &GlobalOptions)
 
 async fn copy_records(client: &Client, path: &Path) -> Result<Manifest> {
     let (mut file, mut digest) = (fs_err::File::create(path)?, Digest::default());
-    let (mut blocks, progress_bar) = (client.export_records(), create_progress_bar(None, "records"));
+    let (mut blocks, progress_bar) = (client.export_records(""), create_progress_bar(None, "records"));
     while let Some(block) = blocks.next().await? {
         file.write_all(&block)?;
         digest.add_block(&block);
@@ -116,7 +116,7 @@ pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOption
     let records_path = verify_backup(&directory)?;
     let summary = block_on(async {
         let client = options.connect().await?;
-        let is_accepted = overwrite || client.export_current_records().next().await?.is_none();
+        let is_accepted = overwrite || client.export_current_records("").next().await?.is_none();
         ensure!(is_accepted, "the cluster has records; pass --overwrite to restore on top of them");
         let source = Source::open(&records_path)?;
         Ok(client.import_records(source, &FileOptions::default(), &ImportProgress::default()).await?)

@@ -12,11 +12,14 @@ use crate::options::GlobalOptions;
 
 /// Writes every record as JSON Lines, as of one instant, while jobs go on
 #[derive(Args)]
-#[command(after_help = "Example:\n  meshvm export --output records.jsonl")]
+#[command(after_help = "Examples:\n  meshvm export --output records.jsonl\n  meshvm export --partitions manifest/")]
 pub(crate) struct Arguments {
     /// [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Only the partitions that start with PREFIX
+    #[arg(long, value_name = "PREFIX")]
+    partitions: Option<String>,
     /// Read each page as it is then, so programs may be half visible; starts even if some shards are unavailable
     #[arg(long)]
     allow_inconsistent: bool,
@@ -26,8 +29,12 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
     block_on(async {
         let client = options.connect().await?;
         let output = DataOutput::open(arguments.output.as_deref())?;
-        let blocks =
-            if arguments.allow_inconsistent { client.export_current_records() } else { client.export_records() };
+        let prefix = arguments.partitions.as_deref().unwrap_or_default();
+        let blocks = if arguments.allow_inconsistent {
+            client.export_current_records(prefix)
+        } else {
+            client.export_records(prefix)
+        };
         output.write_records(blocks).await?;
         Ok(ExitCode::SUCCESS)
     })

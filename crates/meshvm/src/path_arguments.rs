@@ -1,0 +1,41 @@
+//! Refuses a URL in every path argument. The file system would take `s3://bucket/x` for a relative path.
+
+use std::any::TypeId;
+use std::path::PathBuf;
+
+use clap::Command;
+use clap::builder::{PathBufValueParser, TypedValueParser};
+
+/// Adds the check to every `PathBuf` argument of `command` and of its subcommands.
+pub(crate) fn add_url_checks(command: Command) -> Command {
+    command.mut_subcommands(add_url_checks).mut_args(|argument| {
+        if argument.get_value_parser().type_id() == TypeId::of::<PathBuf>() {
+            argument.value_parser(PathBufValueParser::new().try_map(refuse_url))
+        } else {
+            argument
+        }
+    })
+}
+
+fn refuse_url(path: PathBuf) -> Result<PathBuf, &'static str> {
+    let is_scheme = |text: &str| {
+        text.starts_with(|character: char| character.is_ascii_alphabetic())
+            && text.chars().all(|character| character.is_ascii_alphanumeric() || "+-.".contains(character))
+    };
+    // Python's `pathlib` reduces `://` to `:/`.
+    if path.to_string_lossy().split_once(":/").is_some_and(|(scheme, _)| is_scheme(scheme)) {
+        return Err("this is a URL, and only local paths are supported; use a local or mounted path and copy the \
+                    files with the tool of your storage, or write ./ before a local path of this form");
+    }
+    Ok(path)
+}
+
+#[test]
+fn only_paths_that_start_with_a_scheme_are_refused() {
+    for url in ["s3://bucket/x", "S3:/bucket/x", "gs://b", "file:///tmp/x", "git+ssh://host/x"] {
+        assert!(refuse_url(url.into()).is_err(), "{url}");
+    }
+    for path in ["./s3://bucket/x", "/mnt/s3:/x", "backup-12:30/x", "2027-01-08T12:/x", "a:b", "-"] {
+        assert!(refuse_url(path.into()).is_ok(), "{path}");
+    }
+}
