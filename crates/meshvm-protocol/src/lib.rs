@@ -25,8 +25,8 @@ pub use job::{
     NAME_BYTES_MAX, Placement, ProgramResult,
 };
 pub use meshvm_vm::{
-    AttemptSummary, Budget, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError, RECORD_BYTES_MAX, Status,
-    TracebackFrame, Usage,
+    AttemptSummary, Budget, EXECUTION_FINGERPRINT, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError,
+    RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
 };
 pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, unpack};
 pub use recovery::{

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// Beyond this, a shard closes its oldest import. So interrupted imports take bounded space.

@@ -6,7 +6,7 @@
 use std::io::{self, Cursor};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterId, NodeId, WIRE_VERSION};
+use meshvm_protocol::{ClusterId, EXECUTION_FINGERPRINT, NodeId, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
@@ -45,7 +45,13 @@ pub enum Role {
 #[derive(Serialize, Deserialize)]
 enum Hello {
     Client { token: Option<String>, cluster_id: Option<ClusterId> },
-    Peer(PeerHello),
+    Peer { peer: PeerHello, execution_fingerprint: u64 },
+}
+
+impl From<PeerHello> for Hello {
+    fn from(peer: PeerHello) -> Self {
+        Self::Peer { peer, execution_fingerprint: EXECUTION_FINGERPRINT }
+    }
 }
 
 /// What [`accept`] checks a connection against.
@@ -84,7 +90,7 @@ pub(crate) async fn connect_to_cluster(
         Role::Client => {
             Hello::Client { token: credentials.map(|credentials| credentials.token().to_owned()), cluster_id }
         }
-        Role::Peer(hello) => Hello::Peer(hello),
+        Role::Peer(hello) => hello.into(),
     };
     open_connection(address, hello, None, credentials).await
 }
@@ -96,7 +102,7 @@ pub async fn connect_to_peer(
     acknowledgement_timeout: Duration,
     credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
-    open_connection(address, Hello::Peer(hello), Some(acknowledgement_timeout), credentials).await
+    open_connection(address, hello.into(), Some(acknowledgement_timeout), credentials).await
 }
 
 async fn open_connection(
@@ -216,19 +222,25 @@ fn check_hello(hello: Hello, identity: &ServerIdentity, has_node_certificate: bo
         Hello::Client { token, .. } if !is_token_valid(token.as_deref(), credentials.as_ref()) => {
             Err("the token is not this cluster's token".to_owned())
         }
-        Hello::Peer(_) if credentials.is_some() && !has_node_certificate => {
+        Hello::Peer { .. } if credentials.is_some() && !has_node_certificate => {
             Err("a peer must present the cluster's node certificate".to_owned())
         }
-        Hello::Client { cluster_id: Some(expected), .. } | Hello::Peer(PeerHello { cluster_id: expected, .. })
+        Hello::Client { cluster_id: Some(expected), .. }
+        | Hello::Peer { peer: PeerHello { cluster_id: expected, .. }, .. }
             if expected != *cluster_id =>
         {
             Err(format!("node {node} belongs to cluster {cluster_id}, not to cluster {expected}"))
         }
         Hello::Client { .. } => Ok(Role::Client),
-        Hello::Peer(peer) if peer.destination != *node => {
+        Hello::Peer { peer, .. } if peer.destination != *node => {
             Err(format!("this address belongs to node {node}, not to node {}", peer.destination))
         }
-        Hello::Peer(peer) => Ok(Role::Peer(peer)),
+        Hello::Peer { peer, execution_fingerprint } if execution_fingerprint != EXECUTION_FINGERPRINT => Err(format!(
+            "node {node} has execution fingerprint {EXECUTION_FINGERPRINT:016x}, but node {} has \
+             {execution_fingerprint:016x}, so their results or gas could differ; install the same release on all nodes",
+            peer.source
+        )),
+        Hello::Peer { peer, .. } => Ok(Role::Peer(peer)),
     }
 }
 
@@ -284,4 +296,23 @@ fn split_socket(socket: TcpStream) -> (ReadHalf, WriteHalf) {
 fn split_stream(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (ReadHalf, WriteHalf) {
     let (read_half, write_half) = tokio::io::split(stream);
     (Box::new(read_half), Box::new(write_half))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn peer_with_another_execution_fingerprint_is_refused() {
+        let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: None };
+        let peer = PeerHello { cluster_id: ClusterId(9), source: NodeId(2), destination: NodeId(1), lane: 0 };
+        let (initiator, acceptor) = tokio::io::duplex(HELLO_BYTES_MAX);
+        let (connected, accepted) = tokio::join!(
+            send_hello(split_stream(initiator), Hello::Peer { peer, execution_fingerprint: 0xabc }),
+            receive_hello(split_stream(acceptor), &identity, false),
+        );
+        for error in [connected.err().unwrap(), accepted.err().unwrap()] {
+            assert!(error.to_string().contains("node 2 has 0000000000000abc"), "{error}");
+        }
+    }
 }

@@ -5,6 +5,7 @@ pub mod bytecode;
 mod collector;
 mod document;
 mod fault;
+mod fingerprint;
 mod heap;
 mod host;
 mod input;
@@ -21,6 +22,7 @@ mod signature;
 mod subscript;
 mod value;
 
+pub use fingerprint::EXECUTION_FINGERPRINT;
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use input::{InputPart, MissingInput};
 pub use machine::{Machine, StateError, Summary, read_output, read_summary};
