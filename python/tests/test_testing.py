@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from meshvm import add, atomic, delete, get, get_many, hop, put, put_many, scan
+from meshvm import ConflictError, add, atomic, delete, get, get_many, hop, put, put_many, scan, update
 from meshvm.testing import Store
 
 
@@ -104,3 +104,25 @@ def test_program_file_gets_fresh_globals(tmp_path: Path) -> None:
     assert [store.run(program, index).value for index in range(2)] == [[0], [1]]
     with pytest.raises(FileNotFoundError):
         store.run(tmp_path / "missing.py")
+
+
+@pytest.mark.parametrize("copy", [lambda record: record, lambda record: {**record, "x": 1}, dict.copy, dict])
+def test_put_of_a_stale_record_raises_conflict_error(copy: Any) -> None:
+    def main(request: Any) -> None:
+        hop("a")
+        parcel = scan()[0][1]
+        for _ in range(2):
+            hop("a")
+            parcel["count"] += 1
+            put("key", parcel)
+        update("key", {"status": "delivered"})
+        hop("a")
+        with pytest.raises(ConflictError, match="'key' of partition 'a' has changed"):
+            put("key", copy(parcel))
+        assert get("key") == {"count": 2, "status": "delivered"}
+        put("other", parcel)
+        put("key", {"count": parcel["count"] + 1})
+
+    store = Store({"a": {"key": {"count": 0}}})
+    assert store.run(main).error is None
+    assert store.to_dict() == {"a": {"key": {"count": 3}, "other": {"count": 2}}}

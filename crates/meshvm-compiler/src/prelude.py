@@ -31,6 +31,23 @@ def builtin_filter(predicate: Callable[[Any], Any] | None, iterable: Iterable[An
     return (item for item in iterable if predicate(item))
 
 
+def fallback_iter(function: Callable[[], Any], sentinel: Any, /) -> Iterator[Any]:
+    if not callable(function):
+        raise TypeError("iter(v, w): v must be callable")
+    return helper_call_until(function, (sentinel,))
+
+
+def helper_call_until(function: Callable[[], Any], sentinels: tuple[Any]) -> Iterator[Any]:
+    while True:
+        try:
+            item = function()
+        except StopIteration:
+            return
+        if item in sentinels:
+            return
+        yield item
+
+
 def fallback_next(iterator: Iterator[Any], /, *default: Any) -> Any:
     if len(default) > 1:
         raise TypeError(f"next expected at most 2 arguments, got {len(default) + 1}")

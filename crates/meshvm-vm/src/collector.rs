@@ -2,12 +2,26 @@
 //!
 //! The order of the copies depends only on the object graph, which makes images deterministic.
 
+use std::ops::ControlFlow;
+
 use rustc_hash::FxHashMap;
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES, new_memory_error};
 use crate::limits::MEMORY_BYTES_MAX;
-use crate::value::{Block, Value};
+use crate::objects::{Origin, get_used_entry_words};
+use crate::value::{Block, Kind, Span, Value};
+
+/// The least growth of the heap, in words, between two collections within a native function.
+const FOLD_COLLECTION_INTERVAL_MIN: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CopyOptions {
+    /// Also copies the referenced parts of the input.
+    pub copies_input: bool,
+    /// Drops the unused capacity of lists, dicts and strs.
+    pub trims_capacity: bool,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Collector {
@@ -16,18 +30,23 @@ pub(crate) struct Collector {
     survivors: Vec<Value>,
     /// The new offset of the block at each offset from `start` on; zero until it is copied.
     block_offsets: Vec<u32>,
-    /// The copy of each span that is longer than a word. Shorter ones are copied for each reference.
+    /// The copy of each span that is longer than a word.
     span_copies: FxHashMap<Value, Value>,
+    /// The new word offset of each shorter span, by its zero-padded content.
+    short_span_offsets: FxHashMap<u64, u32>,
     /// The blocks of `survivors` that still hold old references.
     pending_blocks: Vec<Block>,
-    copies_input: bool,
+    options: CopyOptions,
     /// The total length of the references into the input that the last collection found.
     pub input_bytes: usize,
 }
 
 impl Collector {
     pub(crate) fn get_buffer_bytes(&self) -> usize {
-        (self.survivors.capacity() + 2 * self.span_copies.capacity() + 2 * self.pending_blocks.capacity()) * WORD_BYTES
+        (self.survivors.capacity()
+            + 2 * (self.span_copies.capacity() + self.short_span_offsets.capacity())
+            + 2 * self.pending_blocks.capacity())
+            * WORD_BYTES
             + self.block_offsets.capacity() * size_of::<u32>()
     }
 
@@ -38,7 +57,7 @@ impl Collector {
 
     /// Collects the nursery. Its survivors stay in the nursery, and no old object moves.
     pub(crate) fn collect_nursery(&mut self, heap: &mut Heap, roots: &mut [Value]) -> Result<()> {
-        self.copy_reachable(heap, heap.nursery_start, false, roots)?;
+        self.copy_reachable(heap, heap.nursery_start, CopyOptions::default(), roots)?;
         for index in 0..heap.remembered.len() {
             let mut bits = heap.remembered[index];
             while bits != 0 {
@@ -52,19 +71,19 @@ impl Collector {
         Ok(())
     }
 
-    /// Copies the objects from `start` on that `roots` reach, and updates `roots`, but not `heap`. With
-    /// `copies_input`, the referenced parts of the input are copied too.
+    /// Copies the objects from `start` on that `roots` reach, and updates `roots`, but not `heap`.
     pub(crate) fn copy_reachable(
         &mut self,
         heap: &Heap,
         start: usize,
-        copies_input: bool,
+        options: CopyOptions,
         roots: &mut [Value],
     ) -> Result<()> {
-        (self.start, self.copies_input, self.input_bytes) = (start, copies_input, 0);
+        (self.start, self.options, self.input_bytes) = (start, options, 0);
         self.survivors.clear();
         self.pending_blocks.clear();
         self.span_copies.clear();
+        self.short_span_offsets.clear();
         self.block_offsets.clear();
         self.block_offsets.resize(heap.words.len() - start, 0);
         for root in roots {
@@ -119,6 +138,10 @@ impl Collector {
             self.block_offsets[index] = self.reserve(block.length)? as u32;
             self.pending_blocks.push(Block { offset: self.survivors.len(), length: block.length });
             self.survivors.extend_from_slice(words);
+            if self.options.trims_capacity {
+                let start = self.survivors.len() - block.length;
+                trim_capacity(value.kind(), &mut self.survivors[start..]);
+            }
         }
         Ok(value.with_block_offset(self.block_offsets[index] as usize))
     }
@@ -131,23 +154,130 @@ impl Collector {
         if span.is_in_input {
             self.input_bytes += span.length;
         }
-        if if span.is_in_input { !self.copies_input } else { span.offset < self.start * WORD_BYTES } {
+        if if span.is_in_input { !self.options.copies_input } else { span.offset < self.start * WORD_BYTES } {
             return Ok(value);
         }
-        let is_shared = span.length > WORD_BYTES;
-        if is_shared && let Some(copy) = self.span_copies.get(&value) {
+        if span.length <= WORD_BYTES && !value.has_tag(Kind::RecordSource) {
+            return self.forward_short_span(heap, value);
+        }
+        if let Some(copy) = self.span_copies.get(&value) {
             return Ok(*copy);
         }
-        let buffer = heap.get_append_buffer(value);
-        let bytes = heap.try_read_span(buffer.unwrap_or(span)).ok_or_else(new_corruption_error)?;
+        let copy = if value.has_tag(Kind::RecordSource) {
+            let offset = self.append_bytes(bytemuck::bytes_of(&heap.read_origin(value)?))?;
+            Value::from_span(Kind::Origin, Span { offset, length: size_of::<Origin>(), ..span })
+        } else {
+            let buffer = heap.get_append_buffer(value).filter(|_| !self.options.trims_capacity);
+            let bytes = heap.try_read_span(buffer.unwrap_or(span)).ok_or_else(new_corruption_error)?;
+            value.with_span_offset(self.append_bytes(bytes)?).with_appendable_flag(buffer.is_some())
+        };
+        self.span_copies.insert(value, copy);
+        Ok(copy)
+    }
+
+    fn forward_short_span(&mut self, heap: &Heap, value: Value) -> Result<Value> {
+        let content = heap.get_bytes(value)?.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+        let end = self.get_end();
+        let offset = *self.short_span_offsets.entry(content).or_insert(end as u32) as usize;
+        if offset == end {
+            self.reserve(1)?;
+            self.survivors.push(bytemuck::cast(content));
+        }
+        Ok(value.with_span_offset(offset * WORD_BYTES))
+    }
+
+    /// Returns the byte offset of the copy of `bytes`.
+    fn append_bytes(&mut self, bytes: &[u8]) -> Result<usize> {
         let (index, word_count) = (self.survivors.len(), bytes.len().div_ceil(WORD_BYTES));
-        let copy =
-            value.with_span_offset(self.reserve(word_count)? * WORD_BYTES).with_appendable_flag(buffer.is_some());
+        let offset = self.reserve(word_count)? * WORD_BYTES;
         self.survivors.resize(index + word_count, Value::ZERO);
         bytemuck::cast_slice_mut(&mut self.survivors[index..])[..bytes.len()].copy_from_slice(bytes);
-        if is_shared {
-            self.span_copies.insert(value, copy);
+        Ok(offset)
+    }
+}
+
+/// Shortens the storage of the list or dict with `fields` to the part that is in use.
+#[cold]
+fn trim_capacity(kind: Kind, fields: &mut [Value]) {
+    let [counts, storage, ..] = fields else { return };
+    let length = match kind {
+        Kind::List => counts.to_usize(),
+        Kind::Dict | Kind::Set | Kind::FrozenSet | Kind::DictKeys | Kind::DictValues | Kind::DictItems => {
+            get_used_entry_words(*counts)
         }
-        Ok(copy)
+        _ => return,
+    };
+    if storage.has_tag(Kind::Storage) && length < storage.to_block().length {
+        *storage = Value::from_block(Kind::Storage, Block { length, ..storage.to_block() });
+    }
+}
+
+impl Heap {
+    /// Replaces `accumulator` with `combine(heap, accumulator, item)` for each item of `iterable`, until that breaks.
+    ///
+    /// Collects the garbage of the loop meanwhile. No object that existed before the call moves, but `combine` must
+    /// keep no other value between its calls.
+    #[inline]
+    pub(crate) fn fold_items(
+        &mut self,
+        iterable: Value,
+        mut accumulator: Value,
+        mut combine: impl FnMut(&mut Self, Value, Value) -> Result<ControlFlow<Value, Value>>,
+    ) -> Result<Value> {
+        let (iterator, nursery_start) = (self.get_iterator(iterable)?, self.nursery_start);
+        let mut threshold = self.words.len() + FOLD_COLLECTION_INTERVAL_MIN;
+        let mut run_loop = || {
+            while let Some(item) = self.advance_iterator(iterator)? {
+                match combine(self, accumulator, item)? {
+                    ControlFlow::Continue(next) => accumulator = next,
+                    ControlFlow::Break(result) => return Ok(result),
+                }
+                if self.words.len() > threshold {
+                    threshold = self.collect_loop_garbage(nursery_start, &mut accumulator)?;
+                }
+            }
+            Ok(accumulator)
+        };
+        let result = run_loop();
+        if self.nursery_start != nursery_start {
+            self.move_nursery_start(nursery_start);
+        }
+        result
+    }
+
+    /// Whether `predicate` holds for an item of `iterable`. See [`Self::fold_items`].
+    pub(crate) fn has_matching_item(
+        &mut self,
+        iterable: Value,
+        mut predicate: impl FnMut(&mut Self, Value) -> Result<bool>,
+    ) -> Result<bool> {
+        let result = self.fold_items(iterable, Value::FALSE, |heap, _, item| {
+            Ok(if predicate(heap, item)? {
+                ControlFlow::Break(Value::TRUE)
+            } else {
+                ControlFlow::Continue(Value::FALSE)
+            })
+        });
+        Ok(result? == Value::TRUE)
+    }
+
+    /// The first call makes all objects old, because the roots of the caller are unknown. Later calls collect what
+    /// has been allocated since. Returns the heap length at which the next call is due.
+    #[cold]
+    fn collect_loop_garbage(&mut self, outer_nursery_start: usize, accumulator: &mut Value) -> Result<usize> {
+        if self.nursery_start == outer_nursery_start {
+            self.move_nursery_start(self.words.len());
+        } else {
+            Collector::default().collect_nursery(self, std::slice::from_mut(accumulator))?;
+        }
+        Ok(self.words.len() + (self.words.len() - self.nursery_start).max(FOLD_COLLECTION_INTERVAL_MIN))
+    }
+
+    fn move_nursery_start(&mut self, nursery_start: usize) {
+        self.nursery_start = nursery_start;
+        self.remembered.resize(nursery_start.div_ceil(64), 0);
+        if let Some(bits) = self.remembered.get_mut(nursery_start / 64) {
+            *bits &= (1 << (nursery_start % 64)) - 1;
+        }
     }
 }

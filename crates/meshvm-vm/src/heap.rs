@@ -2,7 +2,8 @@
 //!
 //! The heap is one array of values: the module's constants, the old objects (those of the image that the stop started
 //! from), and the nursery. Every access is bounds-checked, so the content of an image needs no validation. Garbage
-//! is collected only between instructions, so a value stays valid throughout a native function.
+//! is collected only between instructions and in [`Heap::fold_items`], so a value stays valid throughout a native
+//! function.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -32,6 +33,8 @@ pub(crate) struct Heap {
     /// One bit per word below `nursery_start`, set if the word may refer to the nursery.
     pub remembered: Vec<u64>,
     pub input: Input,
+    /// The hash of the name of the current partition.
+    pub partition_hash: u64,
     pub gas_remaining: Cell<u64>,
     pub symbols: Arc<Symbols>,
     pub patterns: crate::library::PatternCache,

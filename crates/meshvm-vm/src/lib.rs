@@ -15,6 +15,7 @@ mod machine;
 mod module;
 mod native;
 mod objects;
+mod omissions;
 mod operators;
 mod outcome;
 mod registry;

@@ -1,6 +1,6 @@
 //! The unary and binary operators, for operands of any type.
 
-use crate::builtins::{combine_sets, extend_list, update_dict};
+use crate::builtins::{combine_sets, combine_views, extend_list, update_dict};
 use crate::bytecode::{BinaryOperator, UnaryOperator};
 use crate::fault::{Result, exception, new_overflow_error, unsupported};
 use crate::heap::Heap;
@@ -77,7 +77,8 @@ pub(crate) fn apply_binary(
         (Add, Kind::List, _) if in_place => extend_list(heap, left, right).map(|()| left),
         (Add, kind @ Kind::List, Kind::List) | (Add, kind @ Kind::Tuple, Kind::Tuple) => {
             let parts = [heap.get_item_block(left)?, heap.get_item_block(right)?];
-            heap.concatenate_blocks(kind, &parts, 1)
+            let concatenation = heap.concatenate_blocks(kind, &parts, 1)?;
+            heap.inherit_list_origin(concatenation, &[left, right])
         }
         (Add, Kind::Bytes, _) => Err(exception!(TypeError, "can't concat {} to bytes", heap.get_type_name(right))),
         (Add, _, _) if is_sequence(left) => {
@@ -99,7 +100,7 @@ pub(crate) fn apply_binary(
             combine_sets(heap, operator, in_place && left.has_tag(Kind::Set), left, &[right])
         }
         _ if (operator.is_bitwise() || operator == Subtract) && (is_view(left) || is_view(right)) => {
-            combine_sets(heap, operator, false, left, &[right]).map(|set| set.with_kind(Kind::Set))
+            combine_views(heap, operator, left, right)
         }
         _ if let Some(result) = library::extension::apply_binary(heap, operator, left, right)? => Ok(result),
         _ => {

@@ -65,6 +65,9 @@ pub(crate) fn get_item(heap: &mut Heap, object: Value, key: Value) -> Result<Val
             heap.new_int(heap.get_range(object)?.get_item(position as u64))
         }
         Kind::Extension if let Some(item) = crate::library::extension::get_item(heap, object, key)? => Ok(item),
+        Kind::Builtin if crate::omissions::is_generic_type(object) => {
+            Err(crate::fault::unsupported!("a subscripted type, such as list[int], is not a value; use the plain type"))
+        }
         _ => Err(new_type_error(heap, object, "is not subscriptable")),
     }
 }
@@ -164,7 +167,8 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
         _ => {
             let source = heap.get_item_block(object)?;
             if indexes.step == 1 {
-                return heap.concatenate_blocks(kind, &[Block { offset: source.offset + start, length }], 1);
+                let slice = heap.concatenate_blocks(kind, &[Block { offset: source.offset + start, length }], 1)?;
+                return heap.inherit_list_origin(slice, &[object]);
             }
             let items = heap.allocate(length)?;
             for (offset, index) in items.to_range().zip(iterate_indexes(indexes)) {

@@ -34,15 +34,19 @@ pub(crate) enum Kind {
     Document = 18,
     /// The hash index of a dict.
     HashIndex = 19,
+    /// A record as the current stop read it: the length of its key, the key and the document. See `objects::origin`.
+    RecordSource = 20,
+    /// The hashes of the location and of the content of a record.
+    Origin = 21,
 
     /// Boxed as `[high 32 bits, low 32 bits]` if it is not immediate.
     Int = 24,
     /// Boxed like `Int`.
     Float = 25,
     Tuple = 26,
-    /// `[length, Storage or Document]`.
+    /// `[length, Storage or Document]`, followed by the origin if the list came from a record.
     List = 27,
-    /// `[counts, Storage or Document, HashIndex]`. Sets and views have the same layout.
+    /// `[counts, Storage or Document, HashIndex and origins]`. Sets and views have the same layout.
     Dict = 28,
     Set = 29,
     FrozenSet = 30,
@@ -69,7 +73,7 @@ pub(crate) enum Kind {
     Extension = 42,
 }
 
-pub(crate) const KINDS: [Kind; 29] = {
+pub(crate) const KINDS: [Kind; 31] = {
     use Kind::*;
     [
         Unbound,
@@ -82,6 +86,8 @@ pub(crate) const KINDS: [Kind; 29] = {
         Bytes,
         Document,
         HashIndex,
+        RecordSource,
+        Origin,
         Int,
         Float,
         Tuple,

@@ -6,11 +6,13 @@ runs it on a cluster.
 
 from meshvm._client import Client, Job, Partitions, Record
 from meshvm._command import MeshvmError
-from meshvm._program import add, atomic, delete, get, get_many, hop, put, put_many, scan
+from meshvm._origin import ConflictError
+from meshvm._program import add, atomic, delete, get, get_many, hop, put, put_many, scan, update
 from meshvm._result import Result
 
 __all__ = [
     "Client",
+    "ConflictError",
     "Job",
     "MeshvmError",
     "Partitions",
@@ -25,4 +27,5 @@ __all__ = [
     "put",
     "put_many",
     "scan",
+    "update",
 ]

@@ -6,8 +6,10 @@ On a cluster the VM implements them. Here they act on the in-memory store of the
 import json
 from collections.abc import Callable, Iterable, Mapping
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
+
+from meshvm._origin import ConflictError, Origin, OriginTracker
 
 PARTITION_BYTES_MAX = 512
 KEY_BYTES_MAX = 1024
@@ -32,11 +34,29 @@ class Execution:
     hop_count: int = 0
     write_count: int = 0
     exhaustion: HopsExhausted | None = None
+    origins: OriginTracker = field(default_factory=OriginTracker)
 
     def get_records(self) -> dict[str, str]:
         if self.partition is None:
             raise RuntimeError("data access before the first hop: call hop(partition) first")
         return self.partitions.setdefault(self.partition, {})
+
+    def read_record(self, key: str) -> Any:
+        value = json.loads(self.get_records().get(key, "null"))
+        self.set_origin(key, value)
+        return value
+
+    def set_origin(self, key: str, value: Any) -> None:
+        self.origins.set_origin(value, Origin(self.partition, key, self.get_records().get(key), self.hop_count))
+
+    def check_conflict(self, key: str, value: Any) -> None:
+        origin, stored = self.origins.find_origin(value, self.partition, key), self.get_records().get(key)
+        if origin and origin.hop_count < self.hop_count and origin.json_text != stored:
+            raise ConflictError(
+                f"the record '{key}' of partition '{self.partition}' has {'changed' if stored else 'been deleted'} "
+                "since this program read it in an earlier stop; "
+                "get it again in the stop that writes it, or use update() or @atomic"
+            )
 
 
 current_execution: ContextVar[Execution] = ContextVar("meshvm_execution")
@@ -99,7 +119,7 @@ def hop(partition: str) -> None:
 
 def get(key: str) -> Any:
     """Return a copy of the record `key` of the current partition, or `None` if there is none."""
-    return json.loads(_get_execution().get_records().get(_check_name("key", key, KEY_BYTES_MAX), "null"))
+    return _get_execution().read_record(_check_name("key", key, KEY_BYTES_MAX))
 
 
 def get_many(keys: Iterable[str]) -> list[Any]:
@@ -126,11 +146,14 @@ def scan(
         and (start_after is None or key > start_after)
         and (end_before is None or key < end_before)
     )
-    return [(key, json.loads(records[key])) for key in keys[:limit]]
+    return [(key, _get_execution().read_record(key)) for key in keys[:limit]]
 
 
 def put(key: str, value: Any) -> None:
-    """Store a copy of the JSON-like `value` as the record `key` of the current partition."""
+    """Store a copy of the JSON-like `value` as the record `key` of the current partition.
+
+    Raises `ConflictError` if an earlier stop read `value`, or its source, from this record, which has changed since.
+    """
     put_many({key: value})
 
 
@@ -138,8 +161,23 @@ def put_many(records: Mapping[str, Any]) -> None:
     """Store several records of the current partition. Either all of the writes execute or none."""
     execution = _get_execution()
     encoded = {_check_name("key", key, KEY_BYTES_MAX): encode_value(value) for key, value in records.items()}
+    for key, value in records.items():
+        execution.check_conflict(key, value)
     execution.get_records().update(encoded)
     execution.write_count += len(encoded)
+    for key, value in records.items():
+        if execution.origins.find_origin(value, execution.partition, key):
+            execution.set_origin(key, value)
+
+
+def update(key: str, fields: dict[str, Any]) -> None:
+    """Set `fields` in the dict record `key` and keep its other fields, creating the record as needed."""
+    if not isinstance(fields, dict):
+        raise TypeError(f"fields must be dict, not {type(fields).__name__}")
+    record = get(key)
+    record = {} if record is None else record
+    _check_type("the record", record, dict)
+    put(key, record | json.loads(encode_value(fields)))
 
 
 def delete(key: str) -> None:

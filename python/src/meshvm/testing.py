@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping
 from contextlib import redirect_stdout
 from typing import Any
 
+from meshvm._origin import ConflictError
 from meshvm._program import ATOMIC_ATTRIBUTE, Execution, HopsExhausted, current_execution, encode_value
 from meshvm._result import Result, Status
 
@@ -20,6 +21,8 @@ __all__ = ["Store"]
 
 Program = Callable[[Any], Any] | str | os.PathLike[str]
 DEFAULT_MAX_HOPS = 10_000
+BUILTINS = {"ConflictError": ConflictError}
+"""What the VM defines without an import, and CPython does not."""
 
 
 class Store:
@@ -57,7 +60,7 @@ class Store:
         token = current_execution.set(execution)
         try:
             with redirect_stdout(output):
-                main = program if callable(program) else runpy.run_path(os.fspath(program))["main"]
+                main = program if callable(program) else runpy.run_path(os.fspath(program), BUILTINS)["main"]
                 if hasattr(main, ATOMIC_ATTRIBUTE):
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
                 value = json.loads(encode_value(main(request)))

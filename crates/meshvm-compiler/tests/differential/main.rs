@@ -99,3 +99,16 @@ fn random_operations_match_cpython() {
 fn random_library_calls_match_cpython() {
     check_cases_with_refusals(reference::generate_cases("generate_library_calls.py"), 4);
 }
+
+#[test]
+fn valid_python_never_raises_a_catchable_type_or_attribute_error() {
+    let cases = reference::generate_cases("generate_valid_uses.py");
+    let accepted: Vec<_> = cases.iter().filter(|case| meshvm_compiler::compile(&case.source).is_ok()).collect();
+    assert!(accepted.len() > 1000, "only {} cases compile", accepted.len());
+    let describe_caught_error = |case: &&Case| {
+        let message = runner::run_case(case).unwrap().value.filter(|value| value != "null")?;
+        Some(format!("{}: {message}", case.name))
+    };
+    let caught_errors: Vec<_> = accepted.iter().filter_map(describe_caught_error).collect();
+    assert!(caught_errors.is_empty(), "{}", caught_errors.join("\n"));
+}

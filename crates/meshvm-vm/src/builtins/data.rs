@@ -9,7 +9,7 @@ use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX};
 use crate::library;
 use crate::limits::{OUTPUT_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
-use crate::value::{Kind, Span, Value};
+use crate::value::{Kind, Value};
 
 /// The cost of a request to the host, and of each record that a scan returns, besides their bytes.
 const ACCESS_GAS: usize = 100;
@@ -27,6 +27,7 @@ pub(crate) const STOP_FUNCTIONS: &[(&str, &str, StopFunction)] =
         ("meshvm.scan", "prefix=, start_after=, limit=, end_before=", scan_records),
         ("meshvm.put", "key, value", |heap, stop, host, &[key, value, ..]| write_record(heap, stop, host, key, value)),
         ("meshvm.put_many", "records", write_records),
+        ("meshvm.update", "key, fields", update_record),
         ("meshvm.delete", "key", delete_record),
         ("meshvm.add", "key, field, amount", add_to_field),
         ("print", "*values, sep=, end=, flush=", print_values),
@@ -108,7 +109,7 @@ fn decode_record(
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
     let mut record = None;
     read(stop, &mut |document| {
-        record = Some(heap.new_span(document).and_then(|span| heap.decode_document(span)));
+        record = Some(heap.new_record(stop.key_buffer.as_bytes(), document).map(|[_, value]| value));
     });
     record.transpose()
 }
@@ -159,28 +160,66 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
 #[inline]
 fn new_scanned_record(heap: &mut Heap, key: &[u8], document: &[u8]) -> Result<Value> {
     heap.charge(SCANNED_RECORD_GAS)?;
-    let span = heap.allocate_span(key.len() + document.len())?;
-    let (key_bytes, document_bytes) = heap.get_heap_bytes_mut()[span.offset..][..span.length].split_at_mut(key.len());
-    key_bytes.copy_from_slice(key);
-    document_bytes.copy_from_slice(document);
-    let value = heap.decode_document(Span { offset: span.offset + key.len(), length: document.len(), ..span })?;
-    heap.new_tuple(&[Value::from_span(Kind::Str, Span { length: key.len(), ..span }), value])
+    let record = heap.new_record(key, document)?;
+    heap.new_tuple(&record)
+}
+
+/// Raises `ConflictError` if an earlier stop read `value` from the record `key`, which has changed since.
+fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, value: Value) -> Result<()> {
+    let Some(origin) = heap.find_earlier_origin(value, key)? else { return Ok(()) };
+    heap.charge(ACCESS_GAS)?;
+    let (mut change, mut document_bytes) = (Some("been deleted"), 0);
+    host.get(key, &mut |document| {
+        (change, document_bytes) = ((!origin.has_content(document)).then_some("changed"), document.len());
+    });
+    heap.charge_bytes(document_bytes)?;
+    let Some(change) = change else { return Ok(()) };
+    Err(exception!(
+        ConflictError,
+        "the record '{key}' of partition '{partition}' has {change} since this program read it in an earlier stop; \
+         get it again in the stop that writes it, or use update() or @atomic"
+    ))
 }
 
 fn write_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value, value: Value) -> Result<Value> {
     encode_record(heap, stop, key, value)?;
+    check_conflict(heap, &stop.partition, host, &stop.key_buffer, value)?;
+    let byte_count = stop.key_buffer.len() + stop.document_buffer.len();
+    stop.check_written_bytes(byte_count + WRITE_OVERHEAD_BYTES)?;
+    heap.refresh_origin(value, &stop.key_buffer, &stop.document_buffer)?;
+    stop.count_writes(1, byte_count)?;
     host.put(&stop.key_buffer, &stop.document_buffer);
     Ok(Value::NONE)
 }
 
-/// Fills the key buffer and the document buffer for one write, and counts it.
+/// Sets `fields` in the dict record `key`, which is created if there is none.
+fn update_record(
+    heap: &mut Heap,
+    stop: &mut Stop,
+    host: &mut dyn Host,
+    &[key, fields, ..]: &Arguments,
+) -> Result<Value> {
+    if !fields.has_tag(Kind::Dict) {
+        return Err(exception!(TypeError, "fields must be dict, not {}", heap.get_type_name(fields)));
+    }
+    let record = read_record(heap, stop, host, key)?.filter(|record| *record != Value::NONE);
+    let record = record.map_or_else(|| heap.new_table(Kind::Dict, 0), Ok)?;
+    if !record.has_tag(Kind::Dict) {
+        return Err(exception!(TypeError, "the record must be dict, not {}", heap.get_type_name(record)));
+    }
+    for (field, value) in heap.collect_entries(fields)? {
+        heap.set_dict_item(record, field, value)?;
+    }
+    write_record(heap, stop, host, key, record)
+}
+
+/// Fills the key buffer and the document buffer for one write.
 fn encode_record(heap: &mut Heap, stop: &mut Stop, key: Value, value: Value) -> Result<()> {
     stop.begin_access(heap)?;
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
     stop.document_buffer.clear();
     heap.encode_document(value, RECORD_BYTES_MAX, &mut stop.document_buffer)?;
-    heap.charge(stop.document_buffer.len() / 2)?;
-    stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())
+    heap.charge(stop.document_buffer.len() / 2)
 }
 
 fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[records, ..]: &Arguments) -> Result<Value> {
@@ -195,12 +234,16 @@ fn write_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[record
         let (key, start) = (get_key(heap, "key", key)?.to_owned(), stop.document_buffer.len());
         heap.encode_document(value, RECORD_BYTES_MAX, &mut stop.document_buffer)?;
         key_bytes += key.len();
-        stop.check_written_bytes(key_bytes + stop.document_buffer.len())?;
-        writes.push((key, start..stop.document_buffer.len()));
+        stop.check_written_bytes(key_bytes + stop.document_buffer.len() + (writes.len() + 1) * WRITE_OVERHEAD_BYTES)?;
+        check_conflict(heap, &stop.partition, host, &key, value)?;
+        writes.push((key, value, start..stop.document_buffer.len()));
     }
     heap.charge(stop.document_buffer.len() / 2)?;
+    for (key, value, range) in &writes {
+        heap.refresh_origin(*value, key, &stop.document_buffer[range.clone()])?;
+    }
     stop.count_writes(writes.len(), key_bytes + stop.document_buffer.len())?;
-    writes.into_iter().for_each(|(key, range)| host.put(&key, &stop.document_buffer[range]));
+    writes.into_iter().for_each(|(key, _, range)| host.put(&key, &stop.document_buffer[range]));
     Ok(Value::NONE)
 }
 
@@ -246,6 +289,7 @@ fn add_to_field(
         heap.new_int(heap.get_int(current)?.checked_add(heap.get_int(amount)?).ok_or_else(new_overflow_error)?)?;
     heap.set_dict_item(record, field, sum)?;
     encode_record(heap, stop, key, record)?;
+    stop.count_writes(1, stop.key_buffer.len() + stop.document_buffer.len())?;
     host.finish_add(&stop.key_buffer, &stop.field_buffer, heap.get_int(amount)?, &stop.document_buffer);
     Ok(Value::NONE)
 }

@@ -1,5 +1,7 @@
 //! The constructor and methods of `dict`.
 
+use std::ops::ControlFlow;
+
 use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
@@ -64,14 +66,14 @@ fn update_from_arguments(heap: &mut Heap, dict: Value, source: Value, keywords: 
 /// `dict.update(source)`, where `source` is a dict or an iterable of pairs.
 pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result<()> {
     if source.has_tag(Kind::Dict) {
+        heap.merge_origins(dict, source)?;
         return heap
             .collect_entries(source)?
             .into_iter()
             .try_for_each(|(key, value)| heap.set_dict_item(dict, key, value));
     }
-    let iterator = heap.get_iterator(source)?;
     let mut index = 0;
-    while let Some(pair) = heap.advance_iterator(iterator)? {
+    let insert_pair = |heap: &mut Heap, dict, pair| {
         let items = heap.collect_items(pair).map_err(|fault| match *fault {
             Fault::PendingGenerator(_) => {
                 unsupported!("dictionary update sequence element #{index} is a generator; use a tuple")
@@ -90,6 +92,7 @@ pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result
         };
         heap.set_dict_item(dict, key, value)?;
         index += 1;
-    }
-    Ok(())
+        Ok(ControlFlow::Continue(dict))
+    };
+    heap.fold_items(source, dict, insert_pair).map(drop)
 }

@@ -1,5 +1,7 @@
 //! The builtins that create or consume iterators, and `range`.
 
+use std::ops::ControlFlow;
+
 use crate::bytecode::{BinaryOperator, CompareOperator};
 use crate::fault::{Fault, Result, exception, new_overflow_error};
 use crate::heap::Heap;
@@ -28,7 +30,9 @@ pub(super) const NATIVES: &[Native] = &[
         let index = heap.get_range(range)?.find_item(item).unwrap_or_default();
         heap.new_int(index.try_into().map_err(|_| new_overflow_error())?)
     }),
-    Native::new("iter", "iterable, /", |heap, &[iterable, ..]| heap.get_iterator(iterable)),
+    Native::new("iter", "iterable, sentinel=, /", |heap, &[iterable, sentinel, ..]| {
+        if sentinel == Value::UNBOUND { heap.get_iterator(iterable) } else { Err(Fault::NeedsFallback.into()) }
+    }),
     Native::new("next", "iterator, default=, /", |heap, &[iterator, default, ..]| {
         let item = heap.advance_iterator(iterator)?.or(default.to_option());
         item.ok_or_else(|| heap.raise(ExceptionClass::StopIteration, &[]))
@@ -100,30 +104,23 @@ fn new_reversed(heap: &mut Heap, &[sequence, ..]: &Arguments) -> Result<Value> {
 
 /// Whether the truth value of some item is `expected`.
 fn find_truth(heap: &mut Heap, iterable: Value, expected: bool) -> Result<bool> {
-    let iterator = heap.get_iterator(iterable)?;
-    while let Some(item) = heap.advance_iterator(iterator)? {
-        if heap.is_truthy(item)? == expected {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    heap.has_matching_item(iterable, |heap, item| Ok(heap.is_truthy(item)? == expected))
 }
 
 fn compute_sum(heap: &mut Heap, &[iterable, start, ..]: &Arguments) -> Result<Value> {
     let iterator = heap.get_iterator(iterable)?;
-    let mut total = start.to_option().unwrap_or(Value::ZERO);
+    let total = start.to_option().unwrap_or(Value::ZERO);
     match total.kind() {
         Kind::Str => return Err(exception!(TypeError, "sum() can't sum strings [use ''.join(seq) instead]")),
         Kind::Bytes => return Err(exception!(TypeError, "sum() can't sum bytes [use b''.join(seq) instead]")),
         _ => {}
     }
-    while let Some(item) = heap.advance_iterator(iterator)? {
-        total = match total.to_doubled_ints(item).and_then(|(total, item)| total.checked_add(item)) {
+    heap.fold_items(iterator, total, |heap, total, item| {
+        Ok(ControlFlow::Continue(match total.to_doubled_ints(item).and_then(|(total, item)| total.checked_add(item)) {
             Some(doubled) => Value::from_doubled_int(doubled),
             None => apply_binary(heap, BinaryOperator::Add, false, total, item)?,
-        };
-    }
-    Ok(total)
+        }))
+    })
 }
 
 fn find_extreme(
@@ -150,13 +147,10 @@ fn find_extreme(
         return Ok(if heap.compare(operator, second, first)? { second } else { first });
     }
     let iterator = heap.get_iterator(iterable)?;
-    let Some(mut extreme) = heap.advance_iterator(iterator)? else {
+    let Some(first) = heap.advance_iterator(iterator)? else {
         return default.to_option().ok_or_else(|| exception!(ValueError, "{name}() arg is an empty sequence"));
     };
-    while let Some(item) = heap.advance_iterator(iterator)? {
-        if heap.compare(operator, item, extreme)? {
-            extreme = item;
-        }
-    }
-    Ok(extreme)
+    heap.fold_items(iterator, first, |heap, extreme, item| {
+        Ok(ControlFlow::Continue(if heap.compare(operator, item, extreme)? { item } else { extreme }))
+    })
 }

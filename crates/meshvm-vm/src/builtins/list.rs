@@ -34,7 +34,8 @@ pub(super) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Res
         Kind::Tuple if kind == Kind::Tuple => return Ok(iterable),
         Kind::List | Kind::Tuple => {
             let items = heap.get_item_block(iterable)?;
-            return heap.concatenate_blocks(kind, &[items], 1);
+            let copy = heap.concatenate_blocks(kind, &[items], 1)?;
+            return heap.inherit_list_origin(copy, &[iterable]);
         }
         Kind::Unbound => Vec::new(),
         _ => heap.collect_items(iterable)?,

@@ -11,7 +11,7 @@ mod types;
 pub(crate) use data::{STOP_FUNCTIONS, Stop, StopFunction};
 pub(crate) use dict::update_dict;
 pub(crate) use list::extend_list;
-pub(crate) use set::combine_sets;
+pub(crate) use set::{combine_sets, combine_views};
 
 use crate::native::Native;
 

@@ -1,5 +1,7 @@
 //! The constructors and methods of `set` and `frozenset`. Sets iterate in insertion order.
 
+use std::ops::ControlFlow;
+
 use super::dict::clear_table;
 use crate::bytecode::BinaryOperator::{self, And, Or, Subtract, Xor};
 use crate::fault::{Result, exception};
@@ -87,7 +89,9 @@ fn new_set(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
     }
     let set = heap.new_table(kind, 0)?;
     if iterable != Value::UNBOUND {
-        heap.collect_items(iterable)?.into_iter().try_for_each(|item| heap.add_set_item(set, item))?;
+        heap.fold_items(iterable, set, |heap, set, item| {
+            heap.add_set_item(set, item).map(|()| ControlFlow::Continue(set))
+        })?;
     }
     Ok(set)
 }
@@ -103,13 +107,7 @@ fn remove_item(heap: &mut Heap, set: Value, item: Value) -> Result<bool> {
 
 fn is_disjoint(heap: &mut Heap, &[set, other, ..]: &Arguments) -> Result<Value> {
     let (set, other) = if is_larger_table(heap, other, set)? { (other, set) } else { (set, other) };
-    let iterator = heap.get_iterator(other)?;
-    while let Some(item) = heap.advance_iterator(iterator)? {
-        if heap.contains(set, item)? {
-            return Ok(Value::FALSE);
-        }
-    }
-    Ok(Value::TRUE)
+    heap.has_matching_item(other, |heap, item| heap.contains(set, item)).map(|is_found| Value::from_bool(!is_found))
 }
 
 fn apply_method(
@@ -156,6 +154,35 @@ pub(crate) fn combine_sets(
     if in_place && result != left {
         heap.move_table(result, left)?;
         return Ok(left);
+    }
+    Ok(result)
+}
+
+/// Applies `|`, `&`, `-` or `^` to two iterables, of which at least one is a view of a dict. The items that do not
+/// reach the result of `&` or `^` need not be hashable.
+pub(crate) fn combine_views(heap: &mut Heap, operator: BinaryOperator, left: Value, right: Value) -> Result<Value> {
+    heap.require_drained(&[left, right])?;
+    let is_view = |value: Value| matches!(value.kind(), Kind::DictKeys | Kind::DictItems);
+    // Each pass selects the items of an iterable by whether a view has them.
+    let passes: &[(Value, Value)] = match operator {
+        And => {
+            let (view, other) = if is_view(left) { (left, right) } else { (right, left) };
+            let is_other_larger = is_view(other) && heap.get_dict_length(other)? > heap.get_dict_length(view)?;
+            if other.has_tag(Kind::Set) && heap.get_dict_length(other)? >= heap.get_dict_length(view)? {
+                return combine_sets(heap, And, false, other, &[view]);
+            }
+            &[if is_other_larger { (view, other) } else { (other, view) }]
+        }
+        Xor if left.has_tag(Kind::DictItems) && right.has_tag(Kind::DictItems) => &[(left, right), (right, left)],
+        _ => return combine_sets(heap, operator, false, left, &[right]).map(|set| set.with_kind(Kind::Set)),
+    };
+    let result = heap.new_table(Kind::Set, 0)?;
+    for &(iterable, view) in passes {
+        for item in heap.collect_items(iterable)? {
+            if heap.contains(view, item)? == (operator == And) {
+                heap.add_set_item(result, item)?;
+            }
+        }
     }
     Ok(result)
 }

@@ -1,6 +1,6 @@
 //! The builtins that inspect any object.
 
-use crate::fault::{Result, exception};
+use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::limits::NESTING_MAX;
 use crate::native::{Arguments, Native, get_builtin_value};
@@ -15,7 +15,13 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("bool", "x=, /", |heap, &[value, ..]| heap.is_truthy(value).map(Value::from_bool)),
     Native::new("len", "obj, /", |heap, &[value, ..]| heap.new_int(heap.get_length(value)?)),
     Native::new("object", "", |heap, _| heap.new_object(Kind::Extension, &[OBJECT_TYPE])),
-    Native::new("type", "object, /", |heap, &[value, ..]| Ok(REGISTRY.get_type(heap, value))),
+    Native::new("type", "object, bases=, dict=, /", |heap, &[value, bases, namespace, ..]| {
+        match (bases.to_option(), namespace.to_option()) {
+            (None, _) => Ok(REGISTRY.get_type(heap, value)),
+            (_, None) => Err(exception!(TypeError, "type() takes 1 or 3 arguments")),
+            _ => Err(unsupported!("type() cannot create a class; use a class statement")),
+        }
+    }),
     Native::new("callable", "obj, /", is_callable),
     Native::new("isinstance", "obj, class_or_tuple, /", |heap, &[value, classes, ..]| {
         is_subtype(heap, REGISTRY.get_type(heap, value), classes, 0).map(Value::from_bool)
@@ -43,6 +49,9 @@ fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result
         return Ok(false);
     }
     if class != classes && heap.get_name_of_type(classes).is_none() {
+        if crate::omissions::is_omitted_type(heap, classes) {
+            return Err(unsupported!("map, filter, zip, enumerate and reversed are functions, not types, in meshvm"));
+        }
         return Err(exception!(TypeError, "isinstance() arg 2 must be a type, a tuple of types, or a union"));
     }
     Ok(class == classes

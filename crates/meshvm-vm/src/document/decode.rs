@@ -16,13 +16,24 @@ impl Heap {
     /// The value whose encoding is exactly `document`.
     #[inline(always)]
     pub(crate) fn decode_document(&mut self, document: Span) -> Result<Value> {
+        self.decode_with_origin(document, None)
+    }
+
+    /// Like [`Self::decode_document`]. A list or dict remembers `origin`.
+    #[inline(always)]
+    pub(crate) fn decode_with_origin(&mut self, document: Span, origin: Option<Value>) -> Result<Value> {
         let bytes = self.try_read_span(document).ok_or_else(new_corruption_error)?;
         let (token, end) = read_token(bytes, 0).ok_or_else(new_corruption_error)?;
         let encoding = Value::from_span(Kind::Document, document);
         match token {
             Token::Array { length } | Token::Map { length } if length > bytes.len() => Err(new_corruption_error()),
+            Token::Array { length } if let Some(origin) = origin => {
+                self.new_object(Kind::List, &[Value::from_usize(length), encoding, origin])
+            }
             Token::Array { length } => self.new_object(Kind::List, &[Value::from_usize(length), encoding]),
-            Token::Map { length } => self.new_object(Kind::Dict, &[Value::from_usize(length), encoding, Value::ZERO]),
+            Token::Map { length } => {
+                self.new_object(Kind::Dict, &[Value::from_usize(length), encoding, origin.unwrap_or(Value::ZERO)])
+            }
             _ => self.decode_scalar(document, token, end),
         }
     }

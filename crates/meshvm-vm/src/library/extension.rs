@@ -104,6 +104,8 @@ pub(super) fn format_object(heap: &mut Heap, value: Value, is_repr: bool) -> Res
         Ok(text)
     } else if has_type(heap, value, hashing::HASH_TYPE) {
         Ok("<_hashlib.HASH object>".to_owned())
+    } else if has_type(heap, value, crate::native::get_builtin_value("object")) {
+        Ok("<object object>".to_owned())
     } else {
         regex::format_object(heap, value)
     }

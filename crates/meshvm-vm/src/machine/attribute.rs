@@ -71,10 +71,9 @@ fn get_special_attribute(heap: &mut Heap, module: &Module, object: Value, name: 
             let name = qualified_name.rsplit('.').next().ok_or_else(new_corruption_error)?.to_owned();
             heap.new_str(&name)
         }
-        // A library type lacks some attributes that it has in CPython.
-        (name, _) if object.has_tag(Kind::Extension) => Err(crate::fault::unsupported!(
+        (name, _) if crate::omissions::is_omitted_attribute(heap, object, name) => Err(crate::fault::unsupported!(
             "'{}' object has no attribute '{name}' in meshvm",
-            heap.get_type_name(object)
+            heap.get_name_of_type(object).unwrap_or(heap.get_type_name(object))
         )),
         (name, _) => Err(match heap.get_name_of_type(object) {
             Some(type_name) => exception!(AttributeError, "type object '{type_name}' has no attribute '{name}'"),

@@ -18,6 +18,7 @@ use crate::value::{Block, Kind, Value};
 
 /// The cost of leaving the inner loop.
 const CONTROL_GAS: usize = 4;
+const DICT_TYPE: Value = crate::native::get_builtin_value("dict");
 
 type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
 
@@ -43,6 +44,16 @@ impl Interpreter {
             Instruction::CallStarred { destination, callee, positional, keywords } => {
                 let (callee, read_register) = (read(callee), |register: Register| registers[usize::from(register)]);
                 let positional = heap.collect_items(expect_kind(read_register(positional), Kind::List)?)?;
+                // `dict(**record)` is a copy, which keeps the origin.
+                if let Some(dict) = keywords.filter(|_| callee == DICT_TYPE && positional.is_empty()).map(read_register)
+                    && heap
+                        .collect_entries(expect_kind(dict, Kind::Dict)?)?
+                        .iter()
+                        .all(|(key, _)| key.has_tag(Kind::Str))
+                {
+                    self.get_frame_mut().result_register = destination.into();
+                    return Ok(self.complete_call(dict));
+                }
                 let keywords = keywords.map(|dict| heap.collect_entries(expect_kind(read_register(dict), Kind::Dict)?));
                 let keywords = keywords.transpose()?.unwrap_or_default();
                 self.get_frame_mut().result_register = destination.into();
@@ -96,9 +107,7 @@ impl Interpreter {
                 let exception = self.heap.new_exception(callee, positional)?;
                 Ok(self.complete_call(exception))
             }
-            Kind::ExceptionClass => {
-                Err(exception!(TypeError, "{}() takes no keyword arguments", self.heap.get_class_name(callee)))
-            }
+            Kind::ExceptionClass => Err(crate::omissions::refuse_exception_keywords(&self.heap, callee)),
             _ => Err(exception!(TypeError, "'{}' object is not callable", self.heap.get_type_name(callee))),
         }
     }
@@ -118,7 +127,7 @@ impl Interpreter {
             Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
             Implementation::StopFunction(function) => function(heap, &mut self.stop, host, &arguments),
             Implementation::Hop => return Ok(Flow::Hop { partition: arguments[0] }),
-            Implementation::Abstract => Err(exception!(TypeError, "cannot create '{}' instances", builtin.name)),
+            Implementation::Abstract => Err(unsupported!("cannot create '{}' instances in meshvm", builtin.name)),
         };
         let fault = match result {
             Ok(value) => return Ok(self.complete_call(value)),

@@ -187,6 +187,7 @@ impl Interpreter {
         bytemuck::cast_slice_mut(&mut self.heap.words[image_start..]).copy_from_slice(&state.image);
         self.begin_stop(input, gas_remaining);
         self.layout = header.layout;
+        self.heap.set_partition(partition);
         partition.clone_into(&mut self.stop.partition);
         (self.stop.hop_count, self.stop.write_count) = (header.hop_count, header.write_count);
         self.stop.output_bytes = header.output_bytes as usize;

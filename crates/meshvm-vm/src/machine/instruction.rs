@@ -243,7 +243,7 @@ fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_d
                 }
                 heap.set_dict_item(dict, key, value)?;
             }
-            Ok(())
+            heap.merge_origins(dict, source)
         }
     }
 }

@@ -247,8 +247,9 @@ impl Interpreter {
         result.inspect_err(|_| self.stack[OUTPUT_SLOT] = output)?;
         // The next collection waits for as much allocation as this one did work.
         let work = self.heap.words.len() - self.heap.nursery_start + self.heap.nursery_start / 4 + stack_length;
-        self.collection_threshold =
-            (self.heap.words.len() + work.max(COLLECTION_INTERVAL_MIN)).min(HEAP_WORDS_MAX / 4 * 3);
+        // Garbage must leave room for an object as large as the memory limit, which is half of the heap.
+        let room = (HEAP_WORDS_MAX / 2).saturating_sub(self.heap.words.len()).max(HEAP_WORDS_MAX / 16);
+        self.collection_threshold = self.heap.words.len() + work.clamp(COLLECTION_INTERVAL_MIN, room);
         Ok(())
     }
 

@@ -19,7 +19,11 @@ pub(super) fn bind_native_arguments(
 ) -> Result<Arguments> {
     heap.charge(NATIVE_CALL_GAS)?;
     let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
-    builtin.signature.bind(heap, positional, keywords, &mut arguments)?;
+    if let Err(fault) = builtin.signature.bind(heap, positional, keywords, &mut arguments) {
+        return Err(
+            crate::omissions::refuse_omitted_parameter(heap, builtin, positional.len(), keywords).unwrap_or(fault)
+        );
+    }
     if builtin.receiver_type.is_some_and(|expected| expected != module.registry.get_attribute_owner(heap, arguments[0]))
     {
         let ((owner, name), actual) =

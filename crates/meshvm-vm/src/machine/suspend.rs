@@ -2,6 +2,7 @@
 
 use super::image::HEADER_WORDS;
 use super::{Interpreter, OUTPUT_SLOT, new_limit_error};
+use crate::collector::CopyOptions;
 use crate::fault::{Fault, Result, exception};
 use crate::heap::WORD_BYTES;
 use crate::limits::STATE_BYTES_MAX;
@@ -17,6 +18,8 @@ const GARBAGE_WORDS_MIN: usize = 256;
 const CENSUS_HOP_INTERVAL: u32 = 64;
 /// The input stops travelling once the referenced parts, which are then copied, are at most this fraction of it.
 const INPUT_COPY_DIVISOR: usize = 4;
+/// Larger parts stay in the input, because a copy counts against the limit of the state.
+const INPUT_COPY_BYTES_MAX: usize = 64 << 10;
 
 impl Interpreter {
     pub(super) fn suspend(&mut self, module: &Module, partition: Value) -> Result<State> {
@@ -104,12 +107,20 @@ impl Interpreter {
     fn take_census(&mut self, module: &Module, must_compact: bool) -> Result<()> {
         let (image_start, stack_length) = (module.constant_words.len(), self.get_stack_length(module));
         let mut roots = self.stack[..stack_length].to_vec();
-        self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, false, &mut roots)?;
-        let drops_input = self.collector.input_bytes <= self.heap.input.len() / INPUT_COPY_DIVISOR;
+        let options = CopyOptions { copies_input: false, trims_capacity: must_compact };
+        self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, options, &mut roots)?;
+        let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
+        let copy_bytes_max = if is_near_limit { 0 } else { INPUT_COPY_BYTES_MAX };
+        let drops_input = self.collector.input_bytes <= copy_bytes_max.min(self.heap.input.len() / INPUT_COPY_DIVISOR);
         let copies_input = drops_input && self.collector.input_bytes > 0;
         if copies_input {
             roots.copy_from_slice(&self.stack[..stack_length]);
-            self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, true, &mut roots)?;
+            self.collector.copy_reachable(
+                &self.heap,
+                image_start + HEADER_WORDS,
+                CopyOptions { copies_input, ..options },
+                &mut roots,
+            )?;
         }
         let live_length = self.collector.get_end() - image_start + stack_length;
         let garbage_length = (self.heap.words.len() - image_start).saturating_sub(live_length);

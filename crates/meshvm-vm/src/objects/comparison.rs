@@ -238,13 +238,7 @@ impl Heap {
                 Ok(self.get_range(container)?.find_item(self.get_int(item)?).is_some())
             }
             (Kind::Range | Kind::DictValues | Kind::Iterator | Kind::Generator, _) => {
-                let iterator = self.get_iterator(container)?;
-                while let Some(candidate) = self.advance_iterator(iterator)? {
-                    if self.is_same_item(candidate, item, 0)? {
-                        return Ok(true);
-                    }
-                }
-                Ok(false)
+                self.has_matching_item(container, |heap, candidate| heap.is_same_item(candidate, item, 0))
             }
             _ => Err(exception!(TypeError, "argument of type '{}' is not iterable", self.get_type_name(container))),
         }

@@ -38,6 +38,11 @@ fn get_bucket_tag(hash: u64) -> usize {
     ((hash >> 56) as usize) << COUNT_BITS
 }
 
+/// The number of words of its storage that a dict with the field `counts` uses.
+pub(crate) fn get_used_entry_words(counts: Value) -> usize {
+    2 * (counts.to_usize() >> COUNT_BITS)
+}
+
 impl Heap {
     /// An empty dict, set or frozenset with room for `capacity` entries.
     pub(crate) fn new_table(&mut self, kind: Kind, capacity: usize) -> Result<Value> {
@@ -55,8 +60,8 @@ impl Heap {
         if self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Document) {
             self.decode_dict(dict)?;
         }
-        let [counts, entries, index] = self.read_fields(dict)?;
-        let (counts, entries) = (counts.to_usize(), entries.to_block());
+        let [counts, entries, metadata] = self.read_fields(dict)?;
+        let (counts, entries, index) = (counts.to_usize(), entries.to_block(), self.get_hash_index(metadata)?);
         Ok(Table { length: counts & COUNT_MASK, used_count: counts >> COUNT_BITS, entries, index })
     }
 
@@ -121,7 +126,7 @@ impl Heap {
             }
         }
         self.store_field(dict, ENTRIES_FIELD, Value::from_block(Kind::Storage, entries))?;
-        self.store_field(dict, INDEX_FIELD, index)?;
+        self.set_hash_index(dict, index)?;
         self.set_counts(dict, length, length)
     }
 
@@ -269,6 +274,7 @@ impl Heap {
         let entries = self.allocate(2 * length)?;
         let length = self.copy_entries(source, entries)?;
         self.set_entries(copy, entries, length)?;
+        self.merge_origins(copy, source)?;
         Ok(copy)
     }
 

@@ -59,6 +59,7 @@ define_exception_classes! {
     KeyboardInterrupt: BaseException,
     Warning: Exception,
     UserWarning: Warning,
+    ConflictError as "meshvm.ConflictError": Exception,
 }
 
 /// The payload of the first class that a module defines.
@@ -67,7 +68,11 @@ const TRACEBACK_FIELD: usize = 2;
 
 impl ExceptionClass {
     pub(crate) fn from_name(name: &str) -> Option<Self> {
-        let name = if name == "IOError" { "OSError" } else { name };
+        let name = match name {
+            "IOError" => "OSError",
+            "ConflictError" => "meshvm.ConflictError",
+            name => name,
+        };
         CLASSES.iter().find(|class| class.1 == name).map(|class| class.0)
     }
 

@@ -7,13 +7,16 @@ mod exception;
 mod iterator;
 mod list;
 mod number;
+mod origin;
 mod range;
 mod text;
 mod types;
 
+pub(crate) use dict::get_used_entry_words;
 pub(crate) use exception::ExceptionClass;
 pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};
 pub(crate) use number::Number;
+pub(crate) use origin::Origin;
 pub(crate) use range::IntRange;
 pub(crate) use text::are_bytes_equal;
 pub(crate) use types::{get_kind_name, is_set_like};

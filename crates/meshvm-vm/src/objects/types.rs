@@ -31,7 +31,9 @@ pub(crate) fn get_kind_name(kind: Kind) -> &'static str {
         Kind::Iterator => "iterator",
         Kind::Cell => "cell",
         Kind::Extension => "object",
-        Kind::Unbound | Kind::Document | Kind::HashIndex | Kind::Storage => "unbound",
+        Kind::Unbound | Kind::Document | Kind::HashIndex | Kind::RecordSource | Kind::Origin | Kind::Storage => {
+            "unbound"
+        }
     }
 }
 

@@ -220,3 +220,30 @@ fn replacing_keys_during_iteration_is_an_error_that_is_not_caught() {
     ";
     assert_starts_with(&evaluate(body), "UnsupportedError: dictionary keys changed during iteration");
 }
+
+#[test]
+fn garbage_is_collected_within_a_builtin() {
+    let cases = [
+        ("len(sum([[i] * 10 for i in range(2000)], []))", "20000"),
+        ("sum([(str(i),) * 10 for i in range(2000)], ())[-1]", r#""1999""#),
+        ("max(zip(*[range(2_000_000)] * 10))[0]", "1999999"),
+        ("all(zip(*[range(2_000_000)] * 10))", "true"),
+        ("0 in zip(*[range(2_000_000)] * 10)", "false"),
+        ("dict(zip('ab' * 1_000_000, zip(*[range(2_000_000)] * 10)))['a'][0]", "1999998"),
+    ];
+    for (expression, expected) in cases {
+        assert_eq!(evaluate(&format!("return {expression}")), expected);
+    }
+}
+
+#[test]
+fn state_counts_neither_shared_strs_nor_spare_capacity_nor_the_input() {
+    assert_eq!(evaluate("items = [str(12345678)] * 600000; hop('a'); return items[-1]"), r#""12345678""#);
+    for length in (750_000..1_040_000).step_by(70_000) {
+        let body = format!("items = [i for i in range({length})]; hop('a'); items.append(1); return len(items)");
+        assert_eq!(evaluate(&body), (length + 1).to_string());
+    }
+    let request = format!(r#"{{"kept": "{}", "dropped": "{}"}}"#, "k".repeat(1_900_000), "d".repeat(6_100_000));
+    let body = "kept = request['kept']; hop('a'); items = [0] * 850_000; hop('a'); return kept[-1], len(items)";
+    assert_eq!(format_result(&new_runner(body).run(&request)), r#"["k",850000]"#);
+}

@@ -1,6 +1,7 @@
 //! The promises of the VM that a comparison with CPython cannot check: budgets, limits, images and invalid input.
 
 mod budgets;
+mod conflicts;
 mod images;
 mod limits;
 mod mutation;
@@ -14,7 +15,7 @@ fn wrap_in_main(body: &str) -> String {
     let indentation = body.lines().rfind(|line| line.trim().is_empty()).map_or(0, str::len);
     let statements: Vec<&str> =
         body.lines().filter(|line| !line.trim().is_empty()).map(|line| &line[indentation..]).collect();
-    let header = "from meshvm import add, delete, get, get_many, hop, put, put_many, scan\ndef main(request):";
+    let header = "from meshvm import ConflictError, add, delete, get, get_many, hop, put, put_many, scan, update\ndef main(request):";
     format!("{header}\n{}{}\n", if indentation == 0 { "    " } else { "" }, statements.join("\n"))
 }
 

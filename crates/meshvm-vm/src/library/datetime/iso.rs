@@ -20,15 +20,14 @@ pub(super) fn take_date(text: &mut &str) -> Option<Result<NaiveDate>> {
 
 /// Parses `HH[:MM[:SS[.ffffff]]]` and an optional offset from the start of `text`.
 pub(super) fn take_time(text: &mut &str) -> Option<Result<Time>> {
-    let fields = take_clock(text)?;
-    if text.get(1..).is_some_and(|rest| rest.starts_with(['+', '-', 'Z'])) && fields[3] == 0 {
-        take_one_of(text, " ");
-    }
+    let (clock, offset) = text.split_at(text.find(['+', '-', 'Z']).unwrap_or(text.len()));
+    let fields = parse_clock(clock, !offset.is_empty())?;
+    *text = offset;
     Some(match take_one_of(text, "+-Z") {
         None => Time::new(fields, None),
         Some('Z') => Time::new(fields, Some(0)),
         Some(sign) => {
-            let [hours, minutes, seconds, microseconds] = take_clock(text)?;
+            let [hours, minutes, seconds, microseconds] = parse_clock(std::mem::take(text), false)?;
             let magnitude = i128::from((hours * 60 + minutes) * 60 + seconds) * SECOND + i128::from(microseconds);
             convert_offset(if sign == '-' { -magnitude } else { magnitude })
                 .and_then(|offset_seconds| Time::new(fields, Some(offset_seconds)))
@@ -37,9 +36,25 @@ pub(super) fn take_time(text: &mut &str) -> Option<Result<Time>> {
 }
 
 pub(super) fn take_datetime(text: &mut &str) -> Option<Result<Temporal>> {
-    let date = take_date(text)?;
+    let (mut date_text, rest) = text.split_at_checked(find_date_length(text.as_bytes()))?;
+    let date = take_date(&mut date_text).filter(|_| date_text.is_empty())?;
+    *text = rest;
     let time = if take_if(text, |_| true).is_some() { take_time(text)? } else { Ok(Time::default()) };
     Some(date.and_then(|date| Ok(Temporal::DateTime(date, time?))))
+}
+
+/// The length of the date in the text of a datetime. The separator that follows may be any character, even a digit.
+fn find_date_length(text: &[u8]) -> usize {
+    match text.get(4..).unwrap_or_default() {
+        [b'-', b'W', _, _, b'-', _, rest @ ..] if !rest.first().is_some_and(u8::is_ascii_digit) => 10,
+        [b'-', b'W', ..] => 8,
+        [b'-', ..] => 10,
+        [b'W', _, _, rest @ ..] => match rest.iter().take_while(|byte| byte.is_ascii_digit()).count() {
+            digit_count @ (0 | 1) => 7 + digit_count,
+            digit_count => 8 - digit_count % 2,
+        },
+        _ => 8,
+    }
 }
 
 /// Checks an offset from UTC and converts it to seconds.
@@ -56,18 +71,23 @@ pub(super) fn convert_offset(microseconds: i128) -> Result<i32> {
     Ok((microseconds / SECOND) as i32)
 }
 
-fn take_clock(text: &mut &str) -> Option<[i64; 4]> {
-    let hour = take_digits(text, 2)?;
-    let separator = if text.starts_with(':') { ":" } else { "" };
-    let Some(minute) = take_field(text, separator, 2) else { return Some([hour, 0, 0, 0]) };
-    let second = take_field(text, separator, 2);
-    let mut microsecond = 0;
-    if second.is_some() && take_one_of(text, ".,").is_some() {
-        let digit_count = text.bytes().take_while(u8::is_ascii_digit).count().min(6);
-        microsecond = take_digits(text, digit_count)? * 10_i64.pow(6 - digit_count as u32);
-        *text = text.trim_start_matches(|digit: char| digit.is_ascii_digit());
+/// Parses all of `text` as hour, minute, second and microsecond. Before an offset, CPython ignores one byte after a
+/// field, such as a space, and anything after a fraction of six digits.
+fn parse_clock(mut text: &str, precedes_offset: bool) -> Option<[i64; 4]> {
+    let (mut fields, has_separators) = ([0; 4], text.as_bytes().get(2) == Some(&b':'));
+    for index in 0..3 {
+        fields[index] = take_digits(&mut text, 2)?;
+        if text.len() <= 1 {
+            return (text.is_empty() || precedes_offset).then_some(fields);
+        } else if take_one_of(&mut text, ".,").is_some() {
+            break;
+        } else if has_separators {
+            take_one_of(&mut text, ":")?;
+        }
     }
-    Some([hour, minute, second.unwrap_or(0), microsecond])
+    let digit_count = text.len().min(6);
+    fields[3] = take_digits(&mut text, digit_count)? * 10_i64.pow(6 - digit_count as u32);
+    (precedes_offset || text.bytes().all(|byte| byte.is_ascii_digit())).then_some(fields)
 }
 
 fn take_digits(text: &mut &str, digit_count: usize) -> Option<i64> {

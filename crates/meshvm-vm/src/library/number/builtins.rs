@@ -197,7 +197,7 @@ fn divide_with_remainder(heap: &mut Heap, &[dividend, divisor, ..]: &Arguments) 
 }
 
 fn raise_to_power(heap: &mut Heap, &[base, exponent, modulus, ..]: &Arguments) -> Result<Value> {
-    if decimal::is_decimal(heap, base) || decimal::is_decimal(heap, exponent) {
+    if [base, exponent, modulus].into_iter().any(|operand| decimal::is_decimal(heap, operand)) {
         if !modulus.is_missing_or_none() {
             return Err(unsupported!("pow() of a Decimal does not take a modulus"));
         }

@@ -4,6 +4,7 @@
 //! implementation that agrees most often with CPython on glibc (journal/library-math.md).
 
 use std::f64::consts;
+use std::ops::ControlFlow;
 
 use num_integer::Integer;
 
@@ -258,10 +259,8 @@ fn sum_exactly(heap: &mut Heap, &[iterable, ..]: &Arguments) -> Result<Value> {
 
 fn multiply_all(heap: &mut Heap, &[iterable, start, ..]: &Arguments) -> Result<Value> {
     let start = start.to_option().unwrap_or(Value::from_usize(1));
-    let items = heap.collect_items(iterable)?;
-    heap.charge(4 * items.len())?;
-    items.into_iter().try_fold(start, |product, item| {
-        crate::operators::apply_binary(heap, BinaryOperator::Multiply, false, product, item)
+    heap.fold_items(iterable, start, |heap, product, item| {
+        crate::operators::apply_binary(heap, BinaryOperator::Multiply, false, product, item).map(ControlFlow::Continue)
     })
 }
 

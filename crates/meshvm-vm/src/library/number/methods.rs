@@ -1,11 +1,13 @@
 //! The methods of `int` and `float`.
 
 use super::builtins::truncate_float;
+use crate::bytecode::UnaryOperator;
 use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
 use crate::library::format::float::format_hexadecimal;
 use crate::library::text::encoding::convert_to_bytes;
 use crate::native::{Arguments, Native};
+use crate::operators::apply_unary;
 use crate::value::Value;
 
 pub(crate) const NATIVES: &[Native] = &[
@@ -22,6 +24,19 @@ pub(crate) const NATIVES: &[Native] = &[
         Ok(Value::from_bool(heap.get_float(float)?.fract() == 0.0))
     }),
     Native::new("float.as_integer_ratio", "self, /", convert_float_to_ratio),
+    Native::new("int.real", "@property", |heap, &[int, ..]| apply_unary(heap, UnaryOperator::Plus, int)),
+    Native::new("int.numerator", "@property", |heap, &[int, ..]| apply_unary(heap, UnaryOperator::Plus, int)),
+    Native::new("int.conjugate", "self, /", |heap, &[int, ..]| apply_unary(heap, UnaryOperator::Plus, int)),
+    Native::new("int.imag", "@property", |_, _| Ok(Value::ZERO)),
+    Native::new("int.denominator", "@property", |_, _| Ok(Value::from_usize(1))),
+    Native::new("float.real", "@property", |_, &[float, ..]| Ok(float)),
+    Native::new("float.conjugate", "self, /", |_, &[float, ..]| Ok(float)),
+    Native::new("float.imag", "@property", |_, _| Ok(Value::FLOAT_ZERO)),
+    Native::new("float.fromhex", "string, /", |heap, &[text, ..]| {
+        let text = heap.get_str(text)?;
+        heap.charge(60 + 2 * text.len())?;
+        heap.new_float(super::parse::parse_hexadecimal_float(text)?)
+    }),
     Native::new("float.hex", "self, /", |heap, &[float, ..]| {
         heap.charge(60)?;
         heap.new_str(&format_hexadecimal(heap.get_float(float)?))

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use crate::fault::exception;
 use crate::library::text::unicode;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,4 +77,39 @@ pub(crate) fn parse_float(text: &[u8]) -> Option<f64> {
             && text[index + 1..].starts_with(|character: char| character.is_ascii_digit())
     };
     text.match_indices('_').all(is_between_digits).then(|| text.replace('_', "").parse().ok())?
+}
+
+/// `float.fromhex(text)`.
+pub(super) fn parse_hexadecimal_float(text: &str) -> crate::fault::Result<f64> {
+    let new_syntax_error = || exception!(ValueError, "invalid hexadecimal floating-point string");
+    let text = String::from_utf8_lossy(trim_whitespace(text.as_bytes())).to_ascii_lowercase();
+    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(&text);
+    if matches!(unsigned, "inf" | "infinity" | "nan") {
+        return text.parse().map_err(|_| new_syntax_error());
+    }
+    let unsigned = unsigned.strip_prefix("0x").unwrap_or(unsigned);
+    let (digits, exponent) = unsigned.split_once('p').unwrap_or((unsigned, "0"));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    if (whole.is_empty() && fraction.is_empty()) || !exponent.bytes().all(|byte| b"+-0123456789".contains(&byte)) {
+        return Err(new_syntax_error());
+    }
+    let exponent = exponent.parse::<f64>().map_err(|_| new_syntax_error())?.clamp(-1e12, 1e12);
+    // The lowest bit of `mantissa` records whether a dropped digit was not zero.
+    let (mut mantissa, mut exponent) = (0_i128, exponent as i64 - 4 * fraction.len() as i64);
+    for character in whole.chars().chain(fraction.chars()) {
+        let digit = i128::from(character.to_digit(16).ok_or_else(new_syntax_error)?);
+        if mantissa < 1 << 64 {
+            mantissa = mantissa << 4 | digit;
+        } else {
+            (mantissa, exponent) = (mantissa | i128::from(digit != 0), exponent + 4);
+        }
+    }
+    let excess_bit_count = i64::from(i128::BITS - mantissa.leading_zeros()) - i64::from(f64::MANTISSA_DIGITS);
+    let dropped_bit_count = excess_bit_count.max(-1074 - exponent).clamp(0, 100);
+    let rounded = super::divide_rounding_to_even(mantissa, 1 << dropped_bit_count);
+    let magnitude = libm::ldexp(rounded as f64, (exponent + dropped_bit_count).clamp(-5000, 5000) as i32);
+    if magnitude.is_infinite() {
+        return Err(exception!(OverflowError, "hexadecimal value too large to represent as a float"));
+    }
+    Ok(if text.starts_with('-') { -magnitude } else { magnitude })
 }
