@@ -1,5 +1,6 @@
 //! Measured and verified runs on a temporary cluster, for `meshvm bench` and `meshvm demo`.
 
+mod balance;
 mod cases;
 mod checker;
 mod client_process;
@@ -49,6 +50,9 @@ pub(crate) struct Settings {
     /// Use records.jsonl and inputs.jsonl in DIR, and generate them there if they are missing
     #[arg(long, value_name = "DIR")]
     pub(crate) data_directory: Option<PathBuf>,
+    /// Only generate the files of --data-directory
+    #[arg(long = "generate-only", requires = "data_directory")]
+    pub(crate) is_generation_only: bool,
     /// Create the temporary cluster in DIR [default: $TMPDIR or /tmp]
     #[arg(long, value_name = "DIR")]
     pub(crate) work_directory: Option<PathBuf>,

@@ -195,7 +195,7 @@ impl<Cluster: Target> Session<Cluster> {
 }
 
 /// Returns the dataset in `directory`, generated if it is missing, and the seed that it was generated from.
-fn prepare_dataset(options: &DatasetOptions, directory: &Path) -> Result<(Dataset, u64)> {
+pub(super) fn prepare_dataset(options: &DatasetOptions, directory: &Path) -> Result<(Dataset, u64)> {
     let (dataset, options_path) = (Dataset::in_directory(directory), directory.join(DATASET_OPTIONS_FILE));
     if !dataset.records_path.exists() && !dataset.inputs_path.exists() {
         let start = Instant::now();

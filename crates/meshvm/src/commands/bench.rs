@@ -31,6 +31,9 @@ pub(crate) struct Arguments {
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     meshvm_harness::clean_up_on_signal()?;
     let Arguments { case, settings } = arguments;
+    if let Some(directory) = settings.data_directory.as_ref().filter(|_| settings.is_generation_only) {
+        return case.generate_dataset(&settings, directory).map(|()| ExitCode::SUCCESS);
+    }
     let report = if settings.is_remote { case.run_remotely(&settings, options) } else { case.run(&settings) }?;
     options.print_report(&report)?;
     Ok(exit_code::from_success(report.is_correct()))

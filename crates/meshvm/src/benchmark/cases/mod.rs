@@ -8,6 +8,7 @@ mod lone;
 mod memory;
 mod sustained;
 
+use std::path::Path;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
@@ -15,8 +16,9 @@ use clap::ValueEnum;
 use meshvm_harness::workload::{DatasetOptions, Shape};
 use serde::Serialize;
 
+use super::balance::describe_balance;
 use super::remote::RemoteCluster;
-use super::session::Session;
+use super::session::{Session, prepare_dataset};
 use super::target::Target;
 use super::{Report, Settings};
 use crate::options::GlobalOptions;
@@ -71,6 +73,10 @@ pub(crate) enum Case {
 }
 
 impl Case {
+    pub(crate) fn generate_dataset(self, settings: &Settings, directory: &Path) -> Result<()> {
+        prepare_dataset(&self.choose_dataset(settings), directory).map(drop)
+    }
+
     /// Runs the case on the cluster that `global_options` name.
     pub(crate) fn run_remotely(self, settings: &Settings, global_options: &GlobalOptions) -> Result<Report> {
         let is_single_job = matches!(self, Self::Main | Self::Scan | Self::Hot | Self::LargeState);
@@ -89,8 +95,8 @@ impl Case {
                 Err(error) => eprintln!("warning: the import ended {:.1?} after --start-at", error.duration()),
             }
         }
-        let (figures, ..) = session.measure_job(|_, _| Ok(()))?;
-        Ok(Report { case: Some(self), ..session.verify_job(figures)? })
+        let (figures, nodes, ()) = session.measure_job(|_, _| Ok(()))?;
+        Ok(Report { case: Some(self), ..session.verify_job(figures)? }.with_details(describe_balance(&nodes)))
     }
 
     pub(crate) fn run(self, settings: &Settings) -> Result<Report> {
