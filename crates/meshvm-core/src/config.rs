@@ -40,6 +40,8 @@ pub struct Config {
     pub rebuild_timeout: Duration,
     /// The stops per second from which a shard may make its leader shed its other shards.
     pub hot_stop_rate: u32,
+    /// In a cluster of more nodes than this, hops go through relays (journal/routing.md).
+    pub relay_threshold: usize,
 }
 
 impl Default for Config {
@@ -58,6 +60,7 @@ impl Default for Config {
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(600),
             hot_stop_rate: 5000,
+            relay_threshold: 128,
         }
     }
 }

@@ -16,6 +16,7 @@
 //! | `store` | A shard's keys and values: memtables over the driver's checkpointed store. |
 //! | `stop` | Runs one stop and builds its record. |
 //! | `locks` | The locks and provisional writes of atomic programs. |
+//! | `routing` | The leaders of all shards, and the relays on the way to them. |
 //! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves. |
 //!
 //! The others, by topic:
@@ -25,7 +26,7 @@
 //! | The driver's interface | `io`, `config`, `error`, `metrics` |
 //! | Shared types | `message`, `token`, `codec` |
 //! | Durability | `checkpoint` writes the store, and `startup` reads it and the log |
-//! | Failover | `liveness`, `idle`, `elected_leader`, `failover_priority`, `routes` |
+//! | Failover | `liveness`, `idle`, `elected_leader`, `failover_priority` |
 //! | Lost entries | `audit` detects them, and `shard_override` restarts the shard |
 //! | Move or fetch | `planner` chooses, and `delegate` carries out a fetch |
 //! | Load | `memory`, `pacing`, `balancer`, `throttle` |
@@ -57,7 +58,7 @@ mod pacing;
 mod planner;
 mod replica;
 mod replication;
-mod routes;
+mod routing;
 mod shard_override;
 mod startup;
 mod state;

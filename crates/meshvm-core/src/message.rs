@@ -25,7 +25,25 @@ pub enum Lane {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PeerMessage(pub(crate) Body);
+pub struct PeerMessage {
+    pub(crate) body: Body,
+    /// `None` if the two ends of the connection are the message's source and destination.
+    pub(crate) relay: Option<RelayHeader>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RelayHeader {
+    pub source: NodeId,
+    pub destination: NodeId,
+    /// The nodes that have received the message.
+    pub relay_count: u8,
+}
+
+impl From<Body> for PeerMessage {
+    fn from(body: Body) -> Self {
+        Self { body, relay: None }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
@@ -39,6 +57,9 @@ pub(crate) enum Body {
         is_idle: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
+    /// Tests one link, so neither is relayed.
+    Ping,
+    Pong,
     /// For the leader of a shard.
     Custody(ShardId, CustodyMessage),
     /// Any replica of `shard` answers the leader of `reply_to`, if it has the payload.
@@ -221,33 +242,15 @@ impl CustodyMessage {
     }
 }
 
-impl PeerMessage {
-    /// Returns a message of the transfer lane that carries `data`, for the tests of a driver.
-    #[doc(hidden)]
-    pub fn wrap_test_data(data: Bytes) -> Self {
-        let payload = PayloadId::JobDefinition(JobNumber::default());
-        Self(Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }))
-    }
-
-    pub fn lane(&self) -> Lane {
-        let is_urgent = matches!(self.0, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
+impl Body {
+    pub(crate) fn get_lane(&self) -> Lane {
+        let is_urgent = matches!(self, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
         if is_urgent { Lane::Consensus } else { Lane::Transfer }
     }
 
-    /// Whether the message only frees resources, so that a delay of it delays no program. Of a request and its
-    /// answer at most one may be, or the routing timeout would expire.
-    pub fn is_deferrable(&self) -> bool {
-        match &self.0 {
-            Body::Receipts { congested_queues, .. } => congested_queues.is_empty(),
-            Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
-            _ => false,
-        }
-    }
-
-    /// The approximate encoded size.
-    pub fn estimate_bytes(&self) -> usize {
+    pub(crate) fn estimate_bytes(&self) -> usize {
         ITEM_BYTES
-            + match &self.0 {
+            + match self {
                 Body::Consensus { messages, .. } => messages.iter().map(|(_, message)| message.estimate_bytes()).sum(),
                 Body::Custody(_, message) => message.estimate_bytes(),
                 Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
@@ -257,11 +260,42 @@ impl PeerMessage {
                 _ => 0,
             }
     }
+}
+
+impl PeerMessage {
+    /// Returns a message of the transfer lane that carries `data`, for the tests of a driver.
+    #[doc(hidden)]
+    pub fn wrap_test_data(data: Bytes) -> Self {
+        let payload = PayloadId::JobDefinition(JobNumber::default());
+        Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }).into()
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.body.get_lane()
+    }
+
+    /// Whether the message only frees resources, so that a delay of it delays no program. Of a request and its
+    /// answer at most one may be, or the routing timeout would expire.
+    pub(crate) fn is_deferrable(&self) -> bool {
+        match &self.body {
+            Body::Ping | Body::Pong => true,
+            _ if self.relay.is_none() => false,
+            Body::Receipts { congested_queues, .. } => congested_queues.is_empty(),
+            Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
+            _ => false,
+        }
+    }
+
+    /// The approximate encoded size.
+    pub fn estimate_bytes(&self) -> usize {
+        self.body.estimate_bytes()
+    }
 
     /// A name for traces and for tests that drop one kind of message.
     pub fn kind(&self) -> &'static str {
-        match &self.0 {
+        match &self.body {
             Body::Consensus { .. } => "consensus",
+            Body::Ping | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer(..)) => "offer",
             Body::Custody(_, CustodyMessage::SampleRequest { .. }) => "sample_request",
             Body::Custody(_, CustodyMessage::Sample(..)) => "sample",

@@ -25,6 +25,8 @@ define_counters! {
     entries_proposed,
     entry_bytes_proposed,
     link_bytes_proposed,
+    /// Messages of other nodes that this node has passed on.
+    messages_relayed,
     states_sent,
     state_bytes_sent,
     /// States that arrived when the inbox had no room; their tokens were kept.

@@ -186,8 +186,7 @@ impl Driver {
     fn handle_event(&mut self, now: Timestamp, event: Event) -> Result<ControlFlow<()>, FatalError> {
         match event {
             Event::Messages { sender, messages, .. } => {
-                let mut messages = messages.into_iter().filter_map(|frame| self.links.receive(sender, frame));
-                messages.try_for_each(|(sender, message)| self.node.handle(now, Input::Message { sender, message }))
+                messages.into_iter().try_for_each(|message| self.node.handle(now, Input::Message { sender, message }))
             }
             Event::Request(request, responder) => {
                 let id = RequestId(self.next_request_id);
@@ -208,10 +207,11 @@ impl Driver {
 
     fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
         self.links.update_members(self.node.map());
-        self.links.send(effects.messages.drain(..), self.node.get_hop_latency());
+        self.links.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {
             if let Response::NodeStatus(status) = &mut response {
                 self.metrics.extend_status(status, self.log.0.borrow().statistics());
+                self.links.extend_status(status);
             }
             self.responders.remove(&id).expect("the core answers each request once").respond(response);
         }

@@ -1,18 +1,17 @@
 //! The channel into the core's thread. Each producer bounds what it has queued there.
 
-use meshvm_core::FatalError;
+use meshvm_core::{FatalError, PeerMessage};
 use meshvm_protocol::{NodeId, Request};
 use meshvm_storage::StoreSnapshot;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::clients::Responder;
-use crate::peer_frame::PeerFrame;
 
 pub(crate) enum Event {
     /// `_permit` holds the messages' share of their lane's limit until the core has them.
     Messages {
         sender: NodeId,
-        messages: Vec<PeerFrame>,
+        messages: Vec<PeerMessage>,
         _permit: OwnedSemaphorePermit,
     },
     Request(Request, Responder),

@@ -20,7 +20,6 @@ mod options;
 mod peer_frame;
 mod peers;
 mod quota;
-mod relay;
 
 pub use lifecycle::{NodeError, NodeHandle, run_node};
 pub use meshvm_core::Config;

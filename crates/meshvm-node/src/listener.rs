@@ -15,6 +15,7 @@ use crate::http::serve_http;
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
+use crate::peer_frame::PeerFrame;
 use crate::peers::LANE_COUNT;
 use crate::quota::InboundQuota;
 
@@ -124,8 +125,9 @@ impl Server {
         };
         loop {
             let (mut messages, mut bytes) = (Vec::new(), 0);
-            while let Some((message, length)) = reader.decode_buffered()? {
-                bytes += length + size_of_val(&message);
+            while let Some((frame, length)) = reader.decode_buffered::<PeerFrame>()? {
+                let message = frame.into_message()?;
+                bytes += length.max(message.estimate_bytes()) + size_of_val(&message);
                 messages.push(message);
             }
             if !messages.is_empty() {

@@ -24,8 +24,6 @@ pub(crate) struct Metrics {
     pub(crate) messages_sent: Counter,
     /// Messages that met a full queue or an unreachable peer.
     pub(crate) messages_dropped: Counter,
-    /// Messages of other nodes that this node has passed on.
-    pub(crate) messages_relayed: Counter,
     pub(crate) peer_connections_opened: Counter,
     /// The keys and values that checkpoints put, without the store's write amplification.
     pub(crate) checkpoint_bytes_written: Counter,
@@ -37,7 +35,6 @@ impl Metrics {
             ("network_bytes_sent", &self.network_bytes_sent.0),
             ("messages_sent", &self.messages_sent.0),
             ("messages_dropped", &self.messages_dropped.0),
-            ("messages_relayed", &self.messages_relayed.0),
             ("peer_connections_opened", &self.peer_connections_opened.0),
             ("checkpoint_bytes_written", &self.checkpoint_bytes_written.0),
             ("log_bytes_written", &log.bytes_written),
@@ -45,6 +42,9 @@ impl Metrics {
         ];
         status.counters.extend(counters.map(|(name, counter)| (name.to_owned(), counter.load(Relaxed))));
         status.counters.insert("cpu_microseconds".into(), read_cpu_time(ClockId::ProcessCPUTime).as_micros() as u64);
+
+        status.counters.extend(read_host_cpu_microseconds().map(|time| ("host_cpu_microseconds".into(), time)));
+        status.counters.extend(count_host_tcp_segments().map(|count| ("host_tcp_segments".into(), count)));
 
         // The memory gauges are absent on systems without this file.
         let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
@@ -55,4 +55,20 @@ impl Metrics {
             }
         }
     }
+}
+
+/// The time that the host's cores have spent on any process or interrupt.
+fn read_host_cpu_microseconds() -> Option<u64> {
+    let statistics = std::fs::read_to_string("/proc/stat").ok()?;
+    let ticks: Vec<u64> = statistics.split_whitespace().skip(1).map_while(|field| field.parse().ok()).collect();
+    let [user, nice, system, _idle, _io_wait, interrupts, soft_interrupts] = ticks.first_chunk()?;
+    Some((user + nice + system + interrupts + soft_interrupts) * 1_000_000 / rustix::param::clock_ticks_per_second())
+}
+
+/// The segments that the host has sent and received.
+fn count_host_tcp_segments() -> Option<u64> {
+    let statistics = std::fs::read_to_string("/proc/net/snmp").ok()?;
+    let mut lines = statistics.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    let fields = lines.next()?.zip(lines.next()?).filter(|(name, _)| matches!(*name, "InSegs" | "OutSegs"));
+    fields.map(|(_, value)| value.parse::<u64>().ok()).sum()
 }

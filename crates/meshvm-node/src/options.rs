@@ -10,7 +10,6 @@ use meshvm_transport::Credentials;
 use crate::io_runtime::IoThreads;
 
 const IO_THREAD_COUNT_MAX: usize = 4;
-const DEFAULT_RELAY_THRESHOLD: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -27,9 +26,7 @@ pub struct NodeOptions {
     /// The threads that take over socket I/O while the core's thread is busy. By default, this node's share of the
     /// host's cores, from 1 to 4, and none on a host with one core.
     pub io_thread_count: Option<usize>,
-    /// In a cluster of more nodes than this, pairs that exchange few messages use a relay (journal/scale.md).
-    pub relay_threshold: usize,
-    /// Whether large relayed messages are compressed when they leave their host (journal/scale.md).
+    /// Whether large states are compressed when they leave their host (journal/routing.md).
     pub compresses_transfers: bool,
     /// Off by default, so that without credentials, processes of the same user connect through a Unix socket, at half
     /// the CPU time per message (journal/transport.md). Turn it on to apply firewall rules or delays to local traffic.
@@ -54,7 +51,6 @@ impl NodeOptions {
             credentials: None,
             http_router: None,
             io_thread_count: None,
-            relay_threshold: DEFAULT_RELAY_THRESHOLD,
             compresses_transfers: true,
             is_tcp_only: false,
             release_free_memory: None,

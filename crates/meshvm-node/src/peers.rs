@@ -2,18 +2,14 @@
 //!
 //! A connection carries messages in one direction. Messages are dropped when their queue is full or their peer is
 //! unreachable; the protocol repeats what matters.
-//!
-//! In a cluster with relays, a connection carries few messages, and each would cost a packet. So a frame that no
-//! program waits for is deferred until another frame goes the same way (journal/scale.md).
 
-use std::collections::VecDeque;
 use std::io;
 use std::mem;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meshvm_core::{Lane, PeerMessage};
-use meshvm_protocol::{ClusterId, ClusterMap, NodeId};
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus};
 use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello, TransportError, connect_to_peer};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -25,9 +21,8 @@ use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::options::is_same_host;
-use crate::peer_frame::{Payload, PeerFrame};
+use crate::peer_frame::PeerFrame;
 use crate::quota::{OutboundLimits, OutboundQuota};
-use crate::relay::RelayRouter;
 
 pub(crate) const LANE_COUNT: usize = 2;
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(10);
@@ -41,20 +36,16 @@ const BACKOFF_FACTOR_MAX: usize = 10;
 const TRANSFER_LANE: u8 = 1;
 /// A connection is closed after it has been unused for one to two of these intervals.
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
-/// This many deferred frames are worth a packet.
-const DEFERRED_FRAME_COUNT_MAX: usize = 16;
 
 #[derive(Default)]
 struct Batch {
-    messages: Vec<PeerFrame>,
+    messages: Vec<PeerMessage>,
     reserved_bytes: usize,
 }
 
 struct Link {
     quota: Arc<OutboundQuota>,
     pending: Batch,
-    /// When `pending` is sent at the latest; `None` if it is empty or the link is in `due_links`.
-    deferral_end: Option<Instant>,
     batches: mpsc::UnboundedSender<Batch>,
 }
 
@@ -78,12 +69,9 @@ pub(crate) struct PeerLinks {
     lane_limits: [Arc<OutboundLimits>; LANE_COUNT],
     links: FxHashMap<(NodeId, u8), Link>,
     due_links: Vec<(NodeId, u8)>,
-    /// The oldest first. An entry is stale unless its time is the link's `deferral_end`.
-    deferred_links: VecDeque<(Instant, (NodeId, u8))>,
-    relay_threshold: usize,
-    /// `None` in a cluster that is small enough for direct connections.
-    router: Option<RelayRouter>,
     map_version: Option<u64>,
+    /// By kind, relayed messages included.
+    message_counts: FxHashMap<&'static str, u64>,
 }
 
 impl PeerLinks {
@@ -107,63 +95,27 @@ impl PeerLinks {
             lane_limits,
             links: FxHashMap::default(),
             due_links: Vec::new(),
-            deferred_links: VecDeque::new(),
-            relay_threshold: options.relay_threshold,
-            router: None,
             map_version: None,
+            message_counts: FxHashMap::default(),
         }
     }
 
-    /// Returns the message in `frame` and its source, if it is for this node. The next `send` passes on the rest.
-    pub(crate) fn receive(&mut self, sender: NodeId, frame: PeerFrame) -> Option<(NodeId, PeerMessage)> {
-        let now = std::time::Instant::now();
-        if let Some(router) = &mut self.router {
-            router.record_frame(sender, frame.get_lane(), now);
-        }
-        let open_payload = |source: NodeId, payload: Payload| {
-            let message = payload.into_message();
-            Some((source, message.inspect_err(|error| tracing::warn!("dropped a message of {source}: {error}")).ok()?))
-        };
-        match frame {
-            PeerFrame::Message(payload) => return open_payload(sender, payload),
-            PeerFrame::Forwarded { source, payload } => return open_payload(source, payload),
-            PeerFrame::Forward { destination, payload } => {
-                self.context.metrics.messages_relayed.add(1);
-                self.enqueue(destination, PeerFrame::Forwarded { source: sender, payload });
-            }
-            PeerFrame::Ping => self.enqueue(sender, PeerFrame::Pong),
-            PeerFrame::Pong => {}
-            PeerFrame::Latency(milliseconds) => {
-                let latency = Duration::from_millis(milliseconds.into());
-                self.router.iter_mut().for_each(|router| router.record_latency(sender, latency, now));
-            }
-        }
-        None
-    }
-
-    fn enqueue(&mut self, peer: NodeId, frame: PeerFrame) {
-        let lane = match frame.get_lane() {
+    fn enqueue(&mut self, peer: NodeId, message: PeerMessage) {
+        let lane = match message.lane() {
             Lane::Consensus => 0,
             Lane::Transfer => TRANSFER_LANE,
         };
         let limits = &self.lane_limits[usize::from(lane)];
         let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane, limits));
-        let bytes = frame.estimate_bytes();
+        let bytes = size_of_val(&message) + message.estimate_bytes();
         if !link.quota.try_reserve(bytes) {
             return self.context.metrics.messages_dropped.add(1);
         }
-        let is_deferrable = frame.is_deferrable() && link.pending.messages.len() < DEFERRED_FRAME_COUNT_MAX;
-        match self.router.as_ref().filter(|_| is_deferrable) {
-            Some(router) if link.pending.messages.is_empty() => {
-                let deferral_end = *link.deferral_end.insert(Instant::now() + router.get_deferral_time());
-                self.deferred_links.push_back((deferral_end, (peer, lane)));
-            }
-            None if link.deferral_end.take().is_some() || link.pending.messages.is_empty() => {
-                self.due_links.push((peer, lane));
-            }
-            _ => {}
+        if link.pending.messages.is_empty() {
+            self.due_links.push((peer, lane));
         }
-        link.pending.messages.push(frame);
+        *self.message_counts.entry(message.kind()).or_default() += 1;
+        link.pending.messages.push(message);
         link.pending.reserved_bytes += bytes;
     }
 
@@ -171,45 +123,21 @@ impl PeerLinks {
         if self.map_version.replace(map.version) != Some(map.version) {
             let addresses = map.members.iter().map(|(&node, member)| (node, member.address.clone()));
             self.context.addresses.lock().expect("no thread panics with the lock").extend(addresses);
-            if map.members.len() > self.relay_threshold {
-                let create_router = || RelayRouter::new(self.context.node, std::time::Instant::now());
-                self.router.get_or_insert_with(create_router).set_members(map.members.keys().copied());
-            } else {
-                self.router = None;
-            }
         }
     }
 
-    /// Queues one batch per link. Call it after every step, because it also ends deferrals.
-    pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>, hop_latency: Duration) {
-        let now = std::time::Instant::now();
-        for (destination, message) in messages {
-            let router = self.router.as_mut().filter(|_| message.lane() == Lane::Transfer);
-            let relay = router.and_then(|router| {
-                router.choose_relay(destination, message.estimate_bytes(), message.is_deferrable(), now)
-            });
-            let payload = Payload::Plain(message);
-            match relay {
-                Some(relay) => self.enqueue(relay, PeerFrame::Forward { destination, payload }),
-                None => self.enqueue(destination, PeerFrame::Message(payload)),
-            }
-        }
-        while let Some(relay) = self.router.as_mut().and_then(|router| router.due_pings.pop()) {
-            self.enqueue(relay, PeerFrame::Ping);
-        }
-        while let Some((end, key)) = self.deferred_links.pop_front_if(|(end, _)| end.into_std() <= now) {
-            let link = self.links.get_mut(&key).expect("links are never removed");
-            if link.deferral_end.take_if(|deferral_end| *deferral_end == end).is_some() {
-                self.due_links.push(key);
-            }
-        }
+    pub(crate) fn extend_status(&self, status: &mut NodeStatus) {
+        status
+            .counters
+            .extend(self.message_counts.iter().map(|(kind, &count)| (format!("{kind}_messages_sent"), count)));
+    }
+
+    /// Queues one batch per link.
+    pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>) {
+        messages.for_each(|(peer, message)| self.enqueue(peer, message));
         self.due_links.sort_by_key(|&(_, lane)| lane);
         for key in self.due_links.drain(..) {
             let link = self.links.get_mut(&key).expect("links are never removed");
-            if key.1 == TRANSFER_LANE && self.router.as_mut().is_some_and(|router| router.take_report_turn(key.0, now))
-            {
-                link.pending.messages.push(PeerFrame::Latency(hop_latency.as_millis() as u32));
-            }
             // The task ends only with the runtime.
             let _ = link.batches.send(mem::take(&mut link.pending));
         }
@@ -222,7 +150,7 @@ fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8, limits: &Arc<O
     let task =
         LinkTask { context: context.clone(), peer, lane, quota: quota.clone(), batches: receiver, compresses: false };
     context.spawner.spawn(task.run());
-    Link { quota, pending: Batch::default(), deferral_end: None, batches }
+    Link { quota, pending: Batch::default(), batches }
 }
 
 struct LinkTask {
@@ -327,15 +255,13 @@ impl LinkTask {
         if self.batches.is_empty() { writer.flush().await } else { Ok(()) }
     }
 
-    async fn write_messages(&self, writer: &mut FrameWriter, messages: Vec<PeerFrame>) -> Result<(), TransportError> {
+    async fn write_messages(&self, writer: &mut FrameWriter, messages: Vec<PeerMessage>) -> Result<(), TransportError> {
         let (message_count, mut byte_count) = (messages.len(), 0);
-        for mut message in messages {
-            if self.compresses {
-                message.compress();
-            }
-            match writer.push(&message) {
+        for message in messages {
+            let kind = message.kind();
+            match writer.push(&if self.compresses { PeerFrame::compress(message) } else { PeerFrame::Plain(message) }) {
                 Ok(length) => byte_count += length,
-                Err(error) => tracing::error!("cannot send {} to node {}: {error}", message.get_kind(), self.peer),
+                Err(error) => tracing::error!("cannot send {kind} to node {}: {error}", self.peer),
             }
             if writer.is_full() {
                 writer.flush().await?;

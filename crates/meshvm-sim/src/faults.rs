@@ -59,6 +59,8 @@ pub enum FaultKind {
     CutOutbound,
     /// Cuts each link from and to the node with probability one half.
     CutSomeLinks,
+    /// Cuts the link to one peer, in that direction. No seed selects it.
+    CutLinkTo(NodeId),
     StallDisk,
     /// One of the next reads of the log or the store fails.
     FailRead,
@@ -156,6 +158,7 @@ impl Simulation<'_> {
         backup.lose_power(&mut scheduler.random);
         match kind {
             FaultKind::Crash => {}
+            FaultKind::CutLinkTo(peer) => self.partitions.cut_link(node, peer, until),
             FaultKind::Pause => machine.paused_until = until,
             FaultKind::StallDisk => machine.disk_stalled_until = until,
             FaultKind::FailRead => disk.reads_until_error = Some(scheduler.random.random_range(0..8)),

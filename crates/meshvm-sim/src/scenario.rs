@@ -93,6 +93,9 @@ impl Scenario {
         if seed % 5 == 4 {
             generator.add_remote_inputs(&mut scenario);
         }
+        if seed % 3 == 1 {
+            scenario.config.relay_threshold = 3;
+        }
         scenario
     }
 }

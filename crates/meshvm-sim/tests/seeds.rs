@@ -25,6 +25,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "inputs_requested",
         "links_collected",
         "lock_waits",
+        "messages_relayed",
         "replicas_deleted",
         "snapshots_installed",
         "states_deferred",

@@ -28,7 +28,7 @@ use crate::message::{Body, GroupMessage};
 use crate::metrics::Counters;
 use crate::modules::ModuleCache;
 use crate::pacing::Pacer;
-use crate::routes::Routes;
+use crate::routing::{Router, Routes};
 use crate::store::{Table, TableId};
 use crate::throttle::Throttle;
 use crate::token::QueueKey;
@@ -86,6 +86,7 @@ pub(crate) struct Context {
     pub balancer: Balancer,
     pub pacer: Pacer,
     pub routes: Routes,
+    pub router: Router,
     pub modules: ModuleCache,
     pub finished_programs: FinishedPrograms,
     /// Reused by the stops that finish within one slice.
@@ -116,6 +117,7 @@ impl Context {
             node: identity.node,
             boot_id: identity.boot_id,
             routes: Routes::new(&identity.map),
+            router: Router::new(identity.node, &identity.map, &config),
             map: identity.map,
             now,
             synced_position: log.end(),

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::time::Duration;
 
 use meshvm_protocol::{NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
 use super::Context;
 use crate::io::{Effects, RequestId};
-use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, PayloadId, PeerMessage};
+use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, PayloadId, RelayHeader};
 use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
 
 /// The size at which a batch of consensus messages is closed.
@@ -24,9 +25,22 @@ impl Context {
     pub(crate) fn send(&mut self, node: NodeId, body: Body) {
         if node == self.node {
             self.local_messages.push_back(body);
+        } else if body.get_lane() == Lane::Consensus {
+            self.effects.messages.push((node, body.into()));
         } else {
-            self.effects.messages.push((node, PeerMessage(body)));
+            self.router.send(node, body, self.get_detour_timeout(), self.now);
         }
+    }
+
+    /// Passes on a message of another node.
+    pub(crate) fn forward(&mut self, header: RelayHeader, body: Body) {
+        self.counters.messages_relayed += 1;
+        self.router.forward(header, body, self.get_detour_timeout(), self.now);
+    }
+
+    /// Follows the hop latency, because a detour adds to an overload.
+    fn get_detour_timeout(&self) -> Duration {
+        2 * self.routes.get_timeout()
     }
 
     /// Sends `message` to the presumed leader of `shard`, and looks for another leader if that node stays silent.
@@ -123,16 +137,13 @@ impl Context {
 
     /// Moves the buffered messages and responses to `effects`, consensus first.
     pub(crate) fn drain_effects(&mut self, effects: &mut Effects) {
-        let own_messages = mem::take(&mut self.effects.messages);
-        let (full_batches, transfers): (Vec<_>, Vec<_>) =
-            own_messages.into_iter().partition(|(_, message)| matches!(message.0, Body::Consensus { .. }));
-        effects.messages.extend(full_batches);
+        effects.messages.append(&mut self.effects.messages);
         for (node, (messages, _)) in mem::take(&mut self.consensus_batches) {
             if !messages.is_empty() {
-                effects.messages.push((node, PeerMessage(self.build_consensus_batch(messages))));
+                effects.messages.push((node, self.build_consensus_batch(messages).into()));
             }
         }
-        effects.messages.extend(transfers);
+        self.router.drain_due(&mut effects.messages, self.now);
         effects.responses.append(&mut self.effects.responses);
     }
 }

@@ -216,6 +216,7 @@ fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
 /// Creates the replicas that the map assigns to this node, and deletes those that it shows to be removed.
 pub(crate) fn reconcile_replicas(replicas: &mut Replicas, context: &mut Context) {
     context.routes.update_node_count(&context.map);
+    context.router.update_members(&context.map, &context.config);
     replicas.retain(|&shard, replica| {
         let published = *context.map.get_replica_set(shard);
         replica.group.learn_configuration(&published.configuration);

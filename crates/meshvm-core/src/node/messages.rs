@@ -7,7 +7,8 @@ use meshvm_protocol::NodeId;
 use super::Node;
 use crate::audit::Evidence;
 use crate::error::FatalError;
-use crate::message::{Body, GroupMessage};
+use crate::membership::MembershipMessage;
+use crate::message::{Body, GroupMessage, Lane, PeerMessage};
 use crate::replica::Replica;
 use crate::replication::RejoinAnswer;
 
@@ -15,7 +16,39 @@ use crate::replication::RejoinAnswer;
 const CONGESTION_DURATION: Duration = Duration::from_millis(100);
 
 impl Node {
-    pub(super) fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
+    /// Takes a message from the connection to `peer`, which is its source or a relay.
+    pub(super) fn receive_message(&mut self, peer: NodeId, message: PeerMessage) -> Result<(), FatalError> {
+        let (PeerMessage { body, relay }, context) = (message, &mut self.context);
+        let sender = relay.map_or(peer, |header| header.source);
+        if let Some(header) = relay.filter(|header| header.destination != context.node) {
+            if context.map.members.contains_key(&header.destination) {
+                context.forward(header, body);
+            } else {
+                self.membership.observe_node(header.destination, context);
+            }
+        } else if context.map.members.contains_key(&sender) {
+            // A message that a timer repeats does not show that its sender receives anything.
+            if body.get_lane() == Lane::Transfer
+                && !matches!(
+                    body,
+                    Body::Ping | Body::Pong | Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest(_)
+                )
+            {
+                context.routes.record_message(sender, context.now);
+            }
+            self.handle_message(sender, body)?;
+        } else {
+            // The sender has joined in a later version of the map, or was removed.
+            match body {
+                Body::Membership(MembershipMessage::Map(_)) => self.handle_message(sender, body)?,
+                _ if sender <= context.map.last_node => self.membership.send_map(sender, context),
+                _ => self.membership.observe_node(sender, context),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
         let (replicas, context) = (&mut self.replicas, &mut self.context);
         match body {
             Body::Custody(shard, _) | Body::PayloadRequest { shard, .. } | Body::FindLeader(shard)
@@ -23,6 +56,8 @@ impl Node {
             {
                 self.membership.redirect_sender(sender, shard, context)
             }
+            Body::Ping => context.router.answer_ping(sender, context.now),
+            Body::Pong => context.router.record_pong(sender),
             Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,
             Body::Consensus { boot_id, map_version, is_shedding, is_idle, messages } => {
                 context.balancer.record_peer(sender, is_shedding);

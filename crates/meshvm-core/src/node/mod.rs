@@ -17,8 +17,8 @@ use crate::error::FatalError;
 use crate::idle::IdleDetector;
 use crate::io::{Effects, Input, Timestamp};
 use crate::leader::Leader;
-use crate::membership::{Membership, MembershipMessage};
-use crate::message::{Body, Lane};
+use crate::membership::Membership;
+use crate::message::Body;
 use crate::replica::Replica;
 use crate::store::keys;
 
@@ -68,21 +68,7 @@ impl Node {
         self.advance_clock(now);
         let context = &mut self.context;
         match input {
-            Input::Message { sender, message } if context.map.members.contains_key(&sender) => {
-                // A message that a timer repeats does not show that its sender receives anything.
-                if message.lane() == Lane::Transfer
-                    && !matches!(message.0, Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest(_))
-                {
-                    context.routes.record_message(sender, now);
-                }
-                self.handle_message(sender, message.0)?;
-            }
-            // The sender has joined in a later version of the map, or was removed.
-            Input::Message { sender, message } => match message.0 {
-                body @ Body::Membership(MembershipMessage::Map(_)) => self.handle_message(sender, body)?,
-                _ if sender <= context.map.last_node => self.membership.send_map(sender, context),
-                _ => self.membership.observe_node(sender, context),
-            },
+            Input::Message { sender, message } => self.receive_message(sender, message)?,
             Input::Request { id, request } => self.handle_request(id, request)?,
             Input::LogSynced(position) => context.record_sync(position),
             Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
@@ -127,6 +113,7 @@ impl Node {
         } else {
             self.next_heartbeat
         };
+        self.deadline = context.router.get_deadline().map_or(self.deadline, |deadline| deadline.min(self.deadline));
         Ok(self.deadline)
     }
 
@@ -174,11 +161,6 @@ impl Node {
             }
         }
         Ok(found)
-    }
-
-    /// A moving average of the time from an offer to its acknowledgement. It is high on an overloaded machine.
-    pub fn get_hop_latency(&self) -> Duration {
-        self.context.routes.get_hop_latency()
     }
 
     fn advance_clock(&mut self, now: Timestamp) {

@@ -7,6 +7,7 @@ mod disk_loss;
 mod idle;
 mod placement;
 mod remote_input;
+mod routing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

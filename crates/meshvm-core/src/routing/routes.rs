@@ -74,10 +74,6 @@ impl Routes {
         self.hop_latency = (self.hop_latency * (LATENCY_SMOOTHING_DIVISOR - 1) + sample) / LATENCY_SMOOTHING_DIVISOR;
     }
 
-    pub(crate) fn get_hop_latency(&self) -> Duration {
-        self.hop_latency
-    }
-
     /// The time after which an answer from another shard is late.
     pub(crate) fn get_timeout(&self) -> Duration {
         let floor =

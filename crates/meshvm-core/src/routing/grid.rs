@@ -1,0 +1,101 @@
+//! The members of a cluster as a grid, in the order of their ids (journal/routing.md).
+//!
+//! A node's neighbours differ from it in one coordinate. Each leg of a message corrects one coordinate. Every node
+//! decides only the next leg, so nodes with different versions of the cluster map need not agree on the grid.
+
+use meshvm_protocol::NodeId;
+
+/// With 1, 2 or 4 consecutive ids per host, the nodes of a host have their neighbours on the same hosts.
+const WIDTH_MULTIPLE: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Grid {
+    members: Vec<NodeId>,
+    /// The stride and the length of each dimension.
+    dimensions: Vec<(usize, usize)>,
+}
+
+impl Grid {
+    /// `members` must be in ascending order.
+    pub(super) fn new(members: Vec<NodeId>, dimension_count: u32) -> Self {
+        let (mut dimensions, mut stride) = (Vec::new(), 1);
+        for remaining_count in (1..=dimension_count).rev() {
+            let lengths = (1usize..).filter(|length| stride > 1 || length.is_multiple_of(WIDTH_MULTIPLE));
+            let mut lengths = lengths.skip_while(|length| stride * length.pow(remaining_count) < members.len());
+            let length = lengths.next().expect("the range is unbounded");
+            dimensions.push((stride, length));
+            stride *= length;
+        }
+        Self { members, dimensions }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    /// For each dimension in which the two nodes differ: its stride, its length, the index at which the line through
+    /// `node` starts, and the coordinate of `destination`. Empty unless both are members.
+    fn iter_differences(&self, node: NodeId, destination: NodeId) -> impl Iterator<Item = [usize; 4]> {
+        let indexes = self.members.binary_search(&node).ok().zip(self.members.binary_search(&destination).ok());
+        self.dimensions.iter().filter_map(move |&(stride, length)| {
+            let (own_index, index) = indexes?;
+            let (own_coordinate, coordinate) = (own_index / stride % length, index / stride % length);
+            (own_coordinate != coordinate).then(|| [stride, length, own_index - own_coordinate * stride, coordinate])
+        })
+    }
+
+    /// The neighbours of `node` that are one leg closer to `destination`, the preferred one first.
+    pub(super) fn iter_next_nodes(&self, node: NodeId, destination: NodeId) -> impl Iterator<Item = NodeId> {
+        let differences = self.iter_differences(node, destination);
+        differences.filter_map(|[stride, _, start, coordinate]| self.members.get(start + coordinate * stride).copied())
+    }
+
+    /// The other nodes of the line that `node` shares with `neighbour`, starting at a position that `turn` selects.
+    pub(super) fn iter_detours(&self, node: NodeId, neighbour: NodeId, turn: usize) -> impl Iterator<Item = NodeId> {
+        let indexes = self.iter_differences(node, neighbour).flat_map(move |[stride, length, start, _]| {
+            (0..length).map(move |offset| start + (turn + offset) % length * stride)
+        });
+        let nodes = indexes.filter_map(|index| self.members.get(index).copied());
+        nodes.filter(move |&other| other != node && other != neighbour)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_pair_is_connected_in_one_leg_per_dimension_through_few_neighbours() {
+        let is_kept = |id: &u32| !id.is_multiple_of(7) && !(100..300).contains(id);
+        let consecutive = [3, 17, 64, 401].map(|node_count| (1..=node_count).collect::<Vec<_>>());
+        for ids in consecutive.into_iter().chain([(1..=500).filter(is_kept).chain(9000..9010).collect()]) {
+            let members: Vec<_> = ids.into_iter().map(NodeId).collect();
+            for dimension_count in 1..=3 {
+                let grid = Grid::new(members.clone(), dimension_count);
+                let advance = |node, destination| grid.iter_next_nodes(node, destination).next().unwrap_or(node);
+                let side = (members.len() as f64).powf(1.0 / f64::from(dimension_count)) as usize;
+                for &source in &members {
+                    for &destination in &members {
+                        assert_eq!(
+                            (0..dimension_count).fold(source, |node, _| advance(node, destination)),
+                            destination
+                        );
+                    }
+                    let neighbours: BTreeSet<_> =
+                        members.iter().flat_map(|&destination| grid.iter_next_nodes(source, destination)).collect();
+                    assert!(neighbours.len() <= dimension_count as usize * side + WIDTH_MULTIPLE);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_detour_stays_in_the_line_and_a_removed_node_has_no_path() {
+        let grid = Grid::new((1..=16).map(NodeId).collect(), 2);
+        assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(10), 0)), [NodeId(6), NodeId(14)]);
+        assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(3), 1)), [NodeId(4), NodeId(1)]);
+        assert_eq!(grid.iter_next_nodes(NodeId(1), NodeId(17)).count(), 0);
+    }
+}

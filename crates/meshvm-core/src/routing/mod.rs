@@ -1,0 +1,8 @@
+//! Where a message goes: `routes` names the leader of a shard, and `router` the next node on the way there.
+
+mod grid;
+mod router;
+mod routes;
+
+pub(crate) use router::Router;
+pub(crate) use routes::Routes;

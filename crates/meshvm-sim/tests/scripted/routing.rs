@@ -1,0 +1,37 @@
+//! Messages that go through relays.
+
+use meshvm_protocol::NodeId;
+use meshvm_sim::{Fault, FaultKind, Scenario, Target};
+
+use crate::{build_fault, build_scenario, check_scenarios, get_time};
+
+const PROGRAM_COUNT: u32 = 100;
+
+fn build_large_scenario(node_count: u32, faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let (mut scenario, partition_count) = (build_scenario(PROGRAM_COUNT, faults), 50);
+    scenario.jobs[0].batches[0].1.iter_mut().for_each(|program| program.partition_count = partition_count);
+    Scenario { node_count, data_shard_count: node_count, partition_count, ..scenario }
+}
+
+#[test]
+fn hops_take_a_detour_while_the_link_between_two_leaders_stays_cut() {
+    for relay_threshold in [3, usize::MAX] {
+        let mut scenario = build_large_scenario(12, []);
+        scenario.config.relay_threshold = relay_threshold;
+        scenario.outage = Some((NodeId(2), FaultKind::CutLinkTo(NodeId(6))));
+        scenario.jobs[0].batches[0].0 = get_time(3000);
+        let counters = check_scenarios([scenario], &["outage CutLinkTo(NodeId(6))", "messages_relayed"]);
+        assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
+    }
+}
+
+#[test]
+fn programs_cross_a_grid_of_150_nodes_while_relays_fail() {
+    let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound, FaultKind::CutSomeLinks];
+    let faults = (1..)
+        .zip(kinds)
+        .map(|(index, kind)| build_fault(0, Target::TransferRecipient { skipped_count: 700 * index }, kind, 1500));
+    let counters = check_scenarios([build_large_scenario(150, faults)], &["fault CutSomeLinks", "tokens_probed"]);
+    assert!(counters["messages_relayed"] > counters["stops_committed"], "{counters:?}");
+    assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
+}
