@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::scheduler::Scheduler;
 
 /// Applies to peer messages, requests and responses alike.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct NetworkConditions {
     /// Each delay is drawn separately, so messages are reordered.
     pub latency_max: Duration,

@@ -55,6 +55,13 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub(crate) fn is_faultless(&self) -> bool {
+        self.faults.is_empty()
+            && self.outage.is_none()
+            && self.operations.is_empty()
+            && self.network == NetworkConditions::RELIABLE
+    }
+
     pub fn from_seed(seed: u64, mode: Mode) -> Self {
         let mut generator = Generator(SmallRng::seed_from_u64(seed));
         let heal_time = generator.draw_duration(2_000_000..=20_000_000);

@@ -73,7 +73,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     let members = (1..=scenario.node_count).map(build_member);
     let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count));
     let scheduler = Scheduler::new(scenario.seed, is_tracing);
-    let context = Context::new(scheduler, scenario.network, map.expect("the scenario has a valid cluster"));
+    let context = Context::new(scheduler, scenario, map.expect("the scenario has a valid cluster"));
     let mut simulation = Simulation::new(scenario, &context);
     let result = simulation.run_phases();
     for status in simulation.list_statuses() {

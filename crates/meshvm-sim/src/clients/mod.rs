@@ -33,16 +33,19 @@ pub(crate) struct Context {
     /// As the cluster was created.
     pub(crate) map: ClusterMap,
     pub(crate) latest_map: RefCell<ClusterMap>,
+    /// How often a request goes to the known leader. A scenario without faults has no zombie to ask instead.
+    hint_probability: f64,
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
     pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
 }
 
 impl Context {
-    pub(crate) fn new(scheduler: Scheduler, network: NetworkConditions, map: ClusterMap) -> Self {
+    pub(crate) fn new(scheduler: Scheduler, scenario: &Scenario, map: ClusterMap) -> Self {
         Self {
+            hint_probability: if scenario.is_faultless() { 1.0 } else { 0.7 },
             scheduler: RefCell::new(scheduler),
-            network: Cell::new(network),
+            network: Cell::new(scenario.network),
             history: RefCell::default(),
             latest_map: RefCell::new(map.clone()),
             map,
@@ -112,7 +115,8 @@ impl Context {
     /// Often ignores the known leader, so that zombies get requests too.
     fn choose_replica(&self, shard: ShardId) -> NodeId {
         let random = &mut self.get_scheduler().random;
-        let hint = self.leader_hints.borrow().get(&shard).copied().filter(|_| random.random_bool(0.7));
+        let hint =
+            self.leader_hints.borrow().get(&shard).copied().filter(|_| random.random_bool(self.hint_probability));
         let latest_map = self.latest_map.borrow();
         let map = if latest_map.version > 0 && random.random_bool(0.1) { &self.map } else { &latest_map };
         hint.unwrap_or_else(|| *map.get_replicas(shard).choose(random).expect("a shard has replicas"))
