@@ -104,6 +104,16 @@ where
         Ok(())
     }
 
+    /// Returns the error of the first task that fails. Cancel-safe.
+    pub(crate) async fn wait_for_failure(&mut self) -> crate::ClientError {
+        while let Some(outcome) = self.tasks.join_next().await {
+            if let Err(error) = unwrap_task(outcome) {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Closes the queues and waits for the tasks.
     pub(crate) async fn finish(mut self) -> Result<()> {
         self.senders.clear();

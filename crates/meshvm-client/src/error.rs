@@ -39,14 +39,41 @@ pub enum ClientError {
     RuntimeShutdown,
     /// The import stopped at an invalid row. Exactly the `record_count` rows before it were stored.
     #[error(
-        "{cause}\nThe rows before this error ({record_count}) were imported, and none after it. \
-         Correct the file and import it again."
+        "{cause}\nThe rows before this error ({record_count}) were imported, and none after it.{}",
+        if matches!(**cause, Self::ImportInterrupted) { "" } else { " Correct the file and import it again." }
     )]
     PartialImport { record_count: u64, cause: Box<ClientError> },
+    /// The import stored at least `record_count` rows. Only `unfenced_shards` may still apply others.
+    #[error("{cause}\nImported at least {record_count} of the rows. {}", describe_fence(unfenced_shards))]
+    ImportFailed { record_count: u64, unfenced_shards: Vec<u32>, cause: Box<ClientError> },
+    #[error("the import was interrupted")]
+    ImportInterrupted,
 }
 
 impl ClientError {
+    /// An unchanged CSV row is another input if other rows have changed the type of one of its columns.
+    pub(crate) fn explain_launch_conflict(self, type_causes: &[String]) -> Self {
+        if type_causes.is_empty() || !matches!(self, Self::Refused(RequestError::LaunchConflict(_))) {
+            return self;
+        }
+        Self::InvalidArgument(format!(
+            "{self}. If its row is unchanged, another row has changed an inferred type: {}. Put the new rows into a \
+             file of their own, or pass the earlier type with --column-type",
+            type_causes.join("; ")
+        ))
+    }
+
     pub(crate) fn unexpected_response(expected: &str) -> Self {
         Self::InvalidResponse(format!("expected {expected}"))
     }
+}
+
+fn describe_fence(unfenced_shards: &[u32]) -> String {
+    if unfenced_shards.is_empty() {
+        return "The import is closed and writes nothing more. Import the file again.".to_owned();
+    }
+    format!(
+        "The outcome of the others is unknown: the shards {unfenced_shards:?} did not confirm the end of the import, \
+         and may still store rows that they have received. Import the file again once they are available."
+    )
 }

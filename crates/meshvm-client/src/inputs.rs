@@ -37,7 +37,7 @@ impl Inputs {
     /// Checks every row of `source` in one parallel pass, keeping only the ids in memory. Standard input, CSV and
     /// other encodings than UTF-8 are first converted into a temporary file.
     pub async fn read(source: Source, options: &FileOptions) -> Result<Self> {
-        let file = source.into_json_lines(options, INPUT_SHAPE, [&options.csv.id_column]).await?.into_file().await?;
+        let file = source.into_json_lines(options, INPUT_SHAPE).await?.into_file().await?;
         let mut chunks = file.to_lines().parse_rows(INPUT_SHAPE, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
         let mut line_numbers = HashMap::new();
         let mut chunk_hashes = Vec::new();
@@ -136,6 +136,14 @@ impl Inputs {
 
     pub(crate) fn hash(&self) -> u128 {
         self.hash
+    }
+
+    /// Describes the cells that decided the inferred types of other cells.
+    pub(crate) fn get_type_causes(&self) -> Arc<[String]> {
+        match &self.storage {
+            Storage::File { file, .. } => file.type_causes[..].into(),
+            _ => Arc::default(),
+        }
     }
 
     /// Encodes and compresses the inputs in parallel, a bounded distance ahead of the consumer.

@@ -50,7 +50,10 @@ mod window;
 
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};
-pub use files::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, Source, parse_column_type};
+pub use files::{
+    ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
+    Source, Template, parse_column_type,
+};
 pub use import::{ImportProgress, ImportSummary};
 pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};

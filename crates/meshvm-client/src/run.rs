@@ -191,8 +191,10 @@ async fn launch_inputs(
     rate: Option<NonZeroU32>,
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
+    let type_causes = inputs.get_type_causes();
     let mut queues = ShardQueues::new(state.client.launch_window(), |shard, queue| {
-        run_shard(state.clone(), shard, queue, output.clone())
+        let (task, type_causes) = (run_shard(state.clone(), shard, queue, output.clone()), type_causes.clone());
+        async move { task.await.map_err(|error| error.explain_launch_conflict(&type_causes)) }
     });
     let mut throttle = rate.map(Throttle::new);
     let mut chunks = inputs.into_launches();

@@ -65,6 +65,11 @@ impl From<ClientError> for ApiError {
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
             ClientError::InvalidResponse(_) | ClientError::RuntimeShutdown => Self::internal(message),
             ClientError::InvalidLine { line_number, .. } => Self::invalid(message).with_field("line", line_number),
+            ClientError::ImportInterrupted => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),
+            ClientError::ImportFailed { record_count, unfenced_shards, cause } => Self::from(*cause)
+                .with_field("message", message)
+                .with_field("record_count", record_count)
+                .with_field("is_outcome_unknown", !unfenced_shards.is_empty()),
             ClientError::PartialImport { record_count, cause } => {
                 Self::from(*cause).with_field("message", message).with_field("record_count", record_count)
             }

@@ -7,6 +7,7 @@ mod jobs;
 mod metrics;
 mod non_finite;
 mod records;
+mod upload;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -38,6 +39,8 @@ const JSON_BODY_BYTES_MAX: usize = 32 << 20;
 const CONCURRENT_UPLOAD_COUNT_MAX: usize = 4;
 const UNACKNOWLEDGED_BYTES_MAX: u32 = 16 << 20;
 const IMPORT_THREAD_COUNT_MAX: usize = 1;
+/// Includes slow feeds, which are not uploads. Each has two threads.
+const CONCURRENT_IMPORT_COUNT_MAX: usize = 64;
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -50,7 +53,8 @@ struct Api {
     node_address: String,
     options: ClientOptions,
     client: OnceCell<Client>,
-    uploads: Semaphore,
+    uploads: Arc<Semaphore>,
+    imports: Semaphore,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -79,8 +83,9 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
         import_thread_count_max: IMPORT_THREAD_COUNT_MAX,
         ..Default::default()
     };
-    let uploads = Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX);
-    let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads });
+    let uploads = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX));
+    let imports = Semaphore::new(CONCURRENT_IMPORT_COUNT_MAX);
+    let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads, imports });
     let router = Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .route("/metrics", get(metrics::get_metrics))

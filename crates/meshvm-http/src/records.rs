@@ -1,19 +1,18 @@
 //! `/v1/record` and `/v1/records`.
 
-use std::io;
-
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_client::{CsvOptions, FileFormat, FileOptions, ImportProgress, ImportSummary, Source, parse_column_type};
+use futures_util::{StreamExt, stream};
+use meshvm_client::{FileFormat, ImportArguments, ImportProgress, ImportSummary, Source};
 use serde::Deserialize;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::error::ApiError;
+use crate::upload::{PermitSlot, admit_body};
 use crate::{ApiState, stream_json_lines};
 
 #[derive(Deserialize)]
@@ -72,28 +71,31 @@ pub(crate) async fn import_records(
     query: Result<Query<Vec<(String, String)>>, QueryRejection>,
     request: Request,
 ) -> Result<Json<ImportSummary>, ApiError> {
-    let mut options = parse_file_options(query?.0).map_err(ApiError::invalid)?;
+    let mut options = parse_arguments::<ImportArguments>(query?.0).map_err(ApiError::invalid)?.into_options();
     if request.headers().get(CONTENT_TYPE).is_some_and(|value| value.as_bytes().starts_with(b"text/csv")) {
         options.format = Some(FileFormat::Csv);
     }
-    let _permit = api.admit_upload().await;
-    let body = StreamReader::new(request.into_body().into_data_stream().map_err(io::Error::other));
-    let source = Source::from_reader("the request body", SyncIoBridge::new(body));
-    Ok(Json(api.get_client().await?.import_records(source, &options, &ImportProgress::default()).await?))
+    let _import_permit = api.imports.acquire().await;
+    let (progress, upload_permit) = (ImportProgress::default(), PermitSlot::default());
+    let body = admit_body(request.into_body(), api.uploads.clone(), progress.clone(), upload_permit.clone());
+    let source = Source::from_reader("the request body", SyncIoBridge::new(StreamReader::new(body)));
+    Ok(Json(api.get_client().await?.import_records(source, &options, &progress).await?))
 }
 
-/// Takes pairs because `column_type` may repeat.
-fn parse_file_options(parameters: Vec<(String, String)>) -> Result<FileOptions, String> {
-    let (mut encoding, mut csv) = (None, CsvOptions::default());
+/// Reads query parameters as the options of the command line, with `_` for `-`. A parameter may repeat.
+fn parse_arguments<T: clap::Args>(parameters: Vec<(String, String)>) -> Result<T, String> {
+    let command = T::augment_args(clap::Command::new("query").no_binary_name(true).args_override_self(true));
+    let mut words = Vec::new();
     for (name, value) in parameters {
-        match name.as_str() {
-            "encoding" => encoding = Some(value),
-            "partition_column" => csv.partition_column = Some(value),
-            "key_column" => csv.key_column = Some(value),
-            "column_type" => csv.column_types.push(parse_column_type(&value)?),
-            "decimal_separator" => csv.decimal_separator = Some(value.parse()?),
-            _ => return Err(format!("unknown query parameter {name:?}")),
+        let option = name.replace('_', "-");
+        let argument = command.get_arguments().find(|argument| argument.get_long() == Some(&option));
+        let argument = argument.ok_or_else(|| format!("unknown query parameter {name:?}"))?;
+        if argument.get_action().takes_values() {
+            words.push(format!("--{option}={value}"));
+        } else if value.parse().map_err(|_| format!("{name} must be true or false, not {value:?}"))? {
+            words.push(format!("--{option}"));
         }
     }
-    Ok(FileOptions { format: None, encoding, csv })
+    let arguments = command.try_get_matches_from(words).and_then(|matches| T::from_arg_matches(&matches));
+    arguments.map_err(|error| error.to_string().trim_start_matches("error: ").lines().take(1).collect())
 }

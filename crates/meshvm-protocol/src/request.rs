@@ -107,7 +107,7 @@ pub enum ShardRequest {
         batch_index: u64,
         records: Vec<Record>,
     },
-    /// Makes the shard forget the import, and so refuse its batches for ever. Returns `Done`.
+    /// Makes the shard forget the import, and so refuse its batches for ever. Returns `Done` or `BlockedImportClosed`.
     CloseImport {
         import_id: u128,
     },
@@ -210,6 +210,10 @@ pub enum Response {
     RecoveryProgress(RecoveryProgress),
     ImportOpened {
         import_id: u128,
+    },
+    /// The import is closed, and `reason` names the lock for which one of its batches was waiting.
+    BlockedImportClosed {
+        reason: String,
     },
 }
 

@@ -5,7 +5,6 @@ mod benchmark;
 mod commands;
 mod data_output;
 mod exit_code;
-mod file_arguments;
 mod logging;
 mod options;
 mod path_arguments;

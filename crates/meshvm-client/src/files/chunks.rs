@@ -1,7 +1,7 @@
 //! Parallel parsing of JSON Lines, in chunks of whole lines that are delivered in file order.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -10,12 +10,13 @@ use memchr::{memchr, memrchr};
 use tokio::sync::{mpsc, oneshot};
 use twox_hash::XxHash3_128;
 
-use super::{LINE_BYTES_MAX, RowShape, convert_read_error};
+use super::text::TextReader;
+use super::{BYTE_ORDER_MARK, LINE_BYTES_MAX, RowShape, convert_read_error, convert_spool_error};
 use crate::task_stream::run_blocking;
 use crate::{ClientError, Result};
 
 /// Small enough that a chunk stays in a core's cache from reading to compression.
-const CHUNK_BYTES: usize = 512 << 10;
+pub(super) const CHUNK_BYTES: usize = 512 << 10;
 /// The step by which a chunk is extended to the end of its last line.
 const EXTENSION_BYTES: usize = 32 << 10;
 /// Each thread holds a chunk and its document, so long lines take twice their length per thread.
@@ -23,21 +24,31 @@ pub(crate) const THREAD_COUNT_MAX: usize = 16;
 /// The chunks per thread that may be parsed ahead of the consumer.
 const READ_AHEAD_PER_THREAD: usize = 2;
 
+/// Converts a part of a file into whole JSON lines in an empty buffer, on any thread. After an error, the complete
+/// lines in the buffer are those that precede it.
+pub(super) type Block = Box<dyn FnOnce(&mut Vec<u8>) -> Result<()> + Send>;
+
 /// UTF-8 JSON Lines that can be read more than once, and at any offset.
 #[derive(Clone)]
 pub(crate) struct JsonLinesFile {
     pub(crate) name: String,
+    /// The cells that decided the types of CSV columns whose other cells alone would have another type.
+    pub(crate) type_causes: Vec<String>,
     file: Arc<File>,
     length: u64,
 }
 
 impl JsonLinesFile {
     pub(super) fn new(name: String, file: File, length: u64) -> Self {
-        Self { name, file: Arc::new(file), length }
+        Self { name, type_causes: Vec::new(), file: Arc::new(file), length }
     }
 
     pub(crate) fn to_lines(&self) -> JsonLines {
-        JsonLines { name: self.name.clone(), cursor: Cursor::File { file: self.clone(), offset: 0 } }
+        JsonLines {
+            name: self.name.clone(),
+            type_causes: Vec::new(),
+            cursor: Cursor::File { file: self.clone(), offset: 0 },
+        }
     }
 
     /// Returns the lines that start within `CHUNK_BYTES` from `offset`. `buffer` only grows, so it is zeroed once.
@@ -67,66 +78,69 @@ impl JsonLinesFile {
 /// UTF-8 JSON Lines that are read once.
 pub(crate) struct JsonLines {
     name: String,
+    pub(super) type_causes: Vec<String>,
     cursor: Cursor,
 }
 
 enum Cursor {
     File { file: JsonLinesFile, offset: u64 },
-    Stream(BufReader<Box<dyn Read + Send>>),
-    Exhausted,
+    Blocks(Box<dyn Iterator<Item = Block> + Send>),
 }
 
-/// A chunk that one thread has taken.
+/// A chunk that one thread has taken, and reads concurrently with other chunks.
 enum Claim {
-    /// Still to be read, concurrently with other chunks.
     Range(JsonLinesFile, u64),
-    /// In the thread's buffer, possibly cut short by an error.
-    Buffered(io::Result<()>),
+    Block(Block),
 }
 
 impl Cursor {
-    fn claim_chunk(&mut self, buffer: &mut Vec<u8>) -> Option<Claim> {
+    fn claim_chunk(&mut self) -> Option<Claim> {
         match self {
-            Self::File { file, offset } if *offset < file.length => {
-                let claim = Claim::Range(file.clone(), *offset);
+            Self::File { file, offset } => {
+                let claim = (*offset < file.length).then(|| Claim::Range(file.clone(), *offset));
                 *offset += CHUNK_BYTES as u64;
-                Some(claim)
+                claim
             }
-            Self::Stream(reader) => {
-                buffer.clear();
-                let outcome = reader.take(CHUNK_BYTES as u64).read_to_end(buffer);
-                let outcome = outcome.and_then(|_| reader.take(LINE_BYTES_MAX as u64 + 1).read_until(b'\n', buffer));
-                if outcome.is_err() {
-                    buffer.truncate(memrchr(b'\n', buffer).map_or(0, |index| index + 1));
-                }
-                if !matches!(outcome, Ok(1..)) {
-                    *self = Self::Exhausted;
-                }
-                Some(Claim::Buffered(outcome.map(drop)))
-            }
-            _ => None,
+            Self::Blocks(blocks) => blocks.next().map(Claim::Block),
         }
     }
 }
 
+/// Returns the blocks of a text that is JSON Lines already.
+pub(super) fn split_text(reader: TextReader) -> impl Iterator<Item = Block> + Send {
+    let mut reader = Some(reader);
+    std::iter::from_fn(move || -> Option<Block> {
+        let (lines, outcome) = reader.as_mut()?.read_block(CHUNK_BYTES);
+        reader.take_if(|_| outcome.is_some());
+        Some(Box::new(|output| {
+            *output = lines;
+            outcome.unwrap_or(Ok(()))
+        }))
+    })
+}
+
 impl JsonLines {
-    pub(super) fn from_stream(name: String, reader: impl Read + Send + 'static) -> Self {
-        Self { name, cursor: Cursor::Stream(BufReader::with_capacity(64 << 10, Box::new(reader))) }
+    pub(super) fn from_blocks(name: String, blocks: impl Iterator<Item = Block> + Send + 'static) -> Self {
+        Self { name, type_causes: Vec::new(), cursor: Cursor::Blocks(Box::new(blocks.fuse())) }
     }
 
     /// Copies a stream into an unnamed temporary file.
     pub(crate) async fn into_file(self) -> Result<JsonLinesFile> {
-        let Self { name, cursor } = self;
-        let mut reader = match cursor {
+        let Self { name, type_causes, cursor } = self;
+        let blocks = match cursor {
             Cursor::File { file, .. } => return Ok(file),
-            Cursor::Stream(reader) => reader,
-            Cursor::Exhausted => unreachable!("only parse_rows exhausts a cursor"),
+            Cursor::Blocks(blocks) => blocks,
         };
         run_blocking(move || {
-            let spool = tempfile::tempfile().and_then(|mut file| Ok((io::copy(&mut reader, &mut file)?, file)));
-            let description = format!("{name} into a temporary file in {}", std::env::temp_dir().display());
-            let (length, file) = spool.map_err(|error| convert_read_error(&description, error))?;
-            Ok(JsonLinesFile::new(name, file, length))
+            let convert_error = |error| convert_spool_error(&name, error);
+            let (mut file, mut buffer, mut length) = (tempfile::tempfile().map_err(convert_error)?, Vec::new(), 0);
+            for write_block in blocks {
+                buffer.clear();
+                write_block(&mut buffer)?;
+                file.write_all(&buffer).map_err(convert_error)?;
+                length += buffer.len() as u64;
+            }
+            Ok(JsonLinesFile { type_causes, ..JsonLinesFile::new(name, file, length) })
         })
         .await
     }
@@ -153,13 +167,20 @@ impl JsonLines {
             let (cursor, order_sender, convert_row) = (cursor.clone(), order_sender.clone(), convert_row.clone());
             thread::spawn(move || {
                 let (mut buffer, mut document) = (Vec::new(), Vec::new());
-                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender, &mut buffer) {
+                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender) {
                     let (text, read_outcome) = match claim {
                         Claim::Range(file, offset) => match file.read_chunk(offset, &mut buffer) {
                             Ok(text) => (text, Ok(())),
-                            Err(error) => (&[][..], Err(error)),
+                            Err(error) => (&[][..], Err(convert_read_error(&file.name, error))),
                         },
-                        Claim::Buffered(outcome) => (&buffer[..], outcome),
+                        Claim::Block(write_block) => {
+                            buffer.clear();
+                            let outcome = write_block(&mut buffer);
+                            if outcome.is_err() {
+                                buffer.truncate(memrchr(b'\n', &buffer).map_or(0, |index| index + 1));
+                            }
+                            (&buffer[..], outcome)
+                        }
                     };
                     let mut rows = Vec::new();
                     let (line_count, line_outcome) = visit_lines(text, |line_index, line| {
@@ -180,10 +201,9 @@ impl JsonLines {
 fn claim_in_order<T>(
     cursor: &Mutex<Cursor>,
     order_sender: &mpsc::Sender<oneshot::Receiver<T>>,
-    buffer: &mut Vec<u8>,
 ) -> Option<(Claim, oneshot::Sender<T>)> {
     let mut cursor = cursor.lock().unwrap();
-    let claim = cursor.claim_chunk(buffer)?;
+    let claim = cursor.claim_chunk()?;
     let (sender, receiver) = oneshot::channel();
     order_sender.blocking_send(receiver).ok()?;
     Some((claim, sender))
@@ -198,6 +218,8 @@ fn visit_lines(mut text: &[u8], mut visit: impl FnMut(u64, &[u8]) -> Result<(), 
         if line.len() > LINE_BYTES_MAX {
             return (line_index, Err(format!("the line is longer than {LINE_BYTES_MAX} bytes")));
         }
+        // Each part of concatenated files may have a byte order mark.
+        let line = line.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(line);
         if !line.trim_ascii().is_empty()
             && let Err(message) = visit(line_index, line.trim_ascii_end())
         {
@@ -213,7 +235,7 @@ struct ParsedChunk<Output> {
     hash: u128,
     line_count: u64,
     line_outcome: Result<(), String>,
-    read_outcome: io::Result<()>,
+    read_outcome: Result<()>,
 }
 
 pub(crate) struct Chunk<Output> {
@@ -242,7 +264,7 @@ impl<Output> ChunkStream<Output> {
         let first_line_number = self.next_line_number;
         self.next_line_number += parsed.line_count;
         self.error = match parsed.line_outcome {
-            Ok(()) => parsed.read_outcome.err().map(|error| convert_read_error(&self.name, error)),
+            Ok(()) => parsed.read_outcome.err(),
             Err(message) => Some(ClientError::InvalidLine {
                 file_name: self.name.clone(),
                 line_number: self.next_line_number,

@@ -1,9 +1,15 @@
 //! The types of CSV columns. A column has one type, so `01234` makes every cell of its column a string.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
+use super::CsvOptions;
+use super::csv_numbers::{Notation, Number, is_digits, is_negative, normalize_number, parse_number, split_amount};
 use crate::json::write_member;
+
+/// A column with numbers and up to this many other texts is taken for numbers with missing values.
+const MARKER_COUNT_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColumnType {
@@ -69,157 +75,142 @@ impl FromStr for DecimalSeparator {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Number {
-    Int(i64),
-    Float(f64),
-}
-
 /// How the cells of one column become JSON.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(super) struct CellFormat {
     pub(super) column_type: ColumnType,
     decimal_separator: DecimalSeparator,
-    /// A declared numeric type also accepts leading zeros and a plus sign.
-    is_declared: bool,
+    notation: Notation,
+    /// The number drops the currency, so a column may have only one.
+    currency: Option<String>,
+}
+
+impl fmt::Display for CellFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.column_type.fmt(formatter)?;
+        self.currency.iter().try_for_each(|currency| write!(formatter, " and the currency {currency}"))
+    }
 }
 
 impl CellFormat {
-    pub(super) const STR: Self =
-        Self { column_type: ColumnType::Str, decimal_separator: DecimalSeparator::Point, is_declared: false };
+    pub(super) const STR: &Self = &Self {
+        column_type: ColumnType::Str,
+        decimal_separator: DecimalSeparator::Point,
+        notation: Notation::Plain,
+        currency: None,
+    };
+
+    pub(super) fn declare(column_type: ColumnType, options: &CsvOptions) -> Self {
+        let decimal_separator = options.decimal_separator.unwrap_or(DecimalSeparator::Point);
+        Self { column_type, decimal_separator, notation: Notation::Declared, currency: None }
+    }
 
     /// Chooses the format of a column from `cells`, its non-empty sampled cells. Returns the index of a cell as the
     /// error if the decimal separator cannot be decided.
     pub(super) fn infer(
         cells: &[&str],
         declared_type: Option<ColumnType>,
-        declared_separator: Option<DecimalSeparator>,
+        options: &CsvOptions,
         delimiter: u8,
     ) -> Result<Self, usize> {
-        let is_declared = declared_type.is_some();
-        let create = |column_type, decimal_separator| Self { column_type, decimal_separator, is_declared };
-        let default_separator = declared_separator.unwrap_or(DecimalSeparator::Point);
-        match declared_type {
-            Some(ColumnType::Int | ColumnType::Float | ColumnType::Decimal) => {}
-            Some(column_type) => return Ok(create(column_type, default_separator)),
-            None if cells.is_empty() => return Ok(Self::STR),
+        let (is_declared, declared_separator) = (declared_type.is_some(), options.decimal_separator);
+        let notation = match declared_type {
+            Some(ColumnType::Int | ColumnType::Float | ColumnType::Decimal) => Notation::Declared,
+            Some(column_type) => return Ok(Self::declare(column_type, options)),
             None if cells.iter().all(|cell| parse_bool(cell).is_some()) => {
-                return Ok(create(ColumnType::Bool, default_separator));
+                return Ok(Self::declare(ColumnType::Bool, options));
             }
-            None => {}
-        }
-        let parse_cells = |separator| {
-            let is_candidate = declared_separator.is_none_or(|declared| declared == separator);
-            let numbers = cells.iter().map(|cell| parse_number(cell, separator, is_declared));
-            is_candidate.then(|| numbers.collect::<Option<Vec<_>>>())?
+            None if cells.iter().any(|cell| is_negative(cell)) => Notation::Signed,
+            None => Notation::Plain,
         };
+        let [with_point, with_comma] = [DecimalSeparator::Point, DecimalSeparator::Comma].map(|separator| {
+            let is_candidate = declared_separator.is_none_or(|declared| declared == separator);
+            is_candidate.then(|| Vec::from_iter(cells.iter().map_while(|cell| parse_number(cell, separator, notation))))
+        });
+        // A declared column is read up to its first invalid cell, so the cells before that decide the separator.
+        let number_count = with_point.iter().chain(&with_comma).map(Vec::len).max().unwrap_or(0);
+        if number_count < cells.len() && !is_declared {
+            return Ok(Self::STR.clone());
+        }
         let find_comma = || cells.iter().position(|cell| cell.contains(','));
         let is_comma_delimited = delimiter == b',';
-        let (numbers, separator) = match (parse_cells(DecimalSeparator::Point), parse_cells(DecimalSeparator::Comma)) {
-            (None, None) => return Ok(declared_type.map_or(Self::STR, |declared| create(declared, default_separator))),
-            (Some(numbers), None) => (numbers, DecimalSeparator::Point),
+        let candidates =
+            [with_point, with_comma].map(|numbers| numbers.filter(|numbers| numbers.len() == number_count));
+        let (numbers, decimal_separator) = match candidates {
+            [None, None] => unreachable!("one separator is a candidate"),
+            [Some(numbers), None] => (numbers, DecimalSeparator::Point),
             // Where commas delimit cells, "1,2" is as likely a list as a number.
-            (None, Some(numbers)) => match find_comma() {
+            [None, Some(numbers)] => match find_comma() {
                 Some(index) if is_comma_delimited && declared_separator.is_none() && !is_declared => return Err(index),
                 _ => (numbers, DecimalSeparator::Comma),
             },
-            (Some(numbers), Some(others)) => {
+            [Some(numbers), Some(others)] => {
                 match numbers.iter().zip(&others).position(|(left, right)| left != right) {
                     Some(index) if !is_comma_delimited || find_comma().is_some() => return Err(index),
                     _ => (numbers, DecimalSeparator::Point),
                 }
             }
         };
-        let is_integral = numbers.iter().all(|number| matches!(number, Number::Int(_)));
-        let inferred_type = if is_integral { ColumnType::Int } else { ColumnType::Float };
-        Ok(create(declared_type.unwrap_or(inferred_type), separator))
+        let column_type = match declared_type {
+            Some(column_type) => column_type,
+            None if numbers.iter().all(|number| matches!(number, Number::Int(_))) => ColumnType::Int,
+            None if numbers.iter().all(|number| number.to_float(notation).is_some()) => ColumnType::Float,
+            None => ColumnType::Str,
+        };
+        let currency = is_declared.then(|| cells.iter().find_map(|cell| find_currency(cell))).flatten();
+        Ok(Self { column_type, decimal_separator, notation, currency: currency.map(str::to_owned) })
     }
 
     /// Appends `cell` as JSON on one line; `None` if it does not have this format.
-    pub(super) fn write_cell(self, cell: &str, output: &mut Vec<u8>) -> Option<()> {
+    pub(super) fn write_cell(&self, cell: &str, output: &mut Vec<u8>) -> Option<()> {
+        let Self { decimal_separator, notation, .. } = *self;
+        if self.currency.as_ref().is_some_and(|expected| find_currency(cell).is_some_and(|found| found != expected)) {
+            return None;
+        }
         match self.column_type {
             ColumnType::Str => write_member(b"", cell, output),
             _ if cell.is_empty() => output.extend_from_slice(b"null"),
             ColumnType::Bool => write_member(b"", &parse_bool(cell)?, output),
-            ColumnType::Decimal => write_member(b"", &normalize_number(cell, self.decimal_separator, true)?, output),
+            ColumnType::Decimal => write_member(b"", &normalize_number(cell, decimal_separator, notation)?, output),
             ColumnType::Json => {
                 let mut document = Vec::new();
                 meshvm_document::encode_json(cell.as_bytes(), &mut document).ok()?;
                 meshvm_document::write_json(&document, output).ok()?;
             }
-            column_type => match (parse_number(cell, self.decimal_separator, self.is_declared)?, column_type) {
-                (Number::Int(value), ColumnType::Int) => write_member(b"", &value, output),
-                (Number::Int(value), _) => write_member(b"", &(value as f64), output),
-                (Number::Float(value), ColumnType::Float) => write_member(b"", &value, output),
-                (Number::Float(_), _) => return None,
+            ColumnType::Int => match parse_number(cell, decimal_separator, notation)? {
+                Number::Int(value) => write_member(b"", &value, output),
+                Number::Float(_) => return None,
             },
+            ColumnType::Float => {
+                write_member(b"", &parse_number(cell, decimal_separator, notation)?.to_float(notation)?, output);
+            }
         }
         Some(())
     }
 }
 
-/// Returns the index of the first of `cells` that is not a number, if at least half of them are numbers.
-pub(super) fn find_non_numeric_outlier(cells: &[&str]) -> Option<usize> {
-    let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
-    let is_number = |cell: &str| separators.iter().any(|&separator| parse_number(cell, separator, true).is_some());
-    let number_count = cells.iter().filter(|cell| is_number(cell)).count();
-    let is_outlier = |cell: &&str| !is_number(cell) && !is_digits(cell);
-    cells.iter().position(is_outlier).filter(|_| 2 * number_count >= cells.len())
+fn find_currency(cell: &str) -> Option<&str> {
+    split_amount(cell).map(|(_, currency, _)| currency).filter(|currency| !currency.is_empty())
 }
 
-/// Whether `cell` has the form `9.40011E+21`, in which spreadsheets save a long number without its last digits.
-pub(super) fn is_rounded_number(cell: &str) -> bool {
-    cell.split_once("E+")
-        .is_some_and(|(mantissa, exponent)| is_digits(exponent) && mantissa.splitn(2, ['.', ',']).all(is_digits))
-}
-
-fn is_digits(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+/// Returns the index of the first of `cells` that keeps a column of numbers from being one, and whether that cell is an
+/// amount, which a declared type would accept.
+pub(super) fn find_non_numeric_outlier(cells: &[&str]) -> Option<(usize, bool)> {
+    let is_number = |cell: &str, notation| {
+        let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
+        is_digits(cell) || separators.iter().any(|&separator| normalize_number(cell, separator, notation).is_some())
+    };
+    // `ABC123` is more often a code than an amount.
+    let is_amount = |cell: &str| is_number(cell, Notation::Declared) && !cell.starts_with(char::is_alphabetic);
+    let (amounts, texts): (Vec<&str>, Vec<&str>) = cells.iter().partition(|cell| is_amount(cell));
+    if amounts.is_empty() || HashSet::<&&str>::from_iter(&texts).len() > amounts.len().max(MARKER_COUNT_MAX) {
+        return None;
+    }
+    let is_outlier =
+        |cell: &&str| texts.first().map_or_else(|| !is_number(cell, Notation::Signed), |text| text == cell);
+    Some((cells.iter().position(is_outlier)?, texts.is_empty()))
 }
 
 fn parse_bool(cell: &str) -> Option<bool> {
     [true, false].into_iter().find(|&value| cell.eq_ignore_ascii_case(if value { "true" } else { "false" }))
-}
-
-fn parse_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> Option<Number> {
-    let literal = normalize_number(cell, separator, is_declared)?;
-    if literal.contains(['.', 'e']) {
-        literal.parse().ok().filter(|value: &f64| value.is_finite()).map(Number::Float)
-    } else {
-        literal.parse().ok().map(Number::Int)
-    }
-}
-
-/// Rewrites a decimal number with optional groups of thousands in Python's notation. Unless `is_declared`, text
-/// that a number would not preserve or that is typical of a code (`007`, `+4912`, `12E3`) is refused.
-fn normalize_number(cell: &str, separator: DecimalSeparator, is_declared: bool) -> Option<String> {
-    let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
-
-    let (sign, unsigned) = match cell.strip_prefix(['-', '\u{2212}']) {
-        Some(unsigned) => ("-", unsigned),
-        None => ("", cell.strip_prefix('+').filter(|_| is_declared).unwrap_or(cell)),
-    };
-    let (mantissa, exponent) =
-        unsigned.split_once(['e', 'E']).map_or((unsigned, None), |(left, right)| (left, Some(right)));
-    let (integer, fraction) =
-        mantissa.split_once(decimal_mark).map_or((mantissa, None), |(left, right)| (left, Some(right)));
-
-    let mut groups = integer.split([group_mark, '\'', '\u{2019}', '\u{a0}', '\u{202f}']);
-    let first_group = groups.next()?;
-    let is_grouped = first_group.len() < integer.len();
-    let has_leading_zero = integer.len() > 1 && integer.starts_with('0');
-    let is_valid = (is_digits(first_group) || integer.is_empty() && fraction.is_some())
-        && (!is_grouped || first_group.len() <= 3 && !has_leading_zero)
-        && groups.all(|group| group.len() == 3 && is_digits(group))
-        && fraction.is_none_or(is_digits)
-        && exponent.is_none_or(|exponent| is_digits(exponent.strip_prefix(['+', '-']).unwrap_or(exponent)));
-    let is_code = has_leading_zero || exponent.is_some_and(is_digits) && fraction.is_none();
-    if !is_valid || is_code && !is_declared {
-        return None;
-    }
-    let mut literal = sign.to_owned();
-    literal.extend(integer.chars().filter(char::is_ascii_digit));
-    literal.extend(fraction.into_iter().flat_map(|fraction| [".", fraction]));
-    literal.extend(exponent.into_iter().flat_map(|exponent| ["e", exponent]));
-    Some(literal)
 }

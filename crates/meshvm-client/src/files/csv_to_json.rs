@@ -1,284 +1,334 @@
 //! Converts CSV to JSON Lines. Each row is written on the line on which it starts, so line numbers are preserved.
 
-use std::collections::{HashSet, VecDeque};
-use std::io::{self, BufReader, Chain, Cursor, Read};
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier, is_rounded_number};
-use super::csv_rows::{CsvError, Row, RowReader};
-use super::{CsvOptions, RowShape, convert_read_error};
+use super::CsvOptions;
+use super::chunks::{Block, CHUNK_BYTES};
+use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier};
+use super::csv_header::{HEADER_SEARCH_BYTES, Header, describe_missing_header};
+use super::csv_numbers::is_rounded_number;
+use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
+use super::rows::{ENCODING_HINT, RowLayout};
+use super::template::find_column;
+use super::text::TextReader;
 use crate::json::write_member;
 use crate::{ClientError, Result};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-/// The header must end within this many bytes.
-const HEADER_SEARCH_BYTES: u64 = 256 << 10;
 /// Column types are inferred from this many bytes of rows.
 const SAMPLE_BYTES: usize = 8 << 20;
+/// A slow feed delivers its sample in parts. A column's format is final once it rests on this many cells.
+const PROVISIONAL_CELL_COUNT_MAX: usize = 1000;
+/// A slow feed is refused once it has delivered this many lines without a header.
+const TITLE_LINE_COUNT_MAX: u64 = 100;
 
+#[derive(Clone)]
 struct Column {
     index: usize,
     name: String,
-    /// A column without a header appears only in the rows that fill it.
-    is_unnamed: bool,
-    format: CellFormat,
+    /// `"name":`
+    json_prefix: Vec<u8>,
+    /// `None` until a cell has content.
+    format: Option<CellFormat>,
+    /// The cells on which `format` rests and their line numbers; `None` once it is final.
+    sample: Option<Vec<(u64, String)>>,
 }
 
-pub(super) struct CsvConverter<R, const N: usize> {
+/// What the conversion of a row depends on.
+#[derive(Clone)]
+struct Schema {
     file_name: String,
-    rows: RowReader<BufReader<Chain<Cursor<Vec<u8>>, R>>>,
-    /// The rows that were read for type inference, and the error that ended them.
-    sample: VecDeque<Result<Row, CsvError>>,
-    header: Row,
-    shape: RowShape<N>,
-    name_indexes: [usize; N],
+    layout: RowLayout,
+    options: CsvOptions,
+    header: Header,
+    /// By column index.
+    declared_types: Vec<Option<ColumnType>>,
     payload_columns: Vec<Column>,
-    /// The columns that `--column-type` names.
-    declared_indexes: Vec<usize>,
-    /// The converted row that is being read, and the number of its line.
-    line: Cursor<Vec<u8>>,
-    line_number: u64,
+    /// `None` until there is a data row.
+    row_lengths: Option<RangeInclusive<usize>>,
 }
 
-impl<R: Read, const N: usize> CsvConverter<R, N> {
-    /// Finds the header, which is the first row that has all `name_columns` under any delimiter, and infers types.
+pub(super) struct CsvBlocks {
+    /// `None` after the last block.
+    reader: Option<TextReader>,
+    parser: RowParser,
+    schema: Arc<Schema>,
+    first_block: Option<Block>,
+    byte_count: usize,
+    /// The line on which the output of the next block starts.
+    line_number: u64,
+    /// For each column in which some cells alone would have another type, the cell that decided its type.
+    pub(super) type_causes: Vec<String>,
+}
+
+impl CsvBlocks {
+    /// Finds the header and infers types.
     pub(super) fn new(
         file_name: String,
-        mut input: R,
-        shape: RowShape<N>,
-        name_columns: [String; N],
-        options: &CsvOptions,
+        mut reader: TextReader,
+        layout: RowLayout,
+        options: CsvOptions,
     ) -> Result<Self> {
-        let mut prefix = Vec::new();
-        let outcome = input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix);
-        outcome.map_err(|error| convert_read_error(&file_name, error))?;
-        // A row that the prefix cuts short must not pass for the header.
-        let is_cut = prefix.len() as u64 == HEADER_SEARCH_BYTES;
-        let search_length = if is_cut { memchr::memrchr2(b'\r', b'\n', &prefix).unwrap_or(0) } else { prefix.len() };
-        let Some((delimiter, header, name_indexes)) = find_header(&prefix[..search_length], &name_columns) else {
-            return Err(describe_missing_header(file_name, &prefix, &shape, &name_columns));
+        if !options.columns.is_empty() {
+            layout.locate_columns(&options.columns).map_err(ClientError::InvalidArgument)?;
+        }
+        let mut sample = Vec::new();
+        let (header, outcome) = loop {
+            let (lines, outcome) = reader.read_block(SAMPLE_BYTES);
+            sample.extend(lines);
+            let text = get_valid_lines(&sample);
+            if let Some(header) = Header::find(text, &layout, &options) {
+                break (header, outcome);
+            }
+            let line_number = count_line_breaks(text.as_bytes()) + 1;
+            if text.len() < sample.len().min(HEADER_SEARCH_BYTES) {
+                return Err(ClientError::InvalidLine { file_name, line_number, message: ENCODING_HINT.to_owned() });
+            }
+            if text.len() >= HEADER_SEARCH_BYTES || outcome.transpose()?.is_some() || line_number > TITLE_LINE_COUNT_MAX
+            {
+                return Err(ClientError::InvalidFile { file_name, message: describe_missing_header(text, &layout) });
+            }
         };
-        let mut rows = RowReader::new(BufReader::with_capacity(64 << 10, Cursor::new(prefix).chain(input)), delimiter);
-        while !matches!(rows.read_row(), Ok(Some(row)) if row.line_number == header.line_number) {}
-
-        let (sample, payload_columns, declared_indexes, line) = Default::default();
-        let mut converter = Self {
-            file_name,
-            rows,
-            sample,
-            header,
-            shape,
-            name_indexes,
-            payload_columns,
-            declared_indexes,
-            line,
+        let (header_lines, lines) = sample.split_at(header.end_offset);
+        let mut parser = RowParser::new(header.delimiter, options.quote_style);
+        parser.skip_lines(header_lines);
+        let mut blocks = Self {
+            reader: Some(reader),
+            parser,
+            schema: Arc::new(Schema::new(file_name, layout, options, header)?),
+            first_block: None,
+            byte_count: header_lines.len(),
             line_number: 1,
+            type_causes: Vec::new(),
         };
-        converter.read_sample();
-        converter.infer_columns(options, delimiter).map_err(|error| converter.convert_error(error))?;
-        Ok(converter)
+        blocks.first_block = Some(blocks.create_block(lines, outcome)?);
+        Ok(blocks)
     }
 
-    fn read_sample(&mut self) {
-        let mut byte_count = 0;
-        while byte_count < SAMPLE_BYTES
-            && let Some(row) = self.read_data_row().transpose()
-        {
-            byte_count += row.as_ref().map_or(SAMPLE_BYTES, Row::byte_count);
-            self.sample.push_back(row);
+    /// `read_outcome` is present if `lines` are the last.
+    fn create_block(&mut self, lines: &[u8], read_outcome: Option<Result<()>>) -> Result<Block> {
+        let (rows, parse_outcome) = self.parser.parse_block(lines, matches!(read_outcome, Some(Ok(()))));
+        let reader = self.reader.take().filter(|_| read_outcome.is_none() && parse_outcome.is_ok());
+        if self.byte_count < SAMPLE_BYTES || self.schema.row_lengths.is_none() {
+            self.type_causes = Arc::make_mut(&mut self.schema).infer_formats(&rows)?;
         }
+        self.reader = reader;
+        self.byte_count += lines.len();
+        let (schema, mut line_number) = (self.schema.clone(), self.line_number);
+        self.line_number = rows.iter_rows().last().map_or(line_number, |row| row.line_number + 1);
+        Ok(Box::new(move |output| {
+            let mut name = String::new();
+            for row in rows.iter_rows() {
+                output.resize(output.len() + (row.line_number - line_number) as usize, b'\n');
+                let outcome = schema.convert_row(row, &mut name, output);
+                outcome.map_err(|message| schema.create_error(row.line_number, message))?;
+                output.push(b'\n');
+                line_number = row.line_number + 1;
+            }
+            parse_outcome.map_err(|RowError { line_number, message }| schema.create_error(line_number, message))?;
+            read_outcome.unwrap_or(Ok(()))
+        }))
     }
+}
 
-    fn read_data_row(&mut self) -> Result<Option<Row>, CsvError> {
-        while let Some(row) = self.rows.read_row()? {
-            let is_short = (row.len()..self.header.len()).any(|index| !self.header.get_cell(index).is_empty());
-            if is_short || row.cells().skip(self.header.len()).any(|cell| !cell.is_empty()) {
-                let message = format!("the row has {} cells, but the header has {}", row.len(), self.header.len());
-                return Err(CsvError::Row { line_number: row.line_number, message });
+impl Iterator for CsvBlocks {
+    type Item = Block;
+
+    fn next(&mut self) -> Option<Block> {
+        self.first_block.take().or_else(|| {
+            let (lines, outcome) = self.reader.as_mut()?.read_block(CHUNK_BYTES);
+            Some(self.create_block(&lines, outcome).unwrap_or_else(|error| Box::new(|_| Err(error))))
+        })
+    }
+}
+
+impl Schema {
+    fn new(file_name: String, layout: RowLayout, options: CsvOptions, header: Header) -> Result<Self> {
+        let refuse = |message| ClientError::InvalidFile { file_name: file_name.clone(), message };
+        let titles = &header.titles;
+        let (mut names, mut used_titles) = (Vec::new(), HashSet::new());
+        let all_titles: HashSet<_> = titles.iter().collect();
+        for (index, title) in titles.iter().enumerate() {
+            let mut name = title.clone();
+            if title.is_empty() || !used_titles.insert(title) {
+                name = format!("column_{}", index + 1);
+                while all_titles.contains(&name) {
+                    name.push('_');
+                }
             }
-            // Concatenated files repeat their header.
-            if !row.cells().eq(self.header.cells()) {
-                return Ok(Some(row));
-            }
+            names.push(name);
         }
-        Ok(None)
-    }
-
-    fn infer_columns(&mut self, options: &CsvOptions, delimiter: u8) -> Result<(), CsvError> {
-        let refuse_header = |message| CsvError::Row { line_number: self.header.line_number, message };
-        let mut declared_types = vec![None; self.header.len()];
+        let mut declared_types = vec![None; titles.len()];
         for (name, column_type) in &options.column_types {
             let message = format!("--column-type names the column {name:?}, which the header does not have");
-            declared_types[find_column(&self.header, name).ok_or_else(|| refuse_header(message))?] = Some(*column_type);
+            declared_types[find_column(&names, name).ok_or_else(|| refuse(message))?] = Some(*column_type);
         }
-        self.declared_indexes = (0..declared_types.len()).filter(|&index| declared_types[index].is_some()).collect();
-        let mut names = HashSet::new();
-        for (index, title) in self.header.cells().enumerate() {
-            let is_unnamed = title.is_empty();
-            let name = if is_unnamed { format!("column_{}", index + 1) } else { title.to_owned() };
-            if !names.insert(name.clone()) {
-                return Err(refuse_header(format!("the header has the column {name:?} more than once")));
+        let mut payload_columns = Vec::new();
+        for (index, name) in names.into_iter().enumerate() {
+            let is_name_column = header.is_name_column(index);
+            if !is_name_column || layout.keeps_name_columns {
+                let mut json_prefix = Vec::new();
+                write_member(b"", &name, &mut json_prefix);
+                json_prefix.push(b':');
+                let sample = (!is_name_column || declared_types[index].is_some()).then(Vec::new);
+                let format = declared_types[index].map(|declared| CellFormat::declare(declared, &options));
+                payload_columns.push(Column { index, name, json_prefix, format, sample });
             }
-            let is_name_column = self.name_indexes.contains(&index);
-            let format = if is_name_column && !self.shape.payload_repeats_names {
-                continue;
-            } else if is_name_column && declared_types[index].is_none() {
-                CellFormat::STR
-            } else {
-                self.infer_format(index, &name, declared_types[index], options, delimiter)?
-            };
-            self.payload_columns.push(Column { index, name, is_unnamed, format });
         }
-        let named_columns = self.payload_columns.iter().filter(|column| !column.is_unnamed);
-        let types: Vec<_> =
-            named_columns.map(|column| format!("{}={}", column.name, column.format.column_type)).collect();
-        tracing::info!("column types of {}: {}", self.file_name, types.join(", "));
-        Ok(())
+        Ok(Self { file_name, layout, options, header, declared_types, payload_columns, row_lengths: None })
     }
 
+    /// Adds `block` to the sample, and returns the `type_causes`. Earlier rows are already stored, so a later block can
+    /// only give an empty column its type, or widen `int` to `float`.
+    fn infer_formats(&mut self, block: &RowBlock) -> Result<Vec<String>> {
+        let is_first_sample = self.row_lengths.is_none();
+        self.row_lengths = self.row_lengths.take().or_else(|| self.header.infer_row_lengths(block, &self.options));
+        let Some(lengths) = &self.row_lengths else { return Ok(Vec::new()) };
+        let checked_rows = block.iter_rows().map_while(|row| Some((row, self.header.check_row(row, lengths).ok()?)));
+        let rows: Vec<_> = checked_rows.filter_map(|(row, has_data)| has_data.then_some(row)).collect();
+        let (previous_types, mut type_causes) = (self.format_types(), Vec::new());
+        let mut columns = std::mem::take(&mut self.payload_columns);
+        for column in &mut columns {
+            let Some(earlier_cells) = column.sample.take() else { continue };
+            let new_cells = rows.iter().map(|row| (row.line_number, row.get_cell(column.index)));
+            let new_cells = new_cells.filter(|(_, cell)| !cell.is_empty() && !self.layout.is_null_marker(cell));
+            let (line_numbers, cells): (Vec<_>, Vec<_>) =
+                earlier_cells.iter().map(|(line_number, cell)| (*line_number, cell.as_str())).chain(new_cells).unzip();
+            if cells.len() > earlier_cells.len() {
+                let has_empty_cell = cells.len() < rows.len();
+                type_causes.extend(self.infer_format(column, &cells, &line_numbers, has_empty_cell)?);
+            }
+            column.sample = (cells.len() < PROVISIONAL_CELL_COUNT_MAX)
+                .then(|| line_numbers.into_iter().zip(cells.into_iter().map(str::to_owned)).collect());
+        }
+        self.payload_columns = columns;
+        if is_first_sample || self.format_types() != previous_types {
+            tracing::info!("column types of {}: {}", self.file_name, self.format_types());
+        }
+        Ok(type_causes)
+    }
+
+    /// Updates `column.format`, and returns the column's entry in `type_causes`.
     fn infer_format(
         &self,
-        index: usize,
-        name: &str,
-        declared_type: Option<ColumnType>,
-        options: &CsvOptions,
-        delimiter: u8,
-    ) -> Result<CellFormat, CsvError> {
-        let rows: Vec<_> = self.sample.iter().flatten().filter(|row| !row.get_cell(index).is_empty()).collect();
-        let cells: Vec<_> = rows.iter().map(|row| row.get_cell(index)).collect();
-        let format =
-            CellFormat::infer(&cells, declared_type, options.decimal_separator, delimiter).map_err(|row_index| {
-                let message = format!(
-                    "{:?} in the column {name:?} is ambiguous; pass --decimal-separator . or --decimal-separator , \
-                 for numbers, or --column-type '{name}=str' for text",
-                    truncate_text(cells[row_index])
-                );
-                CsvError::Row { line_number: rows[row_index].line_number, message }
-            })?;
-        if format == CellFormat::STR
-            && let Some(row_index) = find_non_numeric_outlier(&cells)
-        {
-            tracing::warn!(
-                "{}, line {}: {:?} is not a number, so every cell of the column {name:?} is read as text",
-                self.file_name,
-                rows[row_index].line_number,
-                truncate_text(cells[row_index])
+        column: &mut Column,
+        cells: &[&str],
+        line_numbers: &[u64],
+        has_empty_cell: bool,
+    ) -> Result<Option<String>> {
+        let (name, declared_type) = (&column.name, self.declared_types[column.index]);
+        let infer = |cells| CellFormat::infer(cells, declared_type, &self.options, self.header.delimiter);
+        let format = infer(cells).map_err(|index| {
+            let message = format!(
+                "{:?} in the column {name:?} is ambiguous; pass --decimal-separator . or --decimal-separator , for \
+                 numbers, or --column-type '{name}=str' for text",
+                truncate_text(cells[index])
             );
+            self.create_error(line_numbers[index], message)
+        })?;
+        let column_type = format.column_type;
+        match column.format.as_ref().map(|previous| (previous.column_type, column_type)) {
+            None if column_type == ColumnType::Str => {
+                if let Some((index, is_amount)) = find_non_numeric_outlier(cells) {
+                    let cell = truncate_text(cells[index]);
+                    let hint = match is_amount {
+                        true => format!("--column-type '{name}=decimal' reads amounts"),
+                        false => format!("--null {cell:?} reads it as a missing value"),
+                    };
+                    tracing::warn!(
+                        "{}, line {}: {cell:?} is not a number, so every cell of the column {name:?} is read as text; \
+                         {hint}",
+                        self.file_name,
+                        line_numbers[index],
+                    );
+                }
+            }
+            None | Some((ColumnType::Int, ColumnType::Float)) => {}
+            // `convert_row` reports the cell that does not fit.
+            Some((previous, _)) if previous != column_type => return Ok(None),
+            Some(_) => {}
         }
-        Ok(format)
+        column.format = Some(format);
+        let has_column_type =
+            |index: &usize| infer(&cells[*index..=*index]).is_ok_and(|own| own.column_type == column_type);
+        let is_mixed = || {
+            has_empty_cell && column_type != ColumnType::Str || !(0..cells.len()).all(|index| has_column_type(&index))
+        };
+        Ok((self.layout.keeps_name_columns && declared_type.is_none() && is_mixed()).then(|| {
+            let index = (0..cells.len()).find(has_column_type).unwrap_or(0);
+            let (cell, line_number) = (truncate_text(cells[index]), line_numbers[index]);
+            format!("{cell:?} on line {line_number} gives the column {name:?} the type {column_type}")
+        }))
     }
 
-    /// Replaces `line` with the next row, preceded by the line breaks that lead to it. Returns false at the end.
-    fn convert_next_row(&mut self) -> Result<bool, CsvError> {
-        let row = match self.sample.pop_front() {
-            Some(row) => Some(row?),
-            None => self.read_data_row()?,
-        };
-        let Some(row) = row else { return Ok(false) };
-        let refuse = |message| CsvError::Row { line_number: row.line_number, message };
-        let mut line = std::mem::take(&mut self.line).into_inner();
-        line.clear();
-        line.resize((row.line_number - self.line_number) as usize, b'\n');
-        line.push(b'{');
-        for (&(field, _), &index) in self.shape.names.iter().zip(&self.name_indexes) {
-            if row.get_cell(index).is_empty() {
-                return Err(refuse(format!("the {field} column {:?} is empty", self.header.get_cell(index))));
-            }
-            if is_rounded_number(row.get_cell(index)) && !self.declared_indexes.contains(&index) {
-                let (cell, name) = (row.get_cell(index), self.header.get_cell(index));
-                return Err(refuse(format!(
-                    "the {field} {cell:?} looks like a number that a spreadsheet has rounded, so different rows may \
-                     share it; save the column {name:?} as text, or pass --column-type '{name}=str' to accept it"
-                )));
-            }
-            write_member(b"", field, &mut line);
-            write_member(b":", row.get_cell(index), &mut line);
-            line.push(b',');
+    fn format_types(&self) -> String {
+        let columns = self.payload_columns.iter().filter(|column| !self.header.titles[column.index].is_empty());
+        let types = columns.map(|column| format!("{}={}", column.name, column.get_format().column_type));
+        types.collect::<Vec<_>>().join(", ")
+    }
+
+    /// Appends nothing for a repeated header. `name` is a buffer.
+    fn convert_row(&self, row: Row, name: &mut String, output: &mut Vec<u8>) -> Result<(), String> {
+        if !self.row_lengths.as_ref().map_or(Ok(false), |lengths| self.header.check_row(row, lengths))? {
+            return Ok(());
         }
-        write_member(b"", self.shape.payload.0, &mut line);
-        line.extend_from_slice(b":{");
+        output.push(b'{');
+        for ((field, template), indexes) in self.layout.names.iter().zip(&self.header.name_indexes) {
+            template.render(name, |placeholder_index, name| {
+                self.get_name_cell(row, indexes[placeholder_index], field).map(|cell| name.push_str(cell))
+            })?;
+            write_member(b"", field, output);
+            write_member(b":", name, output);
+            output.push(b',');
+        }
+        write_member(b"", self.layout.payload_field, output);
+        output.extend_from_slice(b":{");
         let mut separator: &[u8] = b"";
-        for Column { index, name, is_unnamed, format } in &self.payload_columns {
+        for column @ Column { index, name, .. } in &self.payload_columns {
             let cell = row.get_cell(*index);
-            if *is_unnamed && cell.is_empty() {
+            // A column without a title appears only in the rows that fill it.
+            if cell.is_empty() && self.header.titles[*index].is_empty() {
                 continue;
             }
-            write_member(std::mem::replace(&mut separator, b","), name, &mut line);
-            line.push(b':');
-            format.write_cell(cell, &mut line).ok_or_else(|| {
-                refuse(format!(
+            output.extend_from_slice(std::mem::replace(&mut separator, b","));
+            output.extend_from_slice(&column.json_prefix);
+            if self.layout.is_null_marker(cell) {
+                output.extend_from_slice(b"null");
+            } else if column.get_format().write_cell(cell, output).is_none() {
+                return Err(format!(
                     "{:?} does not have the type {} of the column {name:?}; correct it, or pass another type, such as \
                      --column-type '{name}=str'",
                     truncate_text(cell),
-                    format.column_type
-                ))
-            })?;
-        }
-        line.extend_from_slice(b"}}\n");
-        self.line = Cursor::new(line);
-        self.line_number = row.line_number + 1;
-        Ok(true)
-    }
-
-    fn convert_error(&self, error: CsvError) -> ClientError {
-        match error {
-            CsvError::Read(error) => convert_read_error(&self.file_name, error),
-            CsvError::Row { line_number, message } => {
-                ClientError::InvalidLine { file_name: self.file_name.clone(), line_number, message }
+                    column.get_format()
+                ));
             }
         }
+        output.extend_from_slice(b"}}");
+        Ok(())
     }
-}
 
-impl<R: Read, const N: usize> Read for CsvConverter<R, N> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let is_line_consumed = self.line.position() == self.line.get_ref().len() as u64;
-        if is_line_consumed && !self.convert_next_row().map_err(|error| io::Error::other(self.convert_error(error)))? {
-            return Ok(0);
+    fn get_name_cell<'a>(&self, row: Row<'a>, index: usize, field: &str) -> Result<&'a str, String> {
+        let (cell, name) = (row.get_cell(index), &self.header.titles[index]);
+        if cell.is_empty() || self.layout.is_null_marker(cell) {
+            return Err(format!("the {field} column {name:?} is {}", if cell.is_empty() { "empty" } else { "null" }));
         }
-        self.line.read(buffer)
+        if is_rounded_number(cell) && self.declared_types[index].is_none() {
+            return Err(format!(
+                "the {field} {cell:?} looks like a number that a spreadsheet has rounded, so different rows may share \
+                 it; save the column {name:?} as text, or pass --column-type '{name}=str' to accept it"
+            ));
+        }
+        Ok(cell)
+    }
+
+    fn create_error(&self, line_number: u64, message: String) -> ClientError {
+        ClientError::InvalidLine { file_name: self.file_name.clone(), line_number, message }
     }
 }
 
-/// Prefers an exact match to one that ignores case.
-fn find_column(header: &Row, name: &str) -> Option<usize> {
-    let folded_name = name.trim().to_lowercase();
-    let exact_index = header.cells().position(|title| title == name);
-    exact_index.or_else(|| header.cells().position(|title| title.to_lowercase() == folded_name))
-}
-
-/// Returns the delimiter, the header and the indexes of `name_columns`.
-fn find_header<const N: usize>(prefix: &[u8], name_columns: &[String; N]) -> Option<(u8, Row, [usize; N])> {
-    let candidates = DELIMITERS.into_iter().filter_map(|delimiter| {
-        let mut rows = RowReader::new(prefix, delimiter);
-        std::iter::from_fn(|| rows.read_row().transpose()).flatten().find_map(|row| {
-            let indexes: Vec<_> = name_columns.iter().map(|name| find_column(&row, name)).collect::<Option<_>>()?;
-            Some((delimiter, row, indexes.try_into().ok()?))
-        })
-    });
-    candidates.min_by_key(|(_, row, _)| (row.line_number, std::cmp::Reverse(row.len())))
-}
-
-fn describe_missing_header<const N: usize>(
-    file_name: String,
-    prefix: &[u8],
-    shape: &RowShape<N>,
-    name_columns: &[String; N],
-) -> ClientError {
-    if let Err(CsvError::Row { line_number, message }) = RowReader::new(prefix, b',').read_row() {
-        return ClientError::InvalidLine { file_name, line_number, message };
+impl Column {
+    fn get_format(&self) -> &CellFormat {
+        self.format.as_ref().unwrap_or(CellFormat::STR)
     }
-    let text = String::from_utf8_lossy(prefix);
-    let first_line = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
-    let message = format!(
-        "no header row in the first {} KiB has the columns {name_columns:?} (the first line is {:?}); name the \
-         columns with {}",
-        HEADER_SEARCH_BYTES >> 10,
-        truncate_text(first_line),
-        shape.names.map(|(field, _)| format!("--{field}-column")).join(" and ")
-    );
-    ClientError::InvalidFile { file_name, message }
-}
-
-fn truncate_text(text: &str) -> &str {
-    &text[..text.floor_char_boundary(200)]
 }

@@ -2,6 +2,9 @@
 
 use meshvm_document::{DocumentError, Item, encode_json_fields, read_item, read_map};
 
+use super::CsvOptions;
+use super::template::Template;
+
 pub(super) const ENCODING_HINT: &str =
     "the text is not valid UTF-8; save the file as UTF-8 or pass its encoding, such as --encoding windows-1252";
 
@@ -15,6 +18,52 @@ pub(crate) struct RowShape<const N: usize> {
     pub(crate) payload: Field,
     /// Whether the payload of a CSV row also has the columns of `names`.
     pub(crate) payload_repeats_names: bool,
+}
+
+/// How the columns of a table become the fields of a `RowShape`.
+#[derive(Clone)]
+pub(super) struct RowLayout {
+    pub(super) names: Vec<(&'static str, Template)>,
+    pub(super) payload_field: &'static str,
+    /// Whether the payload also has the columns of `names`.
+    pub(super) keeps_name_columns: bool,
+    null_markers: Vec<String>,
+}
+
+impl RowLayout {
+    pub(super) fn new<const N: usize>(shape: RowShape<N>, options: &CsvOptions) -> Result<Self, String> {
+        let mut names = Vec::new();
+        for (field, _) in shape.names {
+            names.push((field, options.find_template(field)?.unwrap_or_else(|| Template::from_column(field))));
+        }
+        if names.iter().all(|(_, template)| template.iter_columns().next().is_none()) {
+            return Err("no template has a {COLUMN}, so all rows would have the same name".to_owned());
+        }
+        Ok(Self {
+            names,
+            payload_field: shape.payload.0,
+            keeps_name_columns: shape.payload_repeats_names || options.keeps_key_columns,
+            null_markers: options.null_markers.clone(),
+        })
+    }
+
+    /// Returns, for each of `names`, the indexes in `titles` of its template's columns.
+    pub(super) fn locate_columns(&self, titles: &[impl AsRef<str>]) -> Result<Vec<Vec<usize>>, String> {
+        let indexes = self.names.iter().map(|(_, template)| template.locate_columns(titles));
+        indexes.collect::<Result<_, _>>().map_err(|column| {
+            let titles: Vec<_> = titles.iter().map(AsRef::as_ref).take(100).collect();
+            format!("the column {column:?} is not among {titles:?}; {}", self.format_hint())
+        })
+    }
+
+    pub(super) fn format_hint(&self) -> String {
+        let options: Vec<_> = self.names.iter().map(|(field, _)| format!("--{field}-column")).collect();
+        format!("name the columns with {}", options.join(" and "))
+    }
+
+    pub(super) fn is_null_marker(&self, cell: &str) -> bool {
+        self.null_markers.iter().any(|marker| marker == cell)
+    }
 }
 
 impl<const N: usize> RowShape<N> {

@@ -1,6 +1,6 @@
 //! CSV as people and spreadsheets save it.
 
-use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions};
+use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOptions, QuoteStyle};
 
 use crate::mock_cluster::import_bytes;
 
@@ -52,7 +52,14 @@ async fn decimal_column_keeps_every_digit() {
 
 #[tokio::test]
 async fn column_has_one_inferred_type() {
-    let cases: [(char, &[&str], &str); 11] = [
+    let cases: [(char, &[&str], &str); 18] = [
+        (',', &["340000000000000001.0", "1.5"], r#""340000000000000001.0" "1.5""#),
+        (',', &["9007199254740993", "1.5"], r#""9007199254740993" "1.5""#),
+        (',', &["1.0e-400", "1.5"], r#""1.0e-400" "1.5""#),
+        (',', &["0.30000000000000004", "0.10000000000000001", "0.00"], "0.30000000000000004 0.1 0.0"),
+        (',', &["-41.25", "+60.00"], "-41.25 60.0"),
+        (',', &["-41", "+60"], "-41 60"),
+        (',', &["+49.301234567", "1.5"], r#""+49.301234567" "1.5""#),
         (',', &["12", "", "-3"], "12 null -3"),
         (',', &["12345", "01234"], r#""12345" "01234""#),
         (',', &["1", "9400100000000000000000"], r#""1" "9400100000000000000000""#),
@@ -132,9 +139,115 @@ async fn invalid_header_names_its_cause() {
     for (text, expected) in [
         ("a,b\n1,2\n", "--partition-column"),
         (&long_header, "the first 256 KiB"),
-        ("partition,key,x,x\n", "\"x\" more than once"),
+        ("account1;t1;-3,50\n", "--columns"),
+        ("partition,key,x,y\np,a,1,2\nkey,partition,y,x\nb,p,2,1\n", "line 3: the row is a second header"),
     ] {
         let error = import_csv(text, &CsvOptions::default()).await.1.unwrap();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+/// Returns the values of the records, or the error.
+async fn import_values(text: &str, options: &CsvOptions) -> Result<String, String> {
+    let (records, error) = import_csv(text, options).await;
+    let values = records.lines().map(|line| line.split_once("\"value\":").unwrap().1.strip_suffix('}').unwrap());
+    error.map_or(Ok(values.collect()), Err)
+}
+
+#[tokio::test]
+async fn irregular_files_are_read() {
+    for (text, expected) in [
+        ("\u{feff}partition,key,x\np,1,1\n\u{feff}\"Partition\",Key,X\np,2,2\n", r#"{"x":1}{"x":2}"#),
+        ("partition,key,x,x,column_4\np,1,1,2,3\n", r#"{"x":1,"column_4_":2,"column_4":3}"#),
+        (
+            "partition,key,x,note\np,1,5\np,2,7\np,3,8,late\n",
+            r#"{"x":5,"note":""}{"x":7,"note":""}{"x":8,"note":"late"}"#,
+        ),
+        ("partition,key,x\np,1,5,\np,2,7,\n", r#"{"x":5}{"x":7}"#),
+        ("partition, key, x, y\n\"p\", \"1\", \"500\" , \"a, b\"\n", r#"{"x":500,"y":"a, b"}"#),
+        (
+            "\"Parcels\" of May\npartition,key,x\np,1,27\" screen\np,2,\"\"\"a\"\"\"\n",
+            r#"{"x":"27\" screen"}{"x":"\"a\""}"#,
+        ),
+        ("partition\tkey\tx\np\t1\t\"Big\" box\n", r#"{"x":"\"Big\" box"}"#),
+        ("partition,key,x\np,1,\"Acme\nDock 1, Kiel, DE\"\n", r#"{"x":"Acme\nDock 1, Kiel, DE"}"#),
+    ] {
+        assert_eq!(import_values(text, &CsvOptions::default()).await.as_deref(), Ok(expected), "{text:?}");
+    }
+}
+
+#[tokio::test]
+async fn stray_quote_or_delimiter_is_refused() {
+    for (text, expected) in [
+        (
+            "partition,key,x\np,1,\"screen 27\"\"\np,2,\"cable\"\n",
+            r#"line 2: the text "cable\"" follows a closing quote on line 3"#,
+        ),
+        ("partition,key,x\np,1,\"27\" screen\"\n", "follows a closing quote"),
+        (
+            "partition\tkey\tx\ty\np\t1\t\"fragile\t1\np\t2\tplain\t2\np\t3\t12\"\t3\n",
+            "line 2: a quoted cell extends to line 4",
+        ),
+        ("partition,key,x\r\np,1,\"fragile\r\np,2,12\"\r\n", "line 2: a quoted cell extends to line 3"),
+        ("partition,key,name,city\np,1,Nordfracht,Kiel\np,2,Acme, Inc.,\n", "line 3: the row has 5 cells"),
+    ] {
+        let error = import_values(text, &CsvOptions::default()).await.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn options_decide_how_cells_are_read() {
+    let default = CsvOptions::default;
+    let ambiguous_text = "partition,key,x\np,1,\"a\np,2,b\"\n";
+    let columns = ["partition", "key", "x", "y"].map(str::to_owned).into();
+    for (options, text, expected) in [
+        (CsvOptions { quote_style: Some(QuoteStyle::None), ..default() }, ambiguous_text, r#"{"x":"\"a"}{"x":"b\""}"#),
+        (CsvOptions { quote_style: Some(QuoteStyle::Double), ..default() }, ambiguous_text, r#"{"x":"a\np,2,b"}"#),
+        (CsvOptions { columns, ..default() }, "p;1;-3,50;a,b,c\n", r#"{"x":-3.5,"y":"a,b,c"}"#),
+        (CsvOptions { allows_short_rows: true, ..default() }, "partition,key,x\np,1,5\np,2\n", r#"{"x":5}{"x":null}"#),
+        (
+            CsvOptions { null_markers: vec!["\\N".into()], ..default() },
+            "partition,key,x,y\np,1,\\N,a\np,2,5,\\N\n",
+            r#"{"x":null,"y":"a"}{"x":5,"y":null}"#,
+        ),
+    ] {
+        assert_eq!(import_values(text, &options).await.as_deref(), Ok(expected), "{options:?}");
+    }
+}
+
+#[tokio::test]
+async fn declared_number_may_be_an_amount_in_one_currency() {
+    let options = CsvOptions { column_types: vec![("x".into(), ColumnType::Decimal)], ..Default::default() };
+    let values = convert_column(',', &["$15.00", "(4.25)", "7.50-", "-$1,200.00", "$ (3.00)"], &options).await;
+    assert_eq!(values.as_deref(), Ok(r#""15.00" "-4.25" "-7.50" "-1200.00" "-3.00""#));
+    assert_eq!(convert_column(';', &["1 234,50 EUR"], &options).await.as_deref(), Ok(r#""1234.50""#));
+    for cell in ["€2.00", "(-2.00)", "(2.00", "2.00 CR", "2.00 kg", "-2.00-", "2-3", "$"] {
+        let error = convert_column(',', &["$1.00", cell], &options).await.unwrap_err();
+        assert!(error.contains(&format!("line 3: {cell:?}")), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn undecodable_bytes_are_refused() {
+    let utf_16 = "\u{feff}partition,key\np,a\np,".encode_utf16().chain([0xd800, 10]).flat_map(u16::to_le_bytes);
+    for (content, encoding) in
+        [(b"partition,key\np,a\np,k\xff\n".to_vec(), "Shift_JIS"), (utf_16.collect(), "UTF-16LE")]
+    {
+        let options =
+            FileOptions { format: Some(FileFormat::Csv), encoding: Some(encoding.into()), ..Default::default() };
+        let (records, error) = import_bytes(&content, &options).await;
+        assert!(error.as_ref().unwrap().contains(&format!("line 3: the text is not valid {encoding}")), "{error:?}");
+        assert_eq!(records.lines().count(), 1);
+    }
+}
+
+#[tokio::test]
+async fn quoted_lines_span_blocks() {
+    let cell = "a line of text\r\n".repeat(3000) + "end";
+    let rows: String = (100..350).map(|key| format!("p,{key},\"{cell}\"\r\n")).collect();
+    let (records, error) = import_csv(&format!("partition,key,x\r\n{rows}p\r\n"), &CsvOptions::default()).await;
+    let format_record = |key| format!("{{\"partition\":\"p\",\"key\":\"{key}\",\"value\":{{\"x\":{cell:?}}}}}\n");
+    assert!(records == (100..350).map(format_record).collect::<String>());
+    assert!(error.as_ref().unwrap().contains(&format!("line {}: ", 2 + 250 * 3001)), "{error:?}");
 }

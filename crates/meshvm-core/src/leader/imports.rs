@@ -66,6 +66,10 @@ fn get_queue_key(record: &Record) -> QueueKey {
     QueueKey::hash(record.partition.as_bytes())
 }
 
+fn describe_lock(Record { partition, key, .. }: &Record) -> String {
+    format!("an atomic program has locked key {key:?} of partition {partition:?}")
+}
+
 fn check_records(records: &[Record], shard: ShardId, context: &Context) -> Result<(), Failure> {
     check_length("the import batch", records.iter().map(measure_record).sum(), REQUEST_BYTES_MAX)?;
     for Record { partition, key, value } in records {
@@ -105,7 +109,12 @@ impl Leader {
     pub(super) fn close_import(&mut self, request: RequestId, import_id: u128, context: &Context) {
         let mut writes = Memtable::default();
         writes.delete(keys::encode_import(import_id));
-        self.respond_after(writes, request, Response::Done, 0, context);
+        let mut response = Response::Done;
+        for import in self.imports.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
+            import.deadline = context.now;
+            response = Response::BlockedImportClosed { reason: describe_lock(&import.batch.records[import.blocker.1]) };
+        }
+        self.respond_after(writes, request, response, 0, context);
     }
 
     pub(super) fn handle_import(
@@ -206,9 +215,8 @@ impl Leader {
             for record in &batch.records {
                 self.locks.remove_claim(get_access(record), owner, get_queue_key(record));
             }
-            if let Some(Record { partition, key, .. }) = blocker.map(|(_, index)| &batch.records[index]) {
-                let reason = format!("an atomic program has locked key {key:?} of partition {partition:?}");
-                context.refuse(batch.request, create_busy_error(reason));
+            if let Some((_, index)) = blocker {
+                context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
             } else {
                 self.propose_import(batch, shard, context)?;
             }

@@ -78,7 +78,7 @@ impl Context {
         let import_id = self.open_import(&records[0].partition).await?;
         self.import_batch(import_id, 0, records).await?;
         match self.call_shard(shard, ShardRequest::CloseImport { import_id }).await {
-            Response::Done => Ok(()),
+            Response::Done | Response::BlockedImportClosed { .. } => Ok(()),
             response => Err(reject_response("CloseImport", &response)),
         }
     }

@@ -7,12 +7,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use meshvm_client::{ClientError, CsvOptions, ImportProgress, ImportSummary, Source};
+use meshvm_client::{ImportArguments, ImportProgress, ImportSummary, Source};
 use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::block_on;
 use crate::data_output::{PROGRESS_INTERVAL, create_progress_bar};
-use crate::file_arguments::FileArguments;
 use crate::options::GlobalOptions;
 use crate::text::format_count;
 
@@ -27,14 +27,8 @@ const EXAMPLES: &str = r#"Examples:
 pub(crate) struct Arguments {
     /// The records; - is standard input
     file: PathBuf,
-    /// CSV: the column with the partition [default: partition]
-    #[arg(long, value_name = "COLUMN")]
-    partition_column: Option<String>,
-    /// CSV: the column with the key [default: key]
-    #[arg(long, value_name = "COLUMN")]
-    key_column: Option<String>,
     #[command(flatten)]
-    file_arguments: FileArguments,
+    import: ImportArguments,
 }
 
 #[derive(Serialize)]
@@ -47,21 +41,20 @@ impl fmt::Display for Report {
 }
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let Arguments { file, partition_column, key_column, file_arguments } = arguments;
-    let file_options = file_arguments.into_options(CsvOptions { partition_column, key_column, ..Default::default() });
-    let source = Source::open(&file)?;
+    let file_options = arguments.import.into_options();
+    let source = Source::open(&arguments.file)?;
     let summary = block_on(async {
         let client = options.connect().await?;
         let (progress, progress_bar) = (ImportProgress::default(), create_progress_bar(None, "records"));
         let mut import = pin!(client.import_records(source, &file_options, &progress));
+        let (mut terminations, mut interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         loop {
-            match tokio::time::timeout(PROGRESS_INTERVAL, &mut import).await {
-                Ok(Err(error @ (ClientError::ShardUnavailable { .. } | ClientError::Refused(_)))) => {
-                    let records = format_count(progress.record_count(), "record");
-                    anyhow::bail!("{error}\nImported at least {records}. Import the file again.");
-                }
-                Ok(outcome) => return Ok(outcome?),
-                Err(_) => progress_bar.set_position(progress.record_count()),
+            tokio::select! {
+                biased;
+                _ = terminations.recv() => progress.request_stop(),
+                _ = interrupts.recv() => progress.request_stop(),
+                outcome = &mut import => return Ok(outcome?),
+                () = tokio::time::sleep(PROGRESS_INTERVAL) => progress_bar.set_position(progress.record_count()),
             }
         }
     })?;

@@ -9,7 +9,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
 use meshvm_client::{
-    Client, ClientError, CsvOptions, Inputs, JobRun, ResultCounts, RunOptions, RunSummary, Source, parse_variant,
+    Client, ClientError, CsvOptions, FileArguments, Inputs, JobRun, ResultCounts, RunOptions, RunSummary, Source,
+    parse_variant,
 };
 use meshvm_protocol::{Budget, JobDefinition, Placement, RequestError, Status};
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,7 +19,6 @@ use super::block_on;
 use super::check::compile_file;
 use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
-use crate::file_arguments::FileArguments;
 use crate::options::GlobalOptions;
 use crate::text::{describe_results, format_count};
 

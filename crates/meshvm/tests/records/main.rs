@@ -1,5 +1,7 @@
 //! `import`, `export`, `get` and `scan` against a real cluster.
 
+mod imports;
+#[path = "../support/mod.rs"]
 mod support;
 
 use meshvm_harness::ClusterOptions;
@@ -17,7 +19,10 @@ fn export_and_scan_return_what_was_imported() {
     let lines: Vec<_> = (0..12_000).map(format_line).collect();
     let overwritten_line = r#"{"partition": "p0", "key": "k00000", "value": null}"#;
     cluster.sandbox.write_file("records.jsonl", format!("{overwritten_line}\n{}", lines.join("\n")));
-    let report = cluster.run_client(&["import", "records.jsonl", "--json"]).assert_success().parse_json();
+    let import = cluster.run_client(&["import", "records.jsonl", "--json"]).assert_success();
+    assert!(import.stderr.contains("12001 rows gave 12000 records: 1 replaced an earlier row"), "{import:?}");
+    let report = import.parse_json();
+    assert_eq!(report["replaced_row_count"], 1);
     assert_eq!(report["record_count"], 12_001);
 
     let export = cluster.run_client(&["export"]).assert_success();

@@ -1,0 +1,104 @@
+//! Finds the header and the delimiter of CSV, and tells data rows from others.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use super::CsvOptions;
+use super::csv_rows::{Row, RowBlock, RowParser, truncate_text};
+use super::rows::RowLayout;
+use super::template::{find_column, is_same_title};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header must end within this many bytes.
+pub(super) const HEADER_SEARCH_BYTES: usize = 256 << 10;
+
+#[derive(Clone)]
+pub(super) struct Header {
+    pub(super) delimiter: u8,
+    pub(super) titles: Vec<String>,
+    /// For each name of the layout, the indexes of its template's columns.
+    pub(super) name_indexes: Vec<Vec<usize>>,
+    /// The offset of the first data row in the text.
+    pub(super) end_offset: usize,
+}
+
+impl Header {
+    /// Returns the first row of `text` that has the columns of `layout` under any delimiter, or `options.columns`.
+    pub(super) fn find(text: &str, layout: &RowLayout, options: &CsvOptions) -> Option<Self> {
+        let line_offsets = text.match_indices(['\r', '\n']).map(|(index, _)| index + 1);
+        [0].into_iter().chain(line_offsets).take_while(|&offset| offset < HEADER_SEARCH_BYTES).find_map(|offset| {
+            let candidates = DELIMITERS.into_iter().filter_map(|delimiter| {
+                let (cells, rest) = RowParser::new(delimiter, options.quote_style).parse_first_row(&text[offset..])?;
+                let (rank, titles, end_offset) = match options.columns.len() {
+                    0 => (usize::MAX - cells.len(), cells, text.len() - rest.len()),
+                    count => {
+                        let titles = options.columns.iter().map(|title| title.trim().to_owned()).collect();
+                        // In `a;1,5;2,5` the commas are decimal separators.
+                        (2 * count.abs_diff(cells.len()) + usize::from(delimiter == b',' && count > 1), titles, 0)
+                    }
+                };
+                let name_indexes = layout.locate_columns(&titles).ok().filter(|_| end_offset <= HEADER_SEARCH_BYTES)?;
+                Some((rank, Self { delimiter, titles, name_indexes, end_offset }))
+            });
+            candidates.min_by_key(|(rank, _)| *rank).map(|(_, header)| header)
+        })
+    }
+
+    pub(super) fn is_name_column(&self, index: usize) -> bool {
+        self.name_indexes.iter().any(|indexes| indexes.contains(&index))
+    }
+
+    /// Returns the cell counts that a row may have. A writer that omits or appends empty cells does so throughout a
+    /// file, whereas one row of another length has lost or gained a delimiter.
+    pub(super) fn infer_row_lengths(&self, sample: &RowBlock, options: &CsvOptions) -> Option<RangeInclusive<usize>> {
+        let mut row_counts = BTreeMap::new();
+        for row in sample.iter_rows().filter(|&row| !self.is_repeated_by(row)) {
+            *row_counts.entry(row.len()).or_insert(0_u64) += 1;
+        }
+        let (&usual_length, _) = row_counts.iter().max_by_key(|(_, row_count)| **row_count)?;
+        let titled_length = self.titles.iter().rposition(|title| !title.is_empty()).map_or(0, |index| index + 1);
+        let length_min = if options.allows_short_rows { 0 } else { usual_length.min(titled_length) };
+        Some(length_min..=self.titles.len().max(*row_counts.keys().next()?))
+    }
+
+    /// Returns whether `row` has data, and is not the header again, as in concatenated files.
+    pub(super) fn check_row(&self, row: Row, lengths: &RangeInclusive<usize>) -> Result<bool, String> {
+        if self.is_repeated_by(row) {
+            return Ok(false);
+        }
+        let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
+        if self.name_indexes.iter().flatten().all(has_title) {
+            let is_title = |cell: &&str| !cell.is_empty() && find_column(&self.titles, cell).is_some();
+            if 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2) {
+                return Err("the row is a second header with other columns; import each file by itself".to_owned());
+            }
+        }
+        let hint = if row.len() < *lengths.start() {
+            "pass --allow-short-rows if it only omits empty cells at its end"
+        } else if row.len() > *lengths.end() || row.iter_cells().skip(self.titles.len()).any(|cell| !cell.is_empty()) {
+            "put quotes around a cell that contains the delimiter"
+        } else {
+            return Ok(true);
+        };
+        Err(format!("the row has {} cells, but the header has {}; {hint}", row.len(), self.titles.len()))
+    }
+
+    fn is_repeated_by(&self, row: Row) -> bool {
+        let get_title = |index| self.titles.get(index).map_or("", String::as_str);
+        (0..row.len().max(self.titles.len())).all(|index| is_same_title(row.get_cell(index), get_title(index)))
+    }
+}
+
+pub(super) fn describe_missing_header(text: &str, layout: &RowLayout) -> String {
+    let first_line = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
+    let columns: Vec<_> = layout.names.iter().flat_map(|(_, template)| template.iter_columns()).collect();
+    let hint = match first_line.contains('\0') {
+        true => "pass the file's encoding, such as --encoding utf-16le".to_owned(),
+        false => format!("{}. If the file has no header, list all its columns with --columns", layout.format_hint()),
+    };
+    format!(
+        "no header row in the first {} KiB has the columns {columns:?} (the first line is {:?}); {hint}",
+        HEADER_SEARCH_BYTES >> 10,
+        truncate_text(first_line),
+    )
+}

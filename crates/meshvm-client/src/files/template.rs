@@ -1,0 +1,83 @@
+//! Templates such as `parcel/{tracking}`, which build a partition, key or id from the columns of a row.
+
+use std::str::FromStr;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Template {
+    /// Each column name, with the text before it.
+    placeholders: Vec<(String, String)>,
+    suffix: String,
+}
+
+impl FromStr for Template {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (mut template, mut rest) = (Self::default(), text);
+        while let Some(index) = rest.find(['{', '}']) {
+            template.suffix.push_str(&rest[..index]);
+            let (brace, tail) = rest[index..].split_at(1);
+            if let Some(tail) = tail.strip_prefix(brace) {
+                template.suffix.push_str(brace);
+                rest = tail;
+            } else if let Some((column, tail)) = tail.split_once('}')
+                && brace == "{"
+                && !column.trim().is_empty()
+                && !column.contains('{')
+            {
+                template.placeholders.push((std::mem::take(&mut template.suffix), column.to_owned()));
+                rest = tail;
+            } else {
+                return Err(format!(
+                    "the template {text:?} has a {brace:?} that encloses no column name; write {{COLUMN}}, or double a \
+                     literal brace"
+                ));
+            }
+        }
+        template.suffix.push_str(rest);
+        Ok(template)
+    }
+}
+
+impl Template {
+    pub(super) fn from_column(column: &str) -> Self {
+        Self { placeholders: vec![(String::new(), column.to_owned())], suffix: String::new() }
+    }
+
+    pub(super) fn iter_columns(&self) -> impl Iterator<Item = &str> {
+        self.placeholders.iter().map(|(_, column)| column.as_str())
+    }
+
+    /// Returns the index in `titles` of each placeholder's column, or the name of a column that is missing.
+    pub(super) fn locate_columns(&self, titles: &[impl AsRef<str>]) -> Result<Vec<usize>, &str> {
+        self.iter_columns().map(|column| find_column(titles, column).ok_or(column)).collect()
+    }
+
+    /// Replaces `output`. `append_cell` gets the index of each placeholder.
+    pub(super) fn render(
+        &self,
+        output: &mut String,
+        mut append_cell: impl FnMut(usize, &mut String) -> Result<(), String>,
+    ) -> Result<(), String> {
+        output.clear();
+        for (index, (prefix, _)) in self.placeholders.iter().enumerate() {
+            output.push_str(prefix);
+            append_cell(index, output)?;
+        }
+        output.push_str(&self.suffix);
+        Ok(())
+    }
+}
+
+/// Prefers an exact match to one that ignores case.
+pub(super) fn find_column(titles: &[impl AsRef<str>], name: &str) -> Option<usize> {
+    let exact_index = titles.iter().position(|title| title.as_ref() == name);
+    exact_index.or_else(|| titles.iter().position(|title| is_same_title(title.as_ref().trim(), name.trim())))
+}
+
+pub(super) fn is_same_title(left: &str, right: &str) -> bool {
+    if right.is_ascii() {
+        return left.eq_ignore_ascii_case(right);
+    }
+    left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
+}

@@ -1,0 +1,171 @@
+//! Turns a stream of bytes into blocks of whole lines of UTF-8, on a thread of its own.
+
+use std::io::{ErrorKind, Read};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
+use memchr::{memchr, memchr_iter, memrchr, memrchr2};
+use tokio::sync::watch;
+
+use super::{LINE_BYTES_MAX, Stream, convert_read_error, peek_prefix};
+use crate::{ClientError, Result};
+
+const READ_BYTES: usize = 128 << 10;
+const QUEUED_READ_COUNT_MAX: usize = 8;
+/// How long a line of a feed waits for further lines to fill its block.
+const FLUSH_DELAY: Duration = Duration::from_millis(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const BYTE_ORDER_MARKS: [&[u8]; 3] = [b"\xef\xbb\xbf", b"\xff\xfe", b"\xfe\xff"];
+
+/// Becomes true when a feed is to end after the lines that have arrived.
+pub(crate) type StopSignal = watch::Receiver<bool>;
+
+pub(super) struct TextReader {
+    /// `None` marks the end of the text.
+    receiver: Receiver<Result<Option<Vec<u8>>>>,
+    /// Lines that were received and not yet returned, and the outcome that follows them.
+    pending_text: Vec<u8>,
+    outcome: Option<Result<()>>,
+    /// Present for a feed: a stream whose lines are passed on as they arrive.
+    stop_signal: Option<StopSignal>,
+}
+
+impl TextReader {
+    pub(super) fn spawn(
+        file_name: String,
+        stream: Stream,
+        encoding: Option<&'static Encoding>,
+        stop_signal: Option<StopSignal>,
+    ) -> Self {
+        let (sender, receiver) = sync_channel(QUEUED_READ_COUNT_MAX);
+        let producer = LineProducer { file_name, sender, stop_signal: stop_signal.clone() };
+        std::thread::spawn(move || {
+            let outcome = producer.send_lines(stream, encoding);
+            let _ = producer.sender.send(outcome.map(|()| None));
+        });
+        Self { receiver, pending_text: Vec::new(), outcome: None, stop_signal }
+    }
+
+    /// Returns the first byte that is not white space, without consuming it.
+    pub(super) fn peek_first_byte(&mut self) -> Option<u8> {
+        while self.pending_text.trim_ascii_start().is_empty()
+            && self.pending_text.len() < READ_BYTES
+            && self.outcome.is_none()
+        {
+            self.receive_lines(POLL_INTERVAL);
+        }
+        self.pending_text.trim_ascii_start().first().copied()
+    }
+
+    /// Returns the lines that start within the next `byte_count` bytes, or those that a feed delivers within
+    /// `FLUSH_DELAY`. The last block comes with the outcome of the stream.
+    pub(super) fn read_block(&mut self, byte_count: usize) -> (Vec<u8>, Option<Result<()>>) {
+        let mut deadline = None;
+        while self.pending_text.len() < byte_count && self.outcome.is_none() {
+            if self.stop_signal.is_some() && !self.pending_text.is_empty() {
+                let deadline = *deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
+                if !self.receive_lines(deadline.saturating_duration_since(Instant::now())) {
+                    break;
+                }
+            } else {
+                self.receive_lines(POLL_INTERVAL);
+            }
+        }
+        let excess = self.pending_text.get(byte_count - 1..).and_then(|excess| memchr(b'\n', excess));
+        let rest = self.pending_text.split_off(excess.map_or(self.pending_text.len(), |index| byte_count + index));
+        let block = std::mem::replace(&mut self.pending_text, rest);
+        (block, self.outcome.take_if(|_| self.pending_text.is_empty()))
+    }
+
+    /// Returns false if nothing arrived within `timeout`.
+    fn receive_lines(&mut self, timeout: Duration) -> bool {
+        let was_stopped = is_stopped(&self.stop_signal);
+        match self.receiver.recv_timeout(timeout) {
+            Ok(Ok(Some(lines))) => self.pending_text.extend_from_slice(&lines),
+            Ok(outcome) => self.outcome = Some(outcome.map(drop)),
+            Err(RecvTimeoutError::Timeout) if was_stopped => self.outcome = Some(Err(ClientError::ImportInterrupted)),
+            Err(RecvTimeoutError::Timeout) => return false,
+            Err(RecvTimeoutError::Disconnected) => panic!("the thread that reads the stream panicked"),
+        }
+        true
+    }
+}
+
+fn is_stopped(stop_signal: &Option<StopSignal>) -> bool {
+    stop_signal.as_ref().is_some_and(|signal| *signal.borrow())
+}
+
+struct LineProducer {
+    file_name: String,
+    sender: SyncSender<Result<Option<Vec<u8>>>>,
+    stop_signal: Option<StopSignal>,
+}
+
+impl LineProducer {
+    /// An error discards only the incomplete line before it.
+    fn send_lines(&self, stream: Stream, encoding: Option<&'static Encoding>) -> Result<()> {
+        let convert_error = |error| convert_read_error(&self.file_name, error);
+        let (prefix, mut stream) = peek_prefix(stream, &BYTE_ORDER_MARKS).map_err(convert_error)?;
+        let (encoding, mark_length) = Encoding::for_bom(&prefix).unwrap_or((encoding.unwrap_or(UTF_8), 0));
+        let mut buffer = vec![0; READ_BYTES];
+        stream.read_exact(&mut buffer[..mark_length]).map_err(convert_error)?;
+        // The parsers validate UTF-8.
+        let mut decoder = (encoding != UTF_8).then(|| encoding.new_decoder_without_bom_handling());
+        let (mut text, mut line_number, mut first_byte) = (Vec::new(), 1, None);
+        loop {
+            let input = match stream.read(&mut buffer) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                outcome => &buffer[..outcome.map_err(convert_error)?],
+            };
+            // A signal to a whole pipeline also ends the writer, possibly within a line.
+            let was_stopped = is_stopped(&self.stop_signal);
+            let start = text.len();
+            let is_valid = append_text(input, decoder.as_mut(), &mut text);
+            first_byte = first_byte.or(text[start..].trim_ascii_start().first().copied());
+            let lines_end = match input.is_empty() && is_valid && !was_stopped {
+                true => Some(text.len()),
+                false => find_last_line_end(&text[start..], first_byte == Some(b'{')).map(|end| start + end),
+            };
+            if let Some(end) = lines_end {
+                let rest = text.split_off(end);
+                line_number += memchr_iter(b'\n', &text).count() as u64;
+                if self.sender.send(Ok(Some(std::mem::replace(&mut text, rest)))).is_err() {
+                    return Ok(());
+                }
+            }
+            let message = if was_stopped {
+                return Err(ClientError::ImportInterrupted);
+            } else if !is_valid {
+                format!("the text is not valid {}; pass the file's encoding with --encoding", encoding.name())
+            } else if text.len() > LINE_BYTES_MAX {
+                format!("the line is longer than {LINE_BYTES_MAX} bytes")
+            } else if input.is_empty() {
+                return Ok(());
+            } else {
+                continue;
+            };
+            return Err(ClientError::InvalidLine { file_name: self.file_name.clone(), line_number, message });
+        }
+    }
+}
+
+/// Appends `input`, which is empty at the end of the stream. Returns false at a malformed sequence.
+fn append_text(input: &[u8], decoder: Option<&mut Decoder>, text: &mut Vec<u8>) -> bool {
+    let Some(decoder) = decoder else {
+        text.extend_from_slice(input);
+        return true;
+    };
+    let start = text.len();
+    text.resize(start + decoder.max_utf8_buffer_length_without_replacement(input.len()).expect("input is short"), 0);
+    let (result, _, length) = decoder.decode_to_utf8_without_replacement(input, &mut text[start..], input.is_empty());
+    text.truncate(start + length);
+    result == DecoderResult::InputEmpty
+}
+
+/// A CR alone ends a line of CSV, but is white space in JSON. One at the end of `text` may be half of a CRLF.
+fn find_last_line_end(text: &[u8], is_json: bool) -> Option<usize> {
+    let index =
+        if is_json { memrchr(b'\n', text) } else { memrchr2(b'\n', b'\r', text.strip_suffix(b"\r").unwrap_or(text)) };
+    index.map(|index| index + 1)
+}

@@ -1,0 +1,124 @@
+//! The part of an import that talks to the shards: numbered batches, and the fence that ends them.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesOrdered;
+use meshvm_protocol::{Record, Response, ShardId, ShardRequest};
+
+use super::ImportProgress;
+use crate::batching::{BatchReceiver, PIPELINE_DEPTH};
+use crate::{Client, ClientError, Result};
+
+/// How long a failed import tries to close itself. An unavailable shard has already had the whole request timeout.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+struct OpenImport {
+    import_id: u128,
+    unacknowledged_batch_count: usize,
+}
+
+#[derive(Clone)]
+pub(super) struct ImportSession {
+    client: Client,
+    progress: ImportProgress,
+    /// `None` once the import is being fenced, after which no batch is sent.
+    open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
+}
+
+impl ImportSession {
+    pub(super) fn new(client: Client, progress: ImportProgress) -> Self {
+        Self { client, progress, open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))) }
+    }
+
+    pub(super) async fn import_shard(self, shard: ShardId, mut queue: BatchReceiver<Record>) -> Result<()> {
+        let client = &self.client;
+        let Response::ImportOpened { import_id } =
+            client.send_request(shard, ShardRequest::OpenImport { nonce: rand::random() }).await?
+        else {
+            return Err(ClientError::unexpected_response("the id of an import"));
+        };
+        let record_state = |unacknowledged_batch_count| {
+            self.update_imports(|imports| imports.insert(shard, OpenImport { import_id, unacknowledged_batch_count }))
+        };
+        // In order, because a later batch fails only for waiting on the first.
+        let mut requests = FuturesOrdered::new();
+        let mut batch_index = 0;
+        let mut is_queue_open = true;
+        loop {
+            tokio::select! {
+                batch = queue.receive_batch(), if is_queue_open && requests.len() < PIPELINE_DEPTH => match batch {
+                    Some(batch) => {
+                        record_state(requests.len() + 1)?;
+                        let record_count = batch.items.len() as u64;
+                        let request = ShardRequest::Import { import_id, batch_index, records: batch.items };
+                        batch_index += 1;
+                        requests.push_back(async move {
+                            let response = client.send_request(shard, request).await;
+                            drop(batch.permit);
+                            response.map(|_| record_count)
+                        });
+                    }
+                    None => is_queue_open = false,
+                },
+                Some(record_count) = requests.next() => {
+                    self.progress.record_count.fetch_add(record_count?, Relaxed);
+                    record_state(requests.len())?;
+                }
+                else => break,
+            }
+        }
+        // Every record is stored. If this fails, later imports displace this one.
+        let _ = client.send_request(shard, ShardRequest::CloseImport { import_id }).await;
+        self.update_imports(|imports| imports.remove(&shard))
+    }
+
+    fn update_imports<T>(&self, update: impl FnOnce(&mut BTreeMap<ShardId, OpenImport>) -> T) -> Result<()> {
+        update(self.open_imports.lock().unwrap().as_mut().ok_or(ClientError::ImportInterrupted)?);
+        Ok(())
+    }
+
+    /// Closes the import on every shard, so that no batch in transit or behind a lock is applied later. Returns the
+    /// error to report for `cause`.
+    pub(super) async fn fence_batches(&self, mut cause: ClientError) -> ClientError {
+        let imports = self.open_imports.lock().unwrap().take().unwrap_or_default();
+        let requests = imports.into_iter().map(|(shard, import)| async move {
+            let request = self.client.send_request(shard, ShardRequest::CloseImport { import_id: import.import_id });
+            (shard, import, tokio::time::timeout(FENCE_TIMEOUT, request).await)
+        });
+        let mut unfenced_shards = Vec::new();
+        for (shard, import, response) in join_all(requests).await {
+            match (response, &mut cause) {
+                (
+                    Ok(Ok(Response::BlockedImportClosed { reason })),
+                    ClientError::ShardUnavailable { shard: failed_shard, causes, .. },
+                ) if shard == *failed_shard => *causes = reason,
+                (Ok(Ok(_)), _) => {}
+                _ if import.unacknowledged_batch_count > 0 => unfenced_shards.push(shard.0),
+                _ => {}
+            }
+        }
+        ClientError::ImportFailed {
+            record_count: self.progress.record_count(),
+            unfenced_shards,
+            cause: Box::new(cause),
+        }
+    }
+}
+
+/// Fences an import whose future is dropped, as when an HTTP client disconnects.
+pub(super) struct FenceGuard(pub(super) ImportSession);
+
+impl Drop for FenceGuard {
+    fn drop(&mut self) {
+        let session = self.0.clone();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move { session.fence_batches(ClientError::ImportInterrupted).await });
+        }
+    }
+}
