@@ -99,6 +99,7 @@ fn measure_size(constant: &Constant) -> usize {
         Constant::Tuple(items) => 1 + items.iter().map(measure_size).sum::<usize>(),
         Constant::Str(text) => 1 + text.len() / 8,
         Constant::Bytes(bytes) => 1 + bytes.len() / 8,
+        Constant::BigInt(value) => 1 + value.bits() as usize / 64,
         _ => 1,
     }
 }

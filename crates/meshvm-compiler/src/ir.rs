@@ -94,6 +94,8 @@ pub(crate) enum Constant {
     None,
     Bool(bool),
     Int(i64),
+    /// An int beyond 64 bits.
+    BigInt(Rc<num_bigint::BigInt>),
     /// The bits of an `f64`, so that `0.0` and `-0.0` differ.
     Float(u64),
     Str(Rc<str>),

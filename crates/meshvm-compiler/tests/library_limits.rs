@@ -91,7 +91,6 @@ fn the_extreme_ints_can_be_written_with_powers_of_two() {
     for expression in ["2**63 - 1 == 9223372036854775807", "-2**63 == -9223372036854775808", "(1 << 63) - 1 > 0"] {
         measure_gas(&format!("[][0] if not {expression} else None"));
     }
-    assert_ne!(evaluate("2**63").value.as_deref(), Some(meshvm_document::NIL));
 }
 
 #[test]

@@ -70,7 +70,6 @@ fn unsupported_python_is_refused_with_an_alternative() {
         ("[].§apend(1)", "`apend`", "`append`"),
         ("{}.§tracking", "`tracking`", "[\"tracking\"]"),
         ("x = {}\nx.§total = 1", "attribute", "[\"total\"]"),
-        ("x = §9223372036854775808", "64 bits", "9223372036854775807"),
         ("x = §1j", "complex", "floats"),
         ("x = §[] @ []", "`@`", "loops"),
         ("x = §...", "`...`", "`None`"),

@@ -91,6 +91,8 @@ pub enum Constant {
     },
     /// A function without captures or computed defaults.
     Function(FunctionIndex),
+    /// An int in little-endian two's complement.
+    BigInt(Vec<u8>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -57,6 +57,12 @@ pub(crate) fn new_corruption_error() -> Box<Fault> {
     new_fatal("StateError", format_args!("the program's state, its input or a record is corrupt"))
 }
 
+/// The error for an int beyond 64 bits where CPython may accept one.
+#[cold]
+pub(crate) fn new_big_int_error() -> Box<Fault> {
+    unsupported!("an int beyond 64 bits cannot be a count, a field of a date, or an item of range() or enumerate()")
+}
+
 #[cold]
 pub(crate) fn new_overflow_error() -> Box<Fault> {
     exception!(OverflowError, "integer result does not fit in 64 bits")

@@ -18,3 +18,5 @@ pub const RESULT_BYTES_MAX: usize = 8 << 20;
 pub const OUTPUT_BYTES_MAX: usize = 64 << 10;
 /// The maximum nesting of the containers that are compared, hashed or converted to text.
 pub(crate) const NESTING_MAX: usize = 400;
+/// The maximum length of an int. It bounds the time of one multiplication or division.
+pub(crate) const INT_BITS_MAX: u64 = 1 << 20;

@@ -2,7 +2,7 @@
 
 use crate::builtins::{combine_sets, combine_views, extend_list, update_dict};
 use crate::bytecode::{BinaryOperator, UnaryOperator};
-use crate::fault::{Result, exception, new_overflow_error, unsupported};
+use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library;
 use crate::objects::{Number, is_set_like};
@@ -38,10 +38,11 @@ pub(crate) fn apply_unary(heap: &mut Heap, operator: UnaryOperator, operand: Val
         (UnaryOperator::Not, _) => return Ok(Value::from_bool(!heap.is_truthy(operand)?)),
         (UnaryOperator::Plus, Some(number)) => return heap.new_number(number),
         (UnaryOperator::Negate, Some(Number::Float(float))) => return heap.new_float(-float),
-        (UnaryOperator::Negate, Some(Number::Int(int))) => {
-            return heap.new_int(int.checked_neg().ok_or_else(new_overflow_error)?);
-        }
+        (UnaryOperator::Negate, Some(Number::Int(int))) if int != i64::MIN => return heap.new_int(-int),
         (UnaryOperator::Invert, Some(Number::Int(int))) => return heap.new_int(!int),
+        (UnaryOperator::Plus, _) if operand.is_int() => return Ok(operand),
+        (UnaryOperator::Negate, _) if operand.is_int() => return heap.new_big_int(&-heap.get_big_int(operand)?),
+        (UnaryOperator::Invert, _) if operand.is_int() => return heap.new_big_int(&!heap.get_big_int(operand)?),
         _ if let Some(result) = library::extension::apply_unary(heap, operator, operand)? => return Ok(result),
         (UnaryOperator::Plus, _) => '+',
         (UnaryOperator::Negate, _) => '-',
@@ -58,11 +59,11 @@ pub(crate) fn apply_binary(
     right: Value,
 ) -> Result<Value> {
     use BinaryOperator::{Add, Modulo, Multiply, Or, Power, ShiftLeft, ShiftRight, Subtract};
-    if let (Some(left_number), Some(right_number)) = (heap.get_number(left), heap.get_number(right)) {
+    if left.is_number() && right.is_number() {
         let has_float = left.kind() == Kind::Float || right.kind() == Kind::Float;
         if !has_float || !(operator.is_bitwise() || matches!(operator, ShiftLeft | ShiftRight)) {
             heap.charge(if operator == Power { 20 } else { 3 })?;
-            let result = heap.new_number(library::apply_arithmetic(operator, left_number, right_number)?)?;
+            let result = library::apply_arithmetic(heap, operator, left, right)?;
             let is_bool = operator.is_bitwise() && left.has_tag(Kind::Bool) && right.has_tag(Kind::Bool);
             return Ok(if is_bool { Value::from_bool(result != Value::ZERO) } else { result });
         }
@@ -112,6 +113,9 @@ pub(crate) fn apply_binary(
 }
 
 fn repeat_sequence(heap: &mut Heap, sequence: Value, count: Value, in_place: bool) -> Result<Value> {
+    if count.has_tag(Kind::BigInt) {
+        return Err(exception!(OverflowError, "cannot fit 'int' into an index-sized integer"));
+    }
     let Some(Number::Int(count)) = heap.get_number(count) else {
         return Err(exception!(
             TypeError,

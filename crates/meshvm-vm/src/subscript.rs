@@ -1,8 +1,8 @@
 //! Indexing, slicing and unpacking.
 
-use crate::fault::{Fault, Result, exception, new_corruption_error, new_overflow_error};
+use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::Heap;
-use crate::objects::{ExceptionClass, IntRange, Number};
+use crate::objects::{ExceptionClass, IntRange};
 use crate::value::{Block, Kind, Value};
 
 /// The `start`, `stop` and `step` of a slice.
@@ -21,7 +21,7 @@ pub(crate) fn clamp_index(index: i64, length: usize) -> usize {
 }
 
 fn get_position(heap: &Heap, sequence: Value, key: Value, length: usize, operation: &str) -> Result<usize> {
-    let Some(Number::Int(index)) = heap.get_number(key) else {
+    let Some(index) = heap.get_saturated_int(key) else {
         let key_type = heap.get_type_name(key);
         return Err(match sequence.kind() {
             Kind::Str => exception!(TypeError, "string indices must be integers, not '{key_type}'"),
@@ -99,8 +99,8 @@ pub(crate) fn delete_item(heap: &mut Heap, object: Value, key: Value) -> Result<
 
 /// The indexes that `bounds` select in a sequence of `length` items.
 fn resolve_slice(heap: &Heap, [start, stop, step]: SliceBounds, length: i64) -> Result<IntRange> {
-    let get_bound = |bound: Value| match heap.get_number(bound) {
-        Some(Number::Int(index)) => Ok(Some(index)),
+    let get_bound = |bound: Value| match heap.get_saturated_int(bound) {
+        Some(index) => Ok(Some(index)),
         _ if bound == Value::NONE => Ok(None),
         _ => Err(exception!(TypeError, "slice indices must be integers or None or have an __index__ method")),
     };
@@ -156,8 +156,8 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
         }
         Kind::Range => {
             let range = heap.get_range(object)?;
-            let scale = |index: i64| range.step.checked_mul(index).ok_or_else(new_overflow_error);
-            let locate = |index| range.start.checked_add(scale(index)?).ok_or_else(new_overflow_error);
+            let scale = |index: i64| range.step.checked_mul(index).ok_or_else(new_big_int_error);
+            let locate = |index| range.start.checked_add(scale(index)?).ok_or_else(new_big_int_error);
             heap.new_range(IntRange {
                 start: locate(indexes.start)?,
                 stop: locate(indexes.stop)?,

@@ -38,6 +38,8 @@ pub(crate) enum Kind {
     RecordSource = 20,
     /// The hashes of the location and of the content of a record.
     Origin = 21,
+    /// An int beyond 64 bits, in little-endian two's complement.
+    BigInt = 22,
 
     /// Boxed as `[high 32 bits, low 32 bits]` if it is not immediate.
     Int = 24,
@@ -73,7 +75,7 @@ pub(crate) enum Kind {
     Extension = 42,
 }
 
-pub(crate) const KINDS: [Kind; 31] = {
+pub(crate) const KINDS: [Kind; 32] = {
     use Kind::*;
     [
         Unbound,
@@ -88,6 +90,7 @@ pub(crate) const KINDS: [Kind; 31] = {
         HashIndex,
         RecordSource,
         Origin,
+        BigInt,
         Int,
         Float,
         Tuple,

@@ -22,6 +22,7 @@ impl Pool {
             Constant::None => bytecode::Constant::None,
             Constant::Bool(value) => bytecode::Constant::Bool(*value),
             Constant::Int(value) => bytecode::Constant::Int(*value),
+            Constant::BigInt(value) => bytecode::Constant::BigInt(value.to_signed_bytes_le()),
             Constant::Float(bits) => bytecode::Constant::Float(f64::from_bits(*bits)),
             Constant::Str(text) => bytecode::Constant::Str(text.to_string()),
             Constant::Bytes(bytes) => bytecode::Constant::Bytes(bytes.to_vec()),

@@ -1,6 +1,7 @@
 //! Numbers, strings and f-strings.
 
 use meshvm_vm::bytecode::Conversion;
+use num_bigint::BigInt;
 use ruff_python_ast::{
     ConversionFlag, ExprFString, ExprNumberLiteral, FStringPart, InterpolatedElement, InterpolatedStringElement, Number,
 };
@@ -10,19 +11,26 @@ use super::Lowerer;
 use crate::ir::{Constant, Expression, ExpressionKind};
 use crate::source::{Refusal, Result};
 
+/// CPython's limit for a decimal literal.
+const DIGIT_COUNT_MAX: usize = 4300;
+
 /// Returns the value of `literal`, or with `is_negated` of `-literal`: the smallest int has no positive counterpart.
 pub(super) fn convert_number(literal: &ExprNumberLiteral, is_negated: bool) -> Result<Constant> {
     match &literal.value {
-        Number::Int(magnitude) => (magnitude.as_u64().map(i128::from))
-            .and_then(|magnitude| i64::try_from(if is_negated { -magnitude } else { magnitude }).ok())
-            .map(Constant::Int)
-            .ok_or_else(|| {
-                Refusal::new(literal, "the int does not fit in 64 bits").with_help(format!(
-                    "use an int from {} to {}, a float or a str",
-                    i64::MIN,
-                    i64::MAX
-                ))
-            }),
+        Number::Int(magnitude) => {
+            let text = magnitude.to_string().replace('_', "").to_ascii_lowercase();
+            let (digits, radix) = [("0x", 16), ("0o", 8), ("0b", 2)]
+                .into_iter()
+                .find_map(|(prefix, radix)| Some((text.strip_prefix(prefix)?, radix)))
+                .unwrap_or((&text, 10));
+            let magnitude = (digits.len() <= DIGIT_COUNT_MAX).then(|| BigInt::parse_bytes(digits.as_bytes(), radix));
+            let magnitude = magnitude.flatten().ok_or_else(|| {
+                Refusal::new(literal, format!("the int has more than {DIGIT_COUNT_MAX} digits"))
+                    .with_help("compute it, or use `int(text, 16)`")
+            })?;
+            let value = if is_negated { -magnitude } else { magnitude };
+            Ok(i64::try_from(&value).map_or_else(|_| Constant::BigInt(value.into()), Constant::Int))
+        }
         Number::Float(value) => Ok(Constant::Float((if is_negated { -value } else { *value }).to_bits())),
         Number::Complex { .. } => Err(Refusal::unsupported(literal, "a complex number", "use a pair of floats")),
     }

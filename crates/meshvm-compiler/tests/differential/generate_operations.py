@@ -28,7 +28,7 @@ def main(request):
 # A set has at most one item, so that no result depends on its order.
 OPERANDS = {
     "int": "0 ; 1 ; -1 ; 2 ; 3 ; -7 ; 97 ; True ; False",
-    "number": "0 ; 5 ; -3 ; 0.0 ; -0.0 ; 2.5 ; -1.5 ; 1e18 ; 1e-7 ; 2**53 + 1 ; 2.0**53 ; 2**62 ; 1e400 ; float('nan')",
+    "number": "0 ; 5 ; -3 ; 0.0 ; -0.0 ; 2.5 ; -1.5 ; 1e18 ; 1e-7 ; 2**53 + 1 ; 2.0**53 ; 2**64 ; 1e400 ; float('nan')",
     "text": "'' ; 'a' ; 'ab' ; ' 12 ' ; 'é,b' ; '%s' ; b'' ; b'ab'",
     "list": "[] ; [1] ; [3, 1, 2, 1] ; ['b', 'a'] ; [1, 'a'] ; [[1], [0, 2]] ; [('a', 1), 'xy'] ; [0.5, True, 2]",
     "tuple": "() ; (1,) ; (1, 2, 1) ; ('a', 1) ; ([], 1) ; ((1, 2), (3, 4))",
@@ -105,7 +105,7 @@ def is_comparable(operands: list[str], statement: str) -> bool:
         return True
     result = namespace["result"]
     if isinstance(result, int):
-        return -(2**63) <= result < 2**63
+        return result.bit_length() < 10_000
     is_lazy = isinstance(result, enumerate | zip | map | filter)
     return not isinstance(result, complex) and (is_lazy or " at 0x" not in repr((result, namespace["a"])))
 

@@ -33,7 +33,7 @@ fn check_cases(cases: Vec<Case>) {
     check_cases_with_refusals(cases, 0);
 }
 
-/// Up to `refused_percent_max` of the cases may be refused for an unsupported feature or an int beyond 64 bits.
+/// Up to `refused_percent_max` of the cases may be refused for an unsupported feature.
 fn check_cases_with_refusals(mut cases: Vec<Case>, refused_percent_max: usize) {
     assert!(!cases.is_empty(), "no cases found");
     if let Ok(filter) = std::env::var("CASE") {

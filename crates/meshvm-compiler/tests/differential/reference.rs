@@ -36,7 +36,6 @@ fn normalize_json(json: &str) -> String {
 impl Observation {
     pub(crate) fn is_refusal(&self) -> bool {
         self.error_type.as_deref() == Some("UnsupportedError")
-            || self.error_message.as_deref() == Some("integer result does not fit in 64 bits")
     }
 
     fn list_facts(&self) -> BTreeMap<String, String> {

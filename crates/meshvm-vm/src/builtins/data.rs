@@ -276,6 +276,8 @@ fn add_to_field(
         let (expected, actual) = (crate::objects::get_kind_name(kind), heap.get_type_name(value));
         if value.kind() == kind {
             Ok(())
+        } else if (value.kind(), kind) == (Kind::BigInt, Kind::Int) {
+            Err(new_overflow_error())
         } else {
             Err(exception!(TypeError, "{subject} must be {expected}, not {actual}"))
         }

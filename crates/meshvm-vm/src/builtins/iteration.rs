@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use crate::bytecode::{BinaryOperator, CompareOperator};
-use crate::fault::{Fault, Result, exception, new_overflow_error};
+use crate::fault::{Fault, Result, exception, new_big_int_error};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
 use crate::objects::{ExceptionClass, IntRange, IteratorMode};
@@ -28,7 +28,7 @@ pub(super) const NATIVES: &[Native] = &[
         }
         let item = if item.kind() == Kind::Float { heap.get_float(item)? as i64 } else { heap.get_int(item)? };
         let index = heap.get_range(range)?.find_item(item).unwrap_or_default();
-        heap.new_int(index.try_into().map_err(|_| new_overflow_error())?)
+        heap.new_int(index.try_into().map_err(|_| new_big_int_error())?)
     }),
     Native::new("iter", "iterable, sentinel=, /", |heap, &[iterable, sentinel, ..]| {
         if sentinel == Value::UNBOUND { heap.get_iterator(iterable) } else { Err(Fault::NeedsFallback.into()) }

@@ -45,6 +45,12 @@ impl Encoder<'_> {
             (Kind::Bool, _) => write_bool(value == Value::TRUE, self.output),
             (_, Some(Number::Int(int))) => write_int(int, self.output),
             (_, Some(Number::Float(float))) => write_float(float, self.output),
+            (Kind::BigInt, _) => {
+                return Err(exception!(
+                    OverflowError,
+                    "a stored or returned int must fit in 64 bits; convert it with str()"
+                ));
+            }
             (Kind::Str, _) => {
                 self.check_length(value.to_span().length)?;
                 match self.heap.get_bytes(value)? {
@@ -132,7 +138,7 @@ impl Encoder<'_> {
         let mut text = String::new();
         match key.kind() {
             Kind::Str => return Ok(key),
-            Kind::None | Kind::Bool | Kind::Int | Kind::Float => {
+            Kind::None | Kind::Bool | Kind::Int | Kind::BigInt | Kind::Float => {
                 library::write_value(self.heap, key, Conversion::Repr, &mut text)?;
             }
             _ => {

@@ -26,6 +26,7 @@ pub(super) fn build_constants(constants: &[Constant]) -> Result<ConstantPool, Lo
             Constant::None => Ok(Value::NONE),
             Constant::Bool(value) => Ok(Value::from_bool(*value)),
             Constant::Int(value) => heap.new_int(*value),
+            Constant::BigInt(bytes) => heap.new_big_int(&num_bigint::BigInt::from_signed_bytes_le(bytes)),
             Constant::Float(value) => heap.new_float(*value),
             Constant::Str(text) => heap.new_str(text),
             Constant::Bytes(content) => heap.new_bytes(content),

@@ -64,7 +64,7 @@ impl Heap {
         if left != right && left.has_tag(Kind::Extension) {
             return extension::is_same_singleton(self, left, right);
         }
-        let has_no_identity = matches!(left.kind(), Kind::Str | Kind::Bytes | Kind::Int);
+        let has_no_identity = matches!(left.kind(), Kind::Str | Kind::Bytes | Kind::Int | Kind::BigInt);
         Ok(left == right || (has_no_identity && left.kind() == right.kind() && self.is_equal(left, right, 0)?))
     }
 
@@ -110,6 +110,9 @@ impl Heap {
             (Kind::Dict, Kind::Dict) => {
                 let [left, right] = [left, right].map(|dict| dict.with_kind(Kind::DictItems));
                 self.is_equal(left, right, depth)
+            }
+            (Kind::BigInt, _) | (_, Kind::BigInt) if left.is_number() && right.is_number() => {
+                Ok(self.compare_big_numbers(left, right)? == Some(Ordering::Equal))
             }
             (Kind::Range, Kind::Range) => {
                 Ok(self.get_range(left)?.get_identity() == self.get_range(right)?.get_identity())
@@ -180,6 +183,9 @@ impl Heap {
             return Ok(operator.accepts(left.compare(right)));
         }
         let ordering = match (left.kind(), right.kind()) {
+            (Kind::BigInt, _) | (_, Kind::BigInt) if left.is_number() && right.is_number() => {
+                return Ok(operator.accepts(self.compare_big_numbers(left, right)?));
+            }
             // UTF-8 byte order is code point order.
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => {
                 self.charge_bytes(left.to_span().length.min(right.to_span().length))?;
@@ -225,7 +231,7 @@ impl Heap {
                 let name = self.get_type_name(item);
                 Err(exception!(TypeError, "'in <string>' requires string as left operand, not {name}"))
             }
-            (Kind::Bytes, Kind::Int | Kind::Bool) => {
+            (Kind::Bytes, Kind::Int | Kind::BigInt | Kind::Bool) => {
                 let byte = u8::try_from(self.get_int(item)?);
                 let byte = byte.map_err(|_| exception!(ValueError, "byte must be in range(0, 256)"))?;
                 self.charge_bytes(container.to_span().length)?;
@@ -234,6 +240,7 @@ impl Heap {
             (Kind::Bytes, _) => {
                 Err(exception!(TypeError, "a bytes-like object is required, not '{}'", self.get_type_name(item)))
             }
+            (Kind::Range, Kind::BigInt) => Ok(false),
             (Kind::Range, Kind::Int | Kind::Bool) => {
                 Ok(self.get_range(container)?.find_item(self.get_int(item)?).is_some())
             }
@@ -272,7 +279,11 @@ impl Heap {
 
     fn hash_nested_value(&mut self, value: Value, depth: usize) -> Result<u64> {
         self.charge(2)?;
-        let key = value.has_tag(Kind::Extension).then(|| extension::get_hash_key(self, value)).transpose()?;
+        let key = match value.kind() {
+            Kind::Extension => Some(extension::get_hash_key(self, value)?),
+            Kind::BigInt => Some(super::get_int_hash_key(&self.get_big_int(value)?)),
+            _ => None,
+        };
         match key.or(self.get_number(value)) {
             Some(Number::Int(int)) => return Ok(mix_hash(int as u64)),
             Some(Number::Float(float)) if float as i64 as f64 == float => return Ok(mix_hash(float as i64 as u64)),

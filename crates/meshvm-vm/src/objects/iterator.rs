@@ -1,7 +1,7 @@
 //! Iterators. Each is the block `[mode, source, position, extra]`, so an iteration survives a hop.
 
 use super::IntRange;
-use crate::fault::{Fault, Result, exception, new_corruption_error, new_overflow_error};
+use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
 use crate::limits::NESTING_MAX;
 use crate::value::{Kind, Value};
@@ -187,7 +187,7 @@ impl Heap {
             IteratorMode::ReversedTable => self.advance_in_table(source, index, extra, true)?.map(with_index),
             IteratorMode::Enumerate => {
                 let Some(item) = self.advance_nested_iterator(source, depth + 1)? else { return Ok(None) };
-                let next_count = self.get_int(position)?.checked_add(1).ok_or_else(new_overflow_error)?;
+                let next_count = self.get_int(position)?.checked_add(1).ok_or_else(new_big_int_error)?;
                 Some((self.new_tuple(&[position, item])?, self.new_int(next_count)?))
             }
             IteratorMode::Zip => return self.advance_zip(source, extra == Value::TRUE, depth + 1),

@@ -1,5 +1,6 @@
 //! The layouts and the basic operations of the built-in types, as methods of [`Heap`](crate::heap::Heap).
 
+mod big_int;
 mod comparison;
 mod concatenation;
 mod dict;
@@ -12,6 +13,7 @@ mod range;
 mod text;
 mod types;
 
+pub(crate) use big_int::{check_bit_count, convert_int_to_float, get_int_hash_key};
 pub(crate) use dict::get_used_entry_words;
 pub(crate) use exception::ExceptionClass;
 pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};

@@ -85,6 +85,7 @@ impl Heap {
     pub(crate) fn get_int(&self, value: Value) -> Result<i64> {
         match self.get_number(value) {
             Some(Number::Int(int)) => Ok(int),
+            _ if value.has_tag(Kind::BigInt) => Err(crate::fault::new_big_int_error()),
             _ => {
                 Err(exception!(TypeError, "'{}' object cannot be interpreted as an integer", self.get_type_name(value)))
             }
@@ -98,6 +99,9 @@ impl Heap {
 
     /// Raises `TypeError` unless `value` is a number.
     pub(crate) fn get_float(&self, value: Value) -> Result<f64> {
+        if value.has_tag(Kind::BigInt) {
+            return super::convert_int_to_float(&self.get_big_int(value)?);
+        }
         let number = self.get_number(value).map(Number::to_float);
         number.ok_or_else(|| exception!(TypeError, "must be real number, not {}", self.get_type_name(value)))
     }

@@ -10,7 +10,7 @@ pub(crate) fn get_kind_name(kind: Kind) -> &'static str {
     match kind {
         Kind::None => "NoneType",
         Kind::Bool => "bool",
-        Kind::Int => "int",
+        Kind::Int | Kind::BigInt => "int",
         Kind::Float => "float",
         Kind::Str => "str",
         Kind::Bytes => "bytes",

@@ -247,3 +247,17 @@ fn state_counts_neither_shared_strs_nor_spare_capacity_nor_the_input() {
     let body = "kept = request['kept']; hop('a'); items = [0] * 850_000; hop('a'); return kept[-1], len(items)";
     assert_eq!(format_result(&new_runner(body).run(&request)), r#"["k",850000]"#);
 }
+
+#[test]
+fn big_ints_are_metered_and_bounded() {
+    let mut runner = new_runner("value = (1 << request) - 1; return (value * value).bit_length()");
+    let (small, large) = (runner.run("5000"), runner.run("500000"));
+    assert_eq!(format_result(&large), "1000000");
+    assert!(large.usage.gas_used > 1000 * small.usage.gas_used);
+    for expression in ["1 << 2**70", "3 ** 2**70", "2 ** 2**20"] {
+        assert_starts_with(&evaluate(expression), "MemoryError: an int exceeds the limit of 1048576 bits");
+    }
+    assert_starts_with(&evaluate("return 2**63"), "OverflowError: invalid return value of main");
+    assert_starts_with(&evaluate("hop('a'); put('k', [2**63])"), "OverflowError: a stored or returned int");
+    assert_starts_with(&evaluate("range(2**63)"), "UnsupportedError");
+}

@@ -8,7 +8,7 @@ use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::format::format_value_repr;
 use crate::library::format::specification::{take_if, take_one_of};
-use crate::library::number::parse::{convert_to_ascii, parse_int};
+use crate::library::number::parse::{convert_to_ascii, parse_plain_digits};
 use crate::library::regex::{IGNORECASE, match_groups};
 use crate::library::text::unicode;
 use crate::value::Value;
@@ -117,7 +117,7 @@ pub(super) fn parse_datetime(heap: &mut Heap, text_value: Value, format_value: V
 }
 
 fn parse_digits(digits: &str) -> i64 {
-    parse_int(&convert_to_ascii(digits), 10).unwrap_or(0)
+    parse_plain_digits(convert_to_ascii(digits).trim_ascii()).unwrap_or(0)
 }
 
 /// `fields` holds the code and the text of each directive.

@@ -1,10 +1,13 @@
 //! Conversions between `Decimal` and str, int and float.
 
+use num_bigint::{BigInt, Sign};
+
 use super::{Context, Decimal, Rounding, compute, is_decimal, new_decimal, new_invalid_operation, read_decimal};
-use crate::fault::{Result, exception, new_overflow_error, unsupported};
+use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::format::float::{estimate_gas, write_positional};
 use crate::library::format::specification::Specification;
+use crate::library::number::big;
 use crate::library::number::parse::convert_to_ascii;
 use crate::library::text::unicode;
 use crate::objects::Number;
@@ -17,6 +20,7 @@ pub(crate) fn convert_to_decimal(heap: &mut Heap, source: Value) -> Result<Value
         (Kind::Unbound, _) => Decimal::zero(),
         (_, Some(Number::Int(int))) => int.into(),
         (_, Some(Number::Float(float))) => convert_float(heap, float)?,
+        (Kind::BigInt, _) => convert_big_int(heap, source)?,
         (Kind::Str, _) => {
             heap.charge(60 + 4 * source.to_span().length)?;
             let mut text = convert_to_ascii(heap.get_str(source)?.trim_matches(unicode::is_whitespace)).into_owned();
@@ -50,6 +54,11 @@ fn parse_exactly<const N: usize>(text: Vec<u8>) -> Result<dec::Decimal<N>> {
     Ok(number)
 }
 
+pub(super) fn convert_big_int(heap: &Heap, value: Value) -> Result<Decimal> {
+    heap.charge(200 + value.to_span().length.pow(2))?;
+    parse_exactly(heap.get_big_int(value)?.to_string().into_bytes())
+}
+
 /// The exact value of `float`.
 pub(super) fn convert_float<const N: usize>(heap: &Heap, float: f64) -> Result<dec::Decimal<N>> {
     // A float with k binary digits after the point has k decimal digits after it.
@@ -75,16 +84,16 @@ pub(super) fn rescale(mut number: Decimal, exponent: i32, rounding: Rounding) ->
     number
 }
 
-pub(crate) fn round_to_int(heap: &Heap, value: Value, rounding: Rounding) -> Result<i64> {
+pub(crate) fn round_to_int(heap: &Heap, value: Value, rounding: Rounding) -> Result<BigInt> {
     heap.charge(100)?;
     match rescale(read_decimal(heap, value)?, 0, rounding) {
         number if number.is_nan() => Err(exception!(ValueError, "cannot convert NaN to integer")),
         number if number.is_infinite() => Err(exception!(OverflowError, "cannot convert Infinity to integer")),
-        number if number.is_zero() => Ok(0),
-        number if number.exponent() > 19 => Err(new_overflow_error()),
+        number if number.is_zero() => Ok(BigInt::ZERO),
         number => {
-            let sign = if number.is_negative() { "-" } else { "" };
-            format!("{sign}{}", format_fixed(&number, 0)).parse().map_err(|_| new_overflow_error())
+            let sign = if number.is_negative() { Sign::Minus } else { Sign::Plus };
+            let coefficient = BigInt::from_radix_be(sign, &number.coefficient_digits(), 10).unwrap_or_default();
+            big::scale_by_power_of_ten(heap, &coefficient, number.exponent().unsigned_abs().into())
         }
     }
 }
@@ -101,7 +110,7 @@ pub(crate) fn get_hash_key(heap: &Heap, value: Value) -> Result<Number> {
     let float = convert_to_float(heap, value)?;
     let number = read_decimal(heap, value)?;
     let int = (rescale(number, 0, Rounding::Down) == number).then(|| round_to_int(heap, value, Rounding::Down).ok());
-    Ok(int.flatten().map_or(Number::Float(float), Number::Int))
+    Ok(int.flatten().map_or(Number::Float(float), |int| crate::objects::get_int_hash_key(&int)))
 }
 
 /// The magnitude of a finite `number`, with at least `precision` digits after the point.

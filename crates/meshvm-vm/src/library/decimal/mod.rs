@@ -54,6 +54,7 @@ fn new_decimal(heap: &mut Heap, number: &Decimal) -> Result<Value> {
 fn read_operand(heap: &Heap, value: Value) -> Result<Option<Decimal>> {
     match heap.get_number(value) {
         Some(Number::Int(int)) => Ok(Some(int.into())),
+        _ if value.has_tag(Kind::BigInt) => conversion::convert_big_int(heap, value).map(Some),
         _ => is_decimal(heap, value).then(|| read_decimal(heap, value)).transpose(),
     }
 }

@@ -64,20 +64,28 @@ pub(crate) fn format_field(
 fn apply_specification(heap: &Heap, value: Value, text: &str) -> Result<String> {
     let (type_name, number) = (heap.get_type_name(value), heap.get_number(value));
     heap.charge(50 + text.len())?;
-    if number.is_none() && !value.has_tag(Kind::Str) {
+    if !value.is_number() && !value.has_tag(Kind::Str) {
         return super::extension::apply_specification(heap, value, text)?
             .ok_or_else(|| exception!(TypeError, "unsupported format string passed to {type_name}.__format__"));
     }
     let specification = Specification::parse(text, type_name)?;
     match number {
-        Some(number) => {
-            reserve_number(heap, &specification, number)?;
-            match number {
-                Number::Int(int) => specification.format_int(int, type_name),
-                Number::Float(float) => specification.format_float(float),
-            }
+        Some(Number::Float(float)) => {
+            reserve_number(heap, &specification, Number::Float(float))?;
+            specification.format_float(float)
         }
-        None => pad_str(heap, &specification, heap.get_str(value)?),
+        _ if value.is_int() => {
+            let (int, code) = (heap.get_big_int(value)?, specification.presentation.unwrap_or('d'));
+            let is_float = "eEfFgG%".contains(code);
+            reserve_number(
+                heap,
+                &specification,
+                if is_float { Number::Float(heap.get_float(value)?) } else { Number::Int(0) },
+            )?;
+            super::number::big::reserve_digits(heap, &int, code)?;
+            specification.format_int(&int, type_name)
+        }
+        _ => pad_str(heap, &specification, heap.get_str(value)?),
     }
 }
 
@@ -91,9 +99,9 @@ fn pad_str(heap: &Heap, specification: &Specification, text: &str) -> Result<Str
 fn reserve_number(heap: &Heap, specification: &Specification, number: Number) -> Result<()> {
     let byte_count = specification.estimate_number_bytes();
     heap.check_size(byte_count)?;
-    let is_plain_int =
-        matches!(number, Number::Int(_)) && !specification.presentation.is_some_and(|code| "eEfFgG%".contains(code));
-    let digit_gas =
-        if is_plain_int { 0 } else { float::estimate_gas(number.to_float(), specification.precision.unwrap_or(6)) };
+    let digit_gas = match number {
+        Number::Int(_) => 0,
+        Number::Float(float) => float::estimate_gas(float, specification.precision.unwrap_or(6)),
+    };
     heap.charge(2 * byte_count + digit_gas)
 }

@@ -134,16 +134,18 @@ impl Formatter<'_> {
         self.heap.get_int(argument).map_err(|_| exception!(TypeError, "* wants int"))
     }
 
-    fn format_int(&self, specification: Specification, code: char, value: Value) -> Result<String> {
+    fn format_int(&mut self, specification: Specification, code: char, value: Value) -> Result<String> {
         let is_decimal = "diu".contains(code);
-        let int = if is_decimal { truncate_real(self.heap, value)? } else { self.heap.get_int(value).ok() };
+        let int = if is_decimal { truncate_real(self.heap, value)? } else { value.is_int().then_some(value) };
         let Some(int) = int else {
             let (expected, actual) =
                 (if is_decimal { "a real number" } else { "an integer" }, self.heap.get_type_name(value));
             return Err(exception!(TypeError, "%{code} format: {expected} is required, not {actual}"));
         };
-        reserve_number(self.heap, &specification, Number::Int(int))?;
-        Ok(specification.format_digits(int, code, specification.precision.unwrap_or(0)))
+        reserve_number(self.heap, &specification, Number::Int(0))?;
+        let int = self.heap.get_big_int(int)?;
+        crate::library::number::big::reserve_digits(self.heap, &int, code)?;
+        Ok(specification.format_digits(&int, code, specification.precision.unwrap_or(0)))
     }
 
     fn format_text(&mut self, specification: Specification, code: char, value: Value) -> Result<String> {
@@ -173,10 +175,10 @@ impl Formatter<'_> {
 
     fn convert_character(&self, value: Value) -> Result<char> {
         let item = if value.kind() == self.kind { get_single_item(self.heap, value)? } else { None };
-        match (item, self.heap.get_int(value), self.kind) {
+        match (item, self.heap.get_saturated_int(value), self.kind) {
             (Some(item), ..) => Ok(item),
-            (_, Ok(code), Kind::Str) => convert_character_argument(code),
-            (_, Ok(code), _) => {
+            (_, Some(code), Kind::Str) => convert_character_argument(code),
+            (_, Some(code), _) => {
                 u8::try_from(code).map(char::from).map_err(|_| exception!(OverflowError, "%c arg not in range(256)"))
             }
             (.., Kind::Str) => Err(exception!(TypeError, "%c requires int or char")),

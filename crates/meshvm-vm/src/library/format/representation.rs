@@ -145,6 +145,11 @@ impl Writer<'_> {
             (Kind::Str | Kind::Bytes, _) => return self.write_quoted(value),
             (_, Some(Number::Int(int))) => return self.write(itoa::Buffer::new().format(int)),
             (_, Some(Number::Float(float))) => float::format_repr(float),
+            (Kind::BigInt, _) => {
+                let int = self.heap.get_big_int(value)?;
+                crate::library::number::big::reserve_digits(self.heap, &int, 'd')?;
+                int.to_string()
+            }
             (Kind::Extension, _) => {
                 let escape = |character: char| {
                     if self.is_ascii && !character.is_ascii() { format_escape(character) } else { character.into() }

@@ -1,5 +1,8 @@
 //! The format specification mini-language: `[[fill]align][sign][z][#][0][width][grouping][.precision][type]`.
 
+use num_bigint::BigInt;
+use num_traits::{Signed, ToPrimitive};
+
 use super::float::{Notation, format_magnitude};
 use crate::fault::{Fault, Result, exception};
 
@@ -102,10 +105,10 @@ impl Specification {
         Err(exception!(ValueError, "{refusal} not allowed in string format specifier"))
     }
 
-    pub(crate) fn format_int(&self, value: i64, type_name: &str) -> Result<String> {
+    pub(crate) fn format_int(&self, value: &BigInt, type_name: &str) -> Result<String> {
         let code = self.presentation.unwrap_or('d');
         if "eEfFgG%".contains(code) {
-            return self.format_float(value as f64);
+            return self.format_float(crate::objects::convert_int_to_float(value)?);
         } else if !"bcdnoxX".contains(code) {
             return Err(self.refuse_code(type_name));
         } else if self.precision.is_some() {
@@ -118,22 +121,30 @@ impl Specification {
             let option = if self.sign.is_some() { "Sign" } else { "Alternate form (#)" };
             return Err(exception!(ValueError, "{option} not allowed with integer format specifier 'c'"));
         }
-        Ok(self.pad("", convert_character_argument(value)?.encode_utf8(&mut [0; 4]), self.get_number_alignment()))
+        let character = convert_character_argument(value.to_i64().unwrap_or(i64::MAX))?;
+        Ok(self.pad("", character.encode_utf8(&mut [0; 4]), self.get_number_alignment()))
     }
 
     /// Formats `value` in the radix of `code`, with at least `digit_count_min` digits.
-    pub(crate) fn format_digits(&self, value: i64, code: char, digit_count_min: usize) -> String {
-        let magnitude = value.unsigned_abs();
+    pub(crate) fn format_digits(&self, value: &BigInt, code: char, digit_count_min: usize) -> String {
+        let magnitude = value.magnitude();
         let (prefix, mut digits) = match code {
             'b' => ("0b", format!("{magnitude:b}")),
             'o' => ("0o", format!("{magnitude:o}")),
             'x' => ("0x", format!("{magnitude:x}")),
             'X' => ("0X", format!("{magnitude:X}")),
+            _ if let Some(magnitude) = magnitude.to_u64() => ("", itoa::Buffer::new().format(magnitude).to_owned()),
             _ => ("", magnitude.to_string()),
         };
         digits.insert_str(0, &"0".repeat(digit_count_min.saturating_sub(digits.len())));
         let group_length = if prefix.is_empty() { 3 } else { 4 };
-        self.assemble_number(value < 0, if self.is_alternate { prefix } else { "" }, &digits, "", group_length)
+        self.assemble_number(
+            value.is_negative(),
+            if self.is_alternate { prefix } else { "" },
+            &digits,
+            "",
+            group_length,
+        )
     }
 
     pub(crate) fn format_float(&self, value: f64) -> Result<String> {

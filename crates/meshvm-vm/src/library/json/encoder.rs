@@ -69,7 +69,7 @@ impl Encoder<'_> {
     fn write_value(&mut self, value: Value) -> Result<()> {
         match value.kind() {
             Kind::Str => self.write_string(value),
-            Kind::None | Kind::Bool | Kind::Int | Kind::Float => self.write_scalar(value),
+            Kind::None | Kind::Bool | Kind::Int | Kind::BigInt | Kind::Float => self.write_scalar(value),
             Kind::List | Kind::Tuple => {
                 let items = self.heap.collect_items(value)?;
                 self.write_container(value, ['[', ']'], items.into_iter().map(|item| (Value::UNBOUND, item)).collect())
@@ -164,7 +164,7 @@ impl Encoder<'_> {
 
     fn accepts_key(&self, key: Value) -> Result<bool> {
         match key.kind() {
-            Kind::Unbound | Kind::Str | Kind::None | Kind::Bool | Kind::Int | Kind::Float => Ok(true),
+            Kind::Unbound | Kind::Str | Kind::None | Kind::Bool | Kind::Int | Kind::BigInt | Kind::Float => Ok(true),
             _ if self.skips_keys => Ok(false),
             _ => Err(exception!(
                 TypeError,

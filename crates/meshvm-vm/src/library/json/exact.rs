@@ -1,24 +1,24 @@
-//! `json.loads` with `parse_float`, which needs the literal text that a document does not keep.
+//! `json.loads` for what a document cannot hold: the literal text for `parse_float`, and ints beyond 64 bits.
 
 use jiter::{Jiter, JiterError, Peek};
 
-use crate::fault::{Fault, Result, new_corruption_error};
+use crate::fault::{Fault, Result, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
 
 /// Converts the str of a float literal.
 pub(super) type FloatParser = fn(&mut Heap, Value) -> Result<Value>;
 
-/// `json` has passed `encode_json`, which checks its syntax, its ints and its nesting.
+/// `json` has valid syntax.
 pub(super) fn parse_validated(heap: &mut Heap, json: &[u8], parse_float: FloatParser) -> Result<Value> {
     let mut builder = Builder { heap, parser: Jiter::new(json).with_allow_inf_nan(), parse_float };
     let peek = builder.parser.peek()?;
-    builder.build_value(peek)
+    builder.build_value(peek, 0)
 }
 
 impl From<JiterError> for Box<Fault> {
-    fn from(_: JiterError) -> Self {
-        new_corruption_error()
+    fn from(error: JiterError) -> Self {
+        unsupported!("json.loads does not support this input: {error}")
     }
 }
 
@@ -29,7 +29,10 @@ struct Builder<'a> {
 }
 
 impl Builder<'_> {
-    fn build_value(&mut self, peek: Peek) -> Result<Value> {
+    fn build_value(&mut self, peek: Peek, depth: usize) -> Result<Value> {
+        if depth > meshvm_document::NESTING_DEPTH_MAX {
+            return Err(unsupported!("json.loads does not support {depth} levels of nesting"));
+        }
         self.heap.charge(20)?;
         match peek {
             Peek::Null => Ok(self.parser.known_null().map(|()| Value::NONE)?),
@@ -38,7 +41,7 @@ impl Builder<'_> {
             Peek::Array => {
                 let (list, mut next) = (self.heap.new_list(&[])?, self.parser.known_array()?);
                 while let Some(peek) = next {
-                    let item = self.build_value(peek)?;
+                    let item = self.build_value(peek, depth + 1)?;
                     self.heap.append_item(list, item)?;
                     next = self.parser.array_step()?;
                 }
@@ -48,7 +51,7 @@ impl Builder<'_> {
                 let (dict, mut next) = (self.heap.new_table(Kind::Dict, 0)?, self.parser.known_object()?);
                 while let Some(key) = next {
                     let (key, peek) = (self.heap.new_str(key)?, self.parser.peek()?);
-                    let value = self.build_value(peek)?;
+                    let value = self.build_value(peek, depth + 1)?;
                     self.heap.set_dict_item(dict, key, value)?;
                     next = self.parser.next_key()?;
                 }
@@ -60,8 +63,8 @@ impl Builder<'_> {
 
     fn build_number(&mut self) -> Result<Value> {
         let literal = String::from_utf8_lossy(self.parser.next_number_bytes()?);
-        if let Ok(int) = literal.parse() {
-            self.heap.new_int(int)
+        if let Some(int) = crate::library::number::parse::parse_int(literal.as_bytes(), 10)? {
+            self.heap.new_big_int(&int)
         } else if literal.ends_with(['N', 'y']) {
             // `parse_float` does not apply to `NaN` and `Infinity`.
             self.heap.new_float(literal.parse().map_err(|_| new_corruption_error())?)

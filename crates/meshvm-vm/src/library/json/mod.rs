@@ -8,7 +8,7 @@ use meshvm_document::DocumentError;
 
 use super::decimal;
 use super::text::count_characters;
-use crate::fault::{Fault, Result, exception, new_overflow_error, unsupported};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native, get_builtin_value};
 use crate::value::{Kind, Value};
@@ -54,15 +54,20 @@ fn parse(heap: &mut Heap, &[source, parse_float, options, ..]: &Arguments) -> Re
     };
     heap.charge(60 + 3 * json.len())?;
     let mut document = Vec::with_capacity(json.len());
-    if let Err(error) = meshvm_document::encode_json(json, &mut document) {
+    let error = meshvm_document::encode_json(json, &mut document).err();
+    if let Some(error) = &error {
         heap.charge(30 * json.len())?;
-        return Err(convert_error(json, &error));
+        if !matches!(error, DocumentError::IntegerOutOfRange { .. }) || diagnosis::find_syntax_error(json).is_some() {
+            return Err(convert_error(json, error));
+        }
     }
+    let is_default = parse_float.is_missing_or_none() || parse_float == get_builtin_value("float");
     let parse_float: exact::FloatParser = match parse_float {
-        _ if parse_float.is_missing_or_none() || parse_float == get_builtin_value("float") => {
+        _ if is_default && error.is_none() => {
             let span = heap.new_span(&document)?;
             return heap.decode_document(span);
         }
+        _ if is_default => |heap, literal| heap.new_float(heap.get_str(literal)?.parse().unwrap_or(f64::NAN)),
         decimal::DECIMAL_TYPE => decimal::convert_to_decimal,
         _ if parse_float == get_builtin_value("str") => |_, literal| Ok(literal),
         _ => return Err(unsupported!("the parse_float of json.loads must be Decimal, str or float")),
@@ -83,7 +88,6 @@ fn convert_error(json: &[u8], error: &DocumentError) -> Box<Fault> {
                 count_characters(&json[..offset])
             )
         }
-        (None, DocumentError::IntegerOutOfRange { .. }) => new_overflow_error(),
         (None, _) => unsupported!("json.loads does not support this input: {error}"),
     }
 }

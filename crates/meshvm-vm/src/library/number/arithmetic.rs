@@ -1,20 +1,26 @@
 //! The binary operators on ints and floats.
 
 use crate::bytecode::BinaryOperator;
-use crate::fault::{Result, exception, new_overflow_error, unsupported};
+use crate::fault::{Result, exception, unsupported};
+use crate::heap::Heap;
 use crate::objects::Number;
+use crate::value::Value;
 
 /// `left operator right` for two numbers. The VM handles `&`, `|` and `^` of two bools.
-pub(crate) fn apply_arithmetic(operator: BinaryOperator, left: Number, right: Number) -> Result<Number> {
-    if let (Number::Int(left), Number::Int(right)) = (left, right) {
-        return apply_to_ints(operator, left, right);
+pub(crate) fn apply_arithmetic(heap: &mut Heap, operator: BinaryOperator, left: Value, right: Value) -> Result<Value> {
+    if let (Some(Number::Int(left)), Some(Number::Int(right))) = (heap.get_number(left), heap.get_number(right))
+        && let Some(result) = apply_to_ints(operator, left, right)?
+    {
+        return heap.new_number(result);
+    } else if left.is_int() && right.is_int() {
+        return super::big::apply_binary(heap, operator, left, right);
     }
-    let (left_float, right_float) = (left.to_float(), right.to_float());
+    let (left_float, right_float) = (heap.get_float(left)?, heap.get_float(right)?);
     let refuse = |symbol: &str| {
-        let [left, right] = [left, right].map(|number| if let Number::Int(_) = number { "int" } else { "float" });
+        let [left, right] = [left, right].map(|number| if number.is_int() { "int" } else { "float" });
         Err(exception!(TypeError, "unsupported operand type(s) for {symbol}: '{left}' and '{right}'"))
     };
-    Ok(Number::Float(match operator {
+    heap.new_float(match operator {
         BinaryOperator::Add => left_float + right_float,
         BinaryOperator::Subtract => left_float - right_float,
         BinaryOperator::Multiply => left_float * right_float,
@@ -27,10 +33,11 @@ pub(crate) fn apply_arithmetic(operator: BinaryOperator, left: Number, right: Nu
         BinaryOperator::And => return refuse("&"),
         BinaryOperator::Or => return refuse("|"),
         BinaryOperator::Xor => return refuse("^"),
-    }))
+    })
 }
 
-fn apply_to_ints(operator: BinaryOperator, left: i64, right: i64) -> Result<Number> {
+/// `None` if the result exceeds 64 bits.
+fn apply_to_ints(operator: BinaryOperator, left: i64, right: i64) -> Result<Option<Number>> {
     let result = match operator {
         BinaryOperator::Add => left.checked_add(right),
         BinaryOperator::Subtract => left.checked_sub(right),
@@ -38,7 +45,7 @@ fn apply_to_ints(operator: BinaryOperator, left: i64, right: i64) -> Result<Numb
         BinaryOperator::Divide => {
             require_divisor(right, "division by zero")?;
             let magnitude = divide_rounding_to_float(left.unsigned_abs().into(), right.unsigned_abs().into());
-            return Ok(Number::Float(if (left < 0) == (right < 0) { magnitude } else { -magnitude }));
+            return Ok(Some(Number::Float(if (left < 0) == (right < 0) { magnitude } else { -magnitude })));
         }
         BinaryOperator::FloorDivide => left
             .checked_div(require_divisor(right, "integer division or modulo by zero")?)
@@ -47,7 +54,9 @@ fn apply_to_ints(operator: BinaryOperator, left: i64, right: i64) -> Result<Numb
             let remainder = left.wrapping_rem(require_divisor(right, "integer modulo by zero")?);
             Some(if remainder != 0 && (remainder < 0) != (right < 0) { remainder + right } else { remainder })
         }
-        BinaryOperator::Power if right < 0 => return raise_float(left as f64, right as f64).map(Number::Float),
+        BinaryOperator::Power if right < 0 => {
+            return raise_float(left as f64, right as f64).map(Number::Float).map(Some);
+        }
         // Past 64, only the parity of the exponent matters.
         BinaryOperator::Power => left.checked_pow(right.min(64 + right % 2) as u32),
         BinaryOperator::ShiftLeft | BinaryOperator::ShiftRight if right < 0 => {
@@ -59,7 +68,7 @@ fn apply_to_ints(operator: BinaryOperator, left: i64, right: i64) -> Result<Numb
         BinaryOperator::Or => Some(left | right),
         BinaryOperator::Xor => Some(left ^ right),
     };
-    result.map(Number::Int).ok_or_else(new_overflow_error)
+    Ok(result.map(Number::Int))
 }
 
 fn require_divisor<T: Default + PartialEq>(divisor: T, message: &str) -> Result<T> {
@@ -103,7 +112,7 @@ pub(super) fn compute_power(base: f64, exponent: f64) -> f64 {
     if estimate.is_normal() && base.abs() != 1.0 && exponent != 0.0 { pxfm::f_pow(base, exponent) } else { estimate }
 }
 
-fn raise_float(base: f64, exponent: f64) -> Result<f64> {
+pub(super) fn raise_float(base: f64, exponent: f64) -> Result<f64> {
     match compute_power(base, exponent) {
         result if result.is_finite() || !base.is_finite() || !exponent.is_finite() => Ok(result),
         _ if base == 0.0 => Err(exception!(ZeroDivisionError, "0.0 cannot be raised to a negative power")),

@@ -1,7 +1,10 @@
 //! `int`, `float` and the built-in functions on numbers.
 
-use super::arithmetic::{apply_arithmetic, divide_floats, divide_rounding_to_even};
-use super::parse::{ParseIntError, convert_to_ascii, parse_float, parse_int, parse_plain_digits};
+use num_traits::Signed;
+
+use super::arithmetic::{apply_arithmetic, divide_floats};
+use super::big::{self, new_int_from_float};
+use super::parse::{convert_to_ascii, parse_float, parse_int, parse_plain_digits};
 use crate::bytecode::BinaryOperator;
 use crate::fault::{Result, exception, new_overflow_error, unsupported};
 use crate::heap::Heap;
@@ -25,7 +28,7 @@ pub(crate) const NATIVES: &[Native] = &[
     Native::new("hex", "number, /", |heap, arguments| format_in_radix(heap, arguments, 'x')),
 ];
 
-/// `int(value)` for a float.
+/// `int(value)` for a float, if that fits in 64 bits.
 pub(crate) fn truncate_float(value: f64) -> Result<i64> {
     if value.is_nan() {
         Err(exception!(ValueError, "cannot convert float NaN to integer"))
@@ -39,13 +42,14 @@ pub(crate) fn truncate_float(value: f64) -> Result<i64> {
 }
 
 /// `int(value)` for a real number; `None` for any other type.
-pub(crate) fn truncate_real(heap: &Heap, value: Value) -> Result<Option<i64>> {
+pub(crate) fn truncate_real(heap: &mut Heap, value: Value) -> Result<Option<Value>> {
     match heap.get_number(value) {
-        Some(Number::Int(int)) => Ok(Some(int)),
-        Some(Number::Float(float)) => truncate_float(float).map(Some),
-        None => {
-            decimal::is_decimal(heap, value).then(|| decimal::round_to_int(heap, value, Rounding::Down)).transpose()
+        Some(Number::Int(int)) => heap.new_int(int).map(Some),
+        Some(Number::Float(float)) => new_int_from_float(heap, float).map(Some),
+        None if decimal::is_decimal(heap, value) => {
+            heap.new_big_int(&decimal::round_to_int(heap, value, Rounding::Down)?).map(Some)
         }
+        None => Ok(value.is_int().then_some(value)),
     }
 }
 
@@ -69,28 +73,22 @@ fn construct_int(heap: &mut Heap, &[source, base, ..]: &Arguments) -> Result<Val
         return heap.new_int(int);
     }
     let radix = heap.get_int_or(base, 10)?;
-    let int = match source.kind() {
-        _ if !matches!(radix, 0 | 2..=36) => {
-            return Err(exception!(ValueError, "int() base must be >= 2 and <= 36, or 0"));
-        }
-        Kind::Str | Kind::Bytes => match parse_int(&read_number_text(heap, source)?, radix as u32) {
-            Ok(int) => int,
-            Err(ParseIntError::Overflow) => return Err(new_overflow_error()),
-            Err(ParseIntError::Syntax) => {
+    match source.kind() {
+        _ if !matches!(radix, 0 | 2..=36) => Err(exception!(ValueError, "int() base must be >= 2 and <= 36, or 0")),
+        Kind::Str | Kind::Bytes => match parse_int(&read_number_text(heap, source)?, radix as u32)? {
+            Some(int) => heap.new_big_int(&int),
+            None => {
                 let literal = format_value_repr(heap, source)?;
-                return Err(exception!(ValueError, "invalid literal for int() with base {radix}: {literal:.200}"));
+                Err(exception!(ValueError, "invalid literal for int() with base {radix}: {literal:.200}"))
             }
         },
-        _ if base != Value::UNBOUND => {
-            return Err(exception!(TypeError, "int() can't convert non-string with explicit base"));
-        }
-        Kind::Unbound => 0,
+        _ if base != Value::UNBOUND => Err(exception!(TypeError, "int() can't convert non-string with explicit base")),
+        Kind::Unbound => Ok(Value::ZERO),
         _ => truncate_real(heap, source)?.ok_or_else(|| {
             let name = heap.get_type_name(source);
             exception!(TypeError, "int() argument must be a string, a bytes-like object or a real number, not '{name}'")
-        })?,
-    };
-    heap.new_int(int)
+        }),
+    }
 }
 
 fn construct_float(heap: &mut Heap, &[source, ..]: &Arguments) -> Result<Value> {
@@ -103,7 +101,7 @@ fn construct_float(heap: &mut Heap, &[source, ..]: &Arguments) -> Result<Value> 
                 return Err(exception!(ValueError, "could not convert string to float: {literal}"));
             }
         },
-        _ if heap.get_number(source).is_some() || decimal::is_decimal(heap, source) => convert_real(heap, source)?,
+        _ if source.is_number() || decimal::is_decimal(heap, source) => convert_real(heap, source)?,
         _ => {
             let name = heap.get_type_name(source);
             return Err(exception!(TypeError, "float() argument must be a string or a real number, not '{name}'"));
@@ -114,9 +112,10 @@ fn construct_float(heap: &mut Heap, &[source, ..]: &Arguments) -> Result<Value> 
 
 fn compute_absolute_value(heap: &mut Heap, &[value, ..]: &Arguments) -> Result<Value> {
     match heap.get_number(value) {
-        Some(Number::Int(int)) => heap.new_int(int.checked_abs().ok_or_else(new_overflow_error)?),
+        Some(Number::Int(int)) if int != i64::MIN => heap.new_int(int.abs()),
+        _ if value.is_int() => heap.new_big_int(&heap.get_big_int(value)?.abs()),
         Some(Number::Float(float)) => heap.new_float(float.abs()),
-        None => extension::change_sign(heap, SignChange::Remove, value)?
+        _ => extension::change_sign(heap, SignChange::Remove, value)?
             .ok_or_else(|| exception!(TypeError, "bad operand type for abs(): '{}'", heap.get_type_name(value))),
     }
 }
@@ -125,24 +124,23 @@ fn round(heap: &mut Heap, &[value, digit_count, ..]: &Arguments) -> Result<Value
     let digit_count = (!digit_count.is_missing_or_none()).then(|| heap.get_int(digit_count)).transpose()?;
     match (heap.get_number(value), digit_count) {
         (Some(Number::Int(int)), None | Some(0..)) => heap.new_int(int),
-        (Some(Number::Int(int)), Some(digit_count)) => {
-            let unit = 10_i128.pow(digit_count.unsigned_abs().min(20) as u32);
-            let rounded = divide_rounding_to_even(int.into(), unit) * unit;
-            heap.new_int(rounded.try_into().map_err(|_| new_overflow_error())?)
+        _ if value.is_int() => {
+            let digit_count = digit_count.unwrap_or(0).min(0).unsigned_abs();
+            heap.new_big_int(&big::round_int(heap, &heap.get_big_int(value)?, digit_count)?)
         }
-        (Some(Number::Float(float)), None) => heap.new_int(truncate_float(float.round_ties_even())?),
+        (Some(Number::Float(float)), None) => new_int_from_float(heap, float.round_ties_even()),
         (Some(Number::Float(float)), Some(digit_count)) => {
             let digit_count = digit_count.clamp(-400, 400);
             heap.charge(float::estimate_gas(float, digit_count.unsigned_abs() as usize))?;
             heap.new_float(round_float(float, digit_count)?)
         }
         (None, None) if decimal::is_decimal(heap, value) => {
-            heap.new_int(decimal::round_to_int(heap, value, Rounding::HalfEven)?)
+            heap.new_big_int(&decimal::round_to_int(heap, value, Rounding::HalfEven)?)
         }
         (None, Some(digit_count)) if decimal::is_decimal(heap, value) => {
             decimal::round_to_digits(heap, value, digit_count)
         }
-        (None, _) => Err(exception!(TypeError, "type {} doesn't define __round__ method", heap.get_type_name(value))),
+        _ => Err(exception!(TypeError, "type {} doesn't define __round__ method", heap.get_type_name(value))),
     }
 }
 
@@ -168,8 +166,8 @@ fn round_float(value: f64, digit_count: i64) -> Result<f64> {
     Ok(rounded.ok_or_else(|| exception!(OverflowError, "rounded value too large to represent"))?.copysign(value))
 }
 
-fn get_operands(heap: &Heap, left: Value, right: Value, operation: &str) -> Result<(Number, Number)> {
-    heap.get_number(left).zip(heap.get_number(right)).ok_or_else(|| {
+fn check_operands(heap: &Heap, left: Value, right: Value, operation: &str) -> Result<()> {
+    (left.is_number() && right.is_number()).then_some(()).ok_or_else(|| {
         let (left, right) = (heap.get_type_name(left), heap.get_type_name(right));
         exception!(TypeError, "unsupported operand type(s) for {operation}: '{left}' and '{right}'")
     })
@@ -182,17 +180,15 @@ fn divide_with_remainder(heap: &mut Heap, &[dividend, divisor, ..]: &Arguments) 
     {
         return heap.new_tuple(&[quotient, remainder]);
     }
-    let (quotient, remainder) = match get_operands(heap, dividend, divisor, "divmod()")? {
-        (dividend @ Number::Int(_), divisor @ Number::Int(_)) => (
-            apply_arithmetic(BinaryOperator::FloorDivide, dividend, divisor)?,
-            apply_arithmetic(BinaryOperator::Modulo, dividend, divisor)?,
-        ),
-        (dividend, divisor) => {
-            let (quotient, remainder) = divide_floats(dividend.to_float(), divisor.to_float(), "float divmod()")?;
-            (Number::Float(quotient), Number::Float(remainder))
-        }
+    check_operands(heap, dividend, divisor, "divmod()")?;
+    let items = if dividend.is_int() && divisor.is_int() {
+        let quotient = apply_arithmetic(heap, BinaryOperator::FloorDivide, dividend, divisor)?;
+        [quotient, apply_arithmetic(heap, BinaryOperator::Modulo, dividend, divisor)?]
+    } else {
+        let (quotient, remainder) =
+            divide_floats(heap.get_float(dividend)?, heap.get_float(divisor)?, "float divmod()")?;
+        [heap.new_float(quotient)?, heap.new_float(remainder)?]
     };
-    let items = [heap.new_number(quotient)?, heap.new_number(remainder)?];
     heap.new_tuple(&items)
 }
 
@@ -203,41 +199,21 @@ fn raise_to_power(heap: &mut Heap, &[base, exponent, modulus, ..]: &Arguments) -
         }
         return crate::operators::apply_binary(heap, BinaryOperator::Power, false, base, exponent);
     }
-    let (base, exponent) = get_operands(heap, base, exponent, "** or pow()")?;
+    check_operands(heap, base, exponent, "** or pow()")?;
     if modulus.is_missing_or_none() {
         heap.charge(40)?;
-        return heap.new_number(apply_arithmetic(BinaryOperator::Power, base, exponent)?);
-    }
-    let (Number::Int(base), Number::Int(exponent), Some(Number::Int(modulus))) =
-        (base, exponent, heap.get_number(modulus))
-    else {
+        return apply_arithmetic(heap, BinaryOperator::Power, base, exponent);
+    } else if ![base, exponent, modulus].into_iter().all(Value::is_int) {
         return Err(exception!(TypeError, "pow() 3rd argument not allowed unless all arguments are integers"));
-    };
-    if modulus == 0 {
-        return Err(exception!(ValueError, "pow() 3rd argument cannot be 0"));
     }
-    let exponent_bit_count = u64::BITS - exponent.unsigned_abs().leading_zeros();
-    heap.charge(16 * exponent_bit_count as usize + if exponent < 0 { 1000 } else { 0 })?;
-    let magnitude = i128::from(modulus).abs();
-    let mut base = i128::from(base).rem_euclid(magnitude);
-    if exponent < 0 {
-        base = invert_modulo(base, magnitude)
-            .ok_or_else(|| exception!(ValueError, "base is not invertible for the given modulus"))?;
-    }
-    let power = (0..exponent_bit_count).rev().fold(1 % magnitude, |power, bit_index| {
-        let square = power * power % magnitude;
-        if exponent.unsigned_abs() >> bit_index & 1 == 1 { square * base % magnitude } else { square }
-    });
-    heap.new_int(if modulus < 0 && power != 0 { power - magnitude } else { power } as i64)
-}
-
-fn invert_modulo(value: i128, modulus: i128) -> Option<i128> {
-    let solution = num_integer::Integer::extended_gcd(&value, &modulus);
-    (solution.gcd == 1).then(|| solution.x.rem_euclid(modulus))
+    let (exponent, modulus) = (heap.get_big_int(exponent)?, heap.get_big_int(modulus)?);
+    heap.new_big_int(&big::raise_modulo(heap, heap.get_big_int(base)?, &exponent, &modulus)?)
 }
 
 fn format_in_radix(heap: &mut Heap, &[value, ..]: &Arguments, code: char) -> Result<Value> {
     heap.charge(60)?;
-    let specification = Specification { is_alternate: true, ..Specification::default() };
-    heap.new_str(&specification.format_digits(heap.get_int(value)?, code, 0))
+    let (int, specification) =
+        (heap.get_big_int(value)?, Specification { is_alternate: true, ..Specification::default() });
+    big::reserve_digits(heap, &int, code)?;
+    heap.new_str(&specification.format_digits(&int, code, 0))
 }

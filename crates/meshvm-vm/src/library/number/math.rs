@@ -6,13 +6,15 @@
 use std::f64::consts;
 use std::ops::ControlFlow;
 
-use num_integer::Integer;
+use num_bigint::BigInt;
+use num_traits::{One, Signed, ToPrimitive, Zero};
 
 use super::arithmetic::compute_power;
-use super::builtins::{convert_real, truncate_float};
+use super::big::{self, new_int_from_float};
+use super::builtins::convert_real;
 use super::summation::{ExactSum, compute_norm};
 use crate::bytecode::BinaryOperator;
-use crate::fault::{Fault, Result, exception, new_overflow_error};
+use crate::fault::{Fault, Result, exception};
 use crate::heap::Heap;
 use crate::library::decimal::{self, Rounding};
 use crate::native::{Arguments, Native};
@@ -113,18 +115,21 @@ pub(crate) const NATIVES: &[Native] =
             heap.new_float(compute_norm(&coordinates))
         }),
         Native::new("math.dist", "p, q, /", compute_distance),
-        Native::new("math.gcd", "*integers", |heap, arguments| {
-            fold_ints(heap, arguments, 0, |left, right| Some(left.gcd(&right)))
-        }),
+        Native::new("math.gcd", "*integers", |heap, arguments| fold_ints(heap, arguments, 0, big::compute_gcd)),
         Native::new("math.lcm", "*integers", |heap, arguments| {
-            fold_ints(heap, arguments, 1, |left, right| (left / left.gcd(&right).max(1)).checked_mul(right))
+            fold_ints(heap, arguments, 1, |heap, left, right| {
+                let divisor = big::compute_gcd(heap, left.clone(), right.clone())?.max(BigInt::one());
+                big::multiply(heap, &big::divide(heap, &left, &divisor)?.0, &right.abs())
+            })
         }),
         Native::new("math.isqrt", "n, /", |heap, &[n, ..]| {
-            heap.new_int(get_natural(heap, n, "isqrt() argument must be nonnegative")?.isqrt())
+            let n = get_natural(heap, n, "isqrt() argument must be nonnegative")?;
+            heap.charge(FUNCTION_GAS + 4 * n.bits() as usize + 2 * (n.bits() as usize / 64).pow(2))?;
+            heap.new_big_int(&n.sqrt())
         }),
         Native::new("math.factorial", "n, /", |heap, &[n, ..]| {
             let n = get_natural(heap, n, "factorial() not defined for negative values")?;
-            count_selections(heap, n, n, false)
+            count_selections(heap, &n, n.clone(), false)
         }),
         Native::new("math.perm", "n, k=, /", |heap, arguments| count_selections_of(heap, arguments, false)),
         Native::new("math.comb", "n, k, /", |heap, arguments| count_selections_of(heap, arguments, true)),
@@ -205,20 +210,29 @@ fn compute_ulp(magnitude: f64) -> f64 {
 }
 
 fn compute_logarithm(heap: &mut Heap, &[x, base, ..]: &Arguments) -> Result<Value> {
-    let compute = |x| apply_checked(heap, [x], |[x]| pxfm::f_log(x), new_domain_error);
+    let compute = |x: Value| {
+        if x.has_tag(crate::value::Kind::BigInt)
+            && let int = heap.get_big_int(x)?
+            && int.to_f64() == Some(f64::INFINITY)
+        {
+            let (mantissa, exponent) = libm::frexp((&int >> (int.bits() - 128)).to_f64().unwrap_or_default());
+            return Ok(pxfm::f_log(mantissa) + consts::LN_2 * (f64::from(exponent) + (int.bits() - 128) as f64));
+        }
+        apply_checked(heap, [x], |[x]| pxfm::f_log(x), new_domain_error)
+    };
     let (numerator, denominator) = (compute(x)?, base.to_option().map_or(Ok(1.0), compute)?);
-    heap.new_number(super::apply_arithmetic(
-        BinaryOperator::Divide,
-        Number::Float(numerator),
-        Number::Float(denominator),
-    )?)
+    if denominator.is_zero() {
+        return Err(exception!(ZeroDivisionError, "float division by zero"));
+    }
+    heap.new_float(numerator / denominator)
 }
 
 fn round_to_int(heap: &mut Heap, &[x, ..]: &Arguments, round: fn(f64) -> f64, rounding: Rounding) -> Result<Value> {
     match heap.get_number(x) {
         Some(Number::Int(int)) => heap.new_int(int),
-        _ if decimal::is_decimal(heap, x) => heap.new_int(decimal::round_to_int(heap, x, rounding)?),
-        _ => heap.new_int(truncate_float(round(heap.get_float(x)?))?),
+        _ if decimal::is_decimal(heap, x) => heap.new_big_int(&decimal::round_to_int(heap, x, rounding)?),
+        _ if x.is_int() => Ok(x),
+        _ => new_int_from_float(heap, round(heap.get_float(x)?)),
     }
 }
 
@@ -273,37 +287,40 @@ fn compute_distance(heap: &mut Heap, &[p, q, ..]: &Arguments) -> Result<Value> {
     heap.new_float(compute_norm(&p.iter().zip(q).map(|(p, q)| p - q).collect::<Vec<_>>()))
 }
 
-/// Folds the magnitudes of `integers`. `combine` returns `None` on overflow.
 fn fold_ints(
     heap: &mut Heap,
     &[integers, ..]: &Arguments,
-    start: u64,
-    combine: fn(u64, u64) -> Option<u64>,
+    start: u8,
+    combine: fn(&Heap, BigInt, BigInt) -> Result<BigInt>,
 ) -> Result<Value> {
-    let result = heap.read(integers.to_block())?.iter().try_fold(start, |result, integer| {
-        heap.charge(2 * FUNCTION_GAS)?;
-        combine(result, heap.get_int(*integer)?.unsigned_abs()).ok_or_else(new_overflow_error)
+    let result = heap.read(integers.to_block())?.iter().try_fold(start.into(), |result, integer| {
+        heap.charge(FUNCTION_GAS)?;
+        combine(heap, result, heap.get_big_int(*integer)?)
     })?;
-    heap.new_int(result.try_into().map_err(|_| new_overflow_error())?)
+    heap.new_big_int(&result)
 }
 
-fn get_natural(heap: &Heap, value: Value, message: &str) -> Result<i64> {
-    Some(heap.get_int(value)?).filter(|int| *int >= 0).ok_or_else(|| exception!(ValueError, "{message}"))
+fn get_natural(heap: &Heap, value: Value, message: &str) -> Result<BigInt> {
+    Some(heap.get_big_int(value)?).filter(|int| !int.is_negative()).ok_or_else(|| exception!(ValueError, "{message}"))
 }
 
 fn count_selections_of(heap: &mut Heap, &[n, k, ..]: &Arguments, is_unordered: bool) -> Result<Value> {
     let k = if k.is_missing_or_none() && !is_unordered { n } else { k };
     let n = get_natural(heap, n, "n must be a non-negative integer")?;
     let k = get_natural(heap, k, "k must be a non-negative integer")?;
-    if k > n { Ok(Value::ZERO) } else { count_selections(heap, n, k, is_unordered) }
+    if k > n { Ok(Value::ZERO) } else { count_selections(heap, &n, k, is_unordered) }
 }
 
-/// The number of ways to select `k` of `n` items. The loop ends, or overflows, within 64 iterations.
-fn count_selections(heap: &mut Heap, n: i64, k: i64, is_unordered: bool) -> Result<Value> {
-    let count = (0..if is_unordered { k.min(n - k) } else { k }).try_fold(1_i64, |count, index| {
-        heap.charge(8)?;
-        let divisor = if is_unordered { index + 1 } else { 1 };
-        i64::try_from(i128::from(count) * i128::from(n - index) / i128::from(divisor)).map_err(|_| new_overflow_error())
+/// The number of ways to select `k` of `n` items.
+fn count_selections(heap: &mut Heap, n: &BigInt, k: BigInt, is_unordered: bool) -> Result<Value> {
+    let factor_count = if is_unordered { (n - &k).min(k) } else { k };
+    let count = (0..factor_count.to_u64().unwrap_or(u64::MAX)).try_fold(BigInt::one(), |count, index| {
+        let product = big::multiply(heap, &count, &(n - index))?;
+        if is_unordered {
+            big::divide(heap, &product, &(index + 1).into()).map(|(quotient, _)| quotient)
+        } else {
+            Ok(product)
+        }
     })?;
-    heap.new_int(count)
+    heap.new_big_int(&count)
 }

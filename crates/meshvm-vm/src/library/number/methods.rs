@@ -1,8 +1,11 @@
 //! The methods of `int` and `float`.
 
-use super::builtins::truncate_float;
+use num_bigint::{BigInt, Sign};
+use num_traits::Signed;
+
+use super::big::new_int_from_float;
 use crate::bytecode::UnaryOperator;
-use crate::fault::{Result, exception, new_overflow_error};
+use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::library::format::float::format_hexadecimal;
 use crate::library::text::encoding::convert_to_bytes;
@@ -12,12 +15,15 @@ use crate::value::Value;
 
 pub(crate) const NATIVES: &[Native] = &[
     Native::new("int.bit_length", "self, /", |heap, &[int, ..]| {
-        Ok(Value::from_usize((u64::BITS - heap.get_int(int)?.unsigned_abs().leading_zeros()) as usize))
+        Ok(Value::from_usize(heap.get_big_int(int)?.bits() as usize))
     }),
     Native::new("int.bit_count", "self, /", |heap, &[int, ..]| {
-        Ok(Value::from_usize(heap.get_int(int)?.unsigned_abs().count_ones() as usize))
+        Ok(Value::from_usize(heap.get_big_int(int)?.magnitude().count_ones() as usize))
     }),
-    Native::new("int.as_integer_ratio", "self, /", |heap, &[int, ..]| new_int_pair(heap, heap.get_int(int)?, 1)),
+    Native::new("int.as_integer_ratio", "self, /", |heap, &[int, ..]| {
+        let numerator = apply_unary(heap, UnaryOperator::Plus, int)?;
+        heap.new_tuple(&[numerator, Value::from_usize(1)])
+    }),
     Native::new("int.to_bytes", "self, /, length=, byteorder=, *, signed=", convert_int_to_bytes),
     Native::new("int.from_bytes", "bytes, byteorder=, *, signed=", convert_bytes_to_int),
     Native::new("float.is_integer", "self, /", |heap, &[float, ..]| {
@@ -43,11 +49,6 @@ pub(crate) const NATIVES: &[Native] = &[
     }),
 ];
 
-fn new_int_pair(heap: &mut Heap, first: i64, second: i64) -> Result<Value> {
-    let items = [heap.new_int(first)?, heap.new_int(second)?];
-    heap.new_tuple(&items)
-}
-
 fn is_little_endian(heap: &Heap, byte_order: Value) -> Result<bool> {
     match byte_order.to_option().map_or(Ok("big"), |byte_order| heap.get_str(byte_order))? {
         "big" => Ok(false),
@@ -57,17 +58,18 @@ fn is_little_endian(heap: &Heap, byte_order: Value) -> Result<bool> {
 }
 
 fn convert_int_to_bytes(heap: &mut Heap, &[int, length, byte_order, signed, ..]: &Arguments) -> Result<Value> {
-    let (int, length, is_signed) = (heap.get_int(int)?, heap.get_int_or(length, 1)?, heap.is_truthy(signed)?);
+    let (int, length, is_signed) = (heap.get_big_int(int)?, heap.get_int_or(length, 1)?, heap.is_truthy(signed)?);
     let is_little_endian = is_little_endian(heap, byte_order)?;
     let length = usize::try_from(length).map_err(|_| exception!(ValueError, "length argument must be non-negative"))?;
-    if int < 0 && !is_signed {
+    let bit_count = if int.is_negative() { (!&int).bits() } else { int.bits() } as usize;
+    if int.is_negative() && !is_signed {
         return Err(exception!(OverflowError, "can't convert negative int to unsigned"));
-    } else if length < 8 && int >> (8 * length).saturating_sub(is_signed.into()) != int >> 63 {
+    } else if bit_count > length.saturating_mul(8).saturating_sub(is_signed.into()) {
         return Err(exception!(OverflowError, "int too big to convert"));
     }
     heap.reserve_buffer(0, length)?;
-    let mut bytes = int.to_le_bytes().to_vec();
-    bytes.resize(length, (int >> 63) as u8);
+    let mut bytes = int.to_signed_bytes_le();
+    bytes.resize(length, if int.is_negative() { 0xff } else { 0 });
     if !is_little_endian {
         bytes.reverse();
     }
@@ -82,10 +84,12 @@ fn convert_bytes_to_int(heap: &mut Heap, &[source, byte_order, signed, ..]: &Arg
     if is_little_endian {
         bytes.reverse();
     }
-    let is_negative = heap.is_truthy(signed)? && bytes.first() >= Some(&0x80);
-    let int =
-        bytes.into_iter().try_fold(-i64::from(is_negative), |int, byte| Some(int.checked_mul(256)? | i64::from(byte)));
-    heap.new_int(int.ok_or_else(new_overflow_error)?)
+    let is_signed = heap.is_truthy(signed)?;
+    heap.new_big_int(&if is_signed {
+        BigInt::from_signed_bytes_be(&bytes)
+    } else {
+        BigInt::from_bytes_be(Sign::Plus, &bytes)
+    })
 }
 
 /// Fails unless `value` is a ratio of two integers.
@@ -100,11 +104,12 @@ pub(crate) fn require_finite_ratio(value: f64) -> Result<f64> {
 }
 
 fn convert_float_to_ratio(heap: &mut Heap, &[float, ..]: &Arguments) -> Result<Value> {
-    let (mut numerator, mut denominator) = (require_finite_ratio(heap.get_float(float)?)?, 1_i64);
-
-    heap.charge(100)?;
+    let (mut numerator, mut exponent) = (require_finite_ratio(heap.get_float(float)?)?, 0_usize);
     while numerator.fract() != 0.0 {
-        (numerator, denominator) = (2.0 * numerator, denominator.checked_mul(2).ok_or_else(new_overflow_error)?);
+        heap.charge(3)?;
+        (numerator, exponent) = (2.0 * numerator, exponent + 1);
     }
-    new_int_pair(heap, truncate_float(numerator)?, denominator)
+    heap.charge(60)?;
+    let items = [new_int_from_float(heap, numerator)?, heap.new_big_int(&(BigInt::from(1) << exponent))?];
+    heap.new_tuple(&items)
 }

@@ -1,6 +1,7 @@
 //! Ints and floats: operators, conversions, methods and the `math` module.
 
 mod arithmetic;
+pub(super) mod big;
 pub(super) mod builtins;
 pub(super) mod math;
 pub(super) mod methods;

@@ -2,14 +2,11 @@
 
 use std::borrow::Cow;
 
-use crate::fault::exception;
-use crate::library::text::unicode;
+use num_bigint::{BigInt, Sign};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ParseIntError {
-    Syntax,
-    Overflow,
-}
+use super::big::{DECIMAL_DIGIT_COUNT_MAX, new_digit_count_error, round_to_float};
+use crate::fault::{Result, exception};
+use crate::library::text::unicode;
 
 /// Replaces the digits and whitespace of all scripts with their ASCII equivalents.
 pub(crate) fn convert_to_ascii(text: &str) -> Cow<'_, [u8]> {
@@ -39,8 +36,8 @@ pub(crate) fn parse_plain_digits(text: &[u8]) -> Option<i64> {
     text.iter().try_fold(0, |value, byte| byte.is_ascii_digit().then(|| value * 10 + i64::from(byte - b'0')))
 }
 
-/// `base` is 0 (as in a literal) or in `2..=36`.
-pub(crate) fn parse_int(text: &[u8], base: u32) -> Result<i64, ParseIntError> {
+/// `base` is 0 (as in a literal) or in `2..=36`. Returns `None` for a syntax error.
+pub(crate) fn parse_int(text: &[u8], base: u32) -> Result<Option<BigInt>> {
     let (is_negative, unsigned) = match trim_whitespace(text) {
         [b'-', rest @ ..] => (true, rest),
         [b'+', rest @ ..] | rest => (false, rest),
@@ -49,22 +46,17 @@ pub(crate) fn parse_int(text: &[u8], base: u32) -> Result<i64, ParseIntError> {
         ([b'0', b'x' | b'X', b'_', rest @ ..] | [b'0', b'x' | b'X', rest @ ..], 0 | 16) => (16, rest),
         ([b'0', b'o' | b'O', b'_', rest @ ..] | [b'0', b'o' | b'O', rest @ ..], 0 | 8) => (8, rest),
         ([b'0', b'b' | b'B', b'_', rest @ ..] | [b'0', b'b' | b'B', rest @ ..], 0 | 2) => (2, rest),
-        ([b'0', rest @ ..], 0) if rest.iter().any(|byte| !b"0_".contains(byte)) => return Err(ParseIntError::Syntax),
+        ([b'0', rest @ ..], 0) if rest.iter().any(|byte| !b"0_".contains(byte)) => return Ok(None),
         (_, 0) => (10, unsigned),
         _ => (base, unsigned),
     };
-    let mut magnitude = 0_u64;
-    for group in digits.split(|byte| *byte == b'_') {
-        if group.is_empty() {
-            return Err(ParseIntError::Syntax);
-        }
-        for byte in group {
-            let digit = char::from(*byte).to_digit(radix).ok_or(ParseIntError::Syntax)?;
-            magnitude = magnitude.saturating_mul(radix.into()).saturating_add(digit.into());
-        }
+    let values = digits.iter().filter(|byte| **byte != b'_').map(|byte| Some(char::from(*byte).to_digit(radix)? as u8));
+    let has_empty_group = digits.split(|byte| *byte == b'_').any(<[u8]>::is_empty);
+    let Some(values) = values.collect::<Option<Vec<u8>>>().filter(|_| !has_empty_group) else { return Ok(None) };
+    if values.len() > DECIMAL_DIGIT_COUNT_MAX && !radix.is_power_of_two() {
+        return Err(new_digit_count_error());
     }
-    let value = if is_negative { -i128::from(magnitude) } else { magnitude.into() };
-    i64::try_from(value).map_err(|_| ParseIntError::Overflow)
+    Ok(BigInt::from_radix_be(if is_negative { Sign::Minus } else { Sign::Plus }, &values, radix))
 }
 
 pub(crate) fn parse_float(text: &[u8]) -> Option<f64> {
@@ -80,7 +72,7 @@ pub(crate) fn parse_float(text: &[u8]) -> Option<f64> {
 }
 
 /// `float.fromhex(text)`.
-pub(super) fn parse_hexadecimal_float(text: &str) -> crate::fault::Result<f64> {
+pub(super) fn parse_hexadecimal_float(text: &str) -> Result<f64> {
     let new_syntax_error = || exception!(ValueError, "invalid hexadecimal floating-point string");
     let text = String::from_utf8_lossy(trim_whitespace(text.as_bytes())).to_ascii_lowercase();
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(&text);
@@ -104,10 +96,7 @@ pub(super) fn parse_hexadecimal_float(text: &str) -> crate::fault::Result<f64> {
             (mantissa, exponent) = (mantissa | i128::from(digit != 0), exponent + 4);
         }
     }
-    let excess_bit_count = i64::from(i128::BITS - mantissa.leading_zeros()) - i64::from(f64::MANTISSA_DIGITS);
-    let dropped_bit_count = excess_bit_count.max(-1074 - exponent).clamp(0, 100);
-    let rounded = super::divide_rounding_to_even(mantissa, 1 << dropped_bit_count);
-    let magnitude = libm::ldexp(rounded as f64, (exponent + dropped_bit_count).clamp(-5000, 5000) as i32);
+    let magnitude = round_to_float(mantissa, exponent);
     if magnitude.is_infinite() {
         return Err(exception!(OverflowError, "hexadecimal value too large to represent as a float"));
     }

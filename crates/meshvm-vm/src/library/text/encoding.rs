@@ -86,7 +86,7 @@ fn construct_bytes(heap: &mut Heap, arguments @ &[source, encoding, errors, ..]:
         Kind::Str => encode(heap, arguments),
         _ if encoding != Value::UNBOUND => Err(exception!(TypeError, "encoding without a string argument")),
         _ if errors != Value::UNBOUND => Err(exception!(TypeError, "errors without a string argument")),
-        Kind::Unbound | Kind::Int | Kind::Bool => {
+        Kind::Unbound | Kind::Int | Kind::BigInt | Kind::Bool => {
             let length =
                 usize::try_from(heap.get_int_or(source, 0)?).map_err(|_| exception!(ValueError, "negative count"))?;
             Ok(Value::from_span(Kind::Bytes, heap.allocate_span(length)?))
@@ -99,7 +99,7 @@ fn construct_bytes(heap: &mut Heap, arguments @ &[source, encoding, errors, ..]:
 pub(crate) fn convert_to_bytes(heap: &mut Heap, source: Value) -> Result<Value> {
     match source.kind() {
         Kind::Bytes => Ok(source),
-        Kind::None | Kind::Bool | Kind::Int | Kind::Float | Kind::Str => {
+        Kind::None | Kind::Bool | Kind::Int | Kind::BigInt | Kind::Float | Kind::Str => {
             Err(exception!(TypeError, "cannot convert '{}' object to bytes", heap.get_type_name(source)))
         }
         _ => {

@@ -11,7 +11,6 @@ use super::{
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
-use crate::objects::Number;
 use crate::value::{Kind, Value};
 
 pub(crate) const NATIVES: &[Native] = define_text_methods! {
@@ -63,9 +62,9 @@ fn resolve_bounds(heap: &Heap, text: Value, start: Value, end: Value) -> Result<
         return Ok(Some(0..bytes.len()));
     }
     let length = heap.get_text_length(text)?;
-    let resolve = |bound: Value, default| match heap.get_number(bound) {
-        Some(Number::Int(index @ 0..)) => Ok(index as usize),
-        Some(Number::Int(index)) => Ok(length.saturating_add_signed(index as isize)),
+    let resolve = |bound: Value, default| match heap.get_saturated_int(bound) {
+        Some(index @ 0..) => Ok(index as usize),
+        Some(index) => Ok(length.saturating_add_signed(index as isize)),
         _ if bound.is_missing_or_none() => Ok(default),
         _ => Err(exception!(TypeError, "slice indices must be integers or None or have an __index__ method")),
     };
@@ -81,7 +80,7 @@ fn resolve_bounds(heap: &Heap, text: Value, start: Value, end: Value) -> Result<
 fn get_needle<'a>(heap: &'a Heap, text: Value, sub: Value, buffer: &'a mut [u8; 1]) -> Result<&'a [u8]> {
     if !text.has_tag(Kind::Bytes) || sub.has_tag(Kind::Bytes) {
         return get_operand(heap, text, sub);
-    } else if !matches!(sub.kind(), Kind::Int | Kind::Bool) {
+    } else if !sub.is_int() {
         let name = heap.get_type_name(sub);
         return Err(exception!(TypeError, "argument should be integer or bytes-like object, not '{name}'"));
     }

@@ -29,7 +29,7 @@ fn translate_str(heap: &mut Heap, &[text, table, ..]: &Arguments) -> Result<Valu
             None => output.push(character),
             Some((Kind::None, _)) => {}
             Some((Kind::Str, replacement)) => heap.append_to_buffer(&mut output, heap.get_str(replacement)?)?,
-            Some((Kind::Int | Kind::Bool, code)) => output.push(
+            Some((Kind::Int | Kind::BigInt | Kind::Bool, code)) => output.push(
                 convert_code_point(heap.get_int(code)?)?
                     .ok_or_else(|| exception!(ValueError, "character mapping must be in range(0x110000)"))?,
             ),
@@ -47,7 +47,7 @@ fn build_str_table(heap: &mut Heap, &[sources, targets, deleted, ..]: &Arguments
         }
         for (key, replacement) in heap.collect_entries(sources)? {
             let code = match key.kind() {
-                Kind::Int | Kind::Bool => key,
+                Kind::Int | Kind::BigInt | Kind::Bool => key,
                 Kind::Str => get_single_item(heap, key)?
                     .map(convert_character)
                     .ok_or_else(|| exception!(ValueError, "string keys in translate table must be of length 1"))?,
