@@ -20,24 +20,22 @@ pub struct JobListing {
     pub id: String,
     pub phase: JobPhase,
     pub created_at_ms: u64,
-    /// `None` until a client has had all its launches acknowledged.
+    /// `None` until the launches of every submission are acknowledged.
     pub program_count: Option<u64>,
 }
 
 impl Client {
     /// Creates the job `job_id`, or returns it if it exists with the same definition.
-    pub async fn create_job(
-        &self,
-        job_id: &str,
-        definition: JobDefinition,
-        fingerprint: Option<u128>,
-    ) -> Result<JobRecord> {
-        if job_id.is_empty() {
-            return Err(ClientError::InvalidArgument("the job id is empty".to_owned()));
+    pub async fn create_job(&self, job_id: &str, definition: JobDefinition) -> Result<JobRecord> {
+        let (name, created_at_ms) = (job_id.to_owned(), get_unix_time_ms());
+        self.request_job(ShardRequest::CreateJob { name, definition, created_at_ms }).await
+    }
+
+    pub(crate) async fn find_job(&self, job_id: &str) -> Result<Option<JobRecord>> {
+        match self.get_job(job_id).await {
+            Err(ClientError::Refused(RequestError::JobNotFound(_))) => Ok(None),
+            job => job.map(Some),
         }
-        let created_at_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64);
-        let request = ShardRequest::CreateJob { name: job_id.to_owned(), definition, fingerprint, created_at_ms };
-        self.request_job(request).await.and_then(refuse_deleted)
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobRecord> {
@@ -50,19 +48,20 @@ impl Client {
 
     /// Returns the jobs that are not deleted, oldest first.
     pub async fn list_jobs(&self) -> Result<Vec<JobListing>> {
-        let describe_job = |JobRecord { name, phase, created_at_ms, program_count, .. }| JobListing {
-            id: name,
-            phase,
-            created_at_ms,
-            program_count,
-        };
-        Ok(self.list_matching_jobs(None).await?.into_iter().map(describe_job).collect())
+        let describe_job =
+            |JobRecord { name, phase, created_at_ms, program_count, open_submission_count, .. }| JobListing {
+                id: name,
+                phase,
+                created_at_ms,
+                program_count: program_count.filter(|_| open_submission_count == 0),
+            };
+        Ok(self.list_job_records().await?.into_iter().map(describe_job).collect())
     }
 
-    pub(crate) async fn list_matching_jobs(&self, fingerprint: Option<u128>) -> Result<Vec<JobRecord>> {
+    pub(crate) async fn list_job_records(&self) -> Result<Vec<JobRecord>> {
         let mut jobs: Vec<JobRecord> = Vec::new();
         loop {
-            let request = ShardRequest::ListJobs { start_after: jobs.last().map(|job| job.name.clone()), fingerprint };
+            let request = ShardRequest::ListJobs { start_after: jobs.last().map(|job| job.name.clone()) };
             match self.send_request(ShardId::METADATA, request).await? {
                 Response::Jobs(page) if page.is_empty() => break,
                 Response::Jobs(page) => jobs.extend(page),
@@ -78,31 +77,6 @@ impl Client {
             Response::Job(job) => Ok(job),
             _ => Err(ClientError::unexpected_response("a job")),
         }
-    }
-
-    /// Takes over the oldest open job with `fingerprint` whose client neither finished nor is still working.
-    pub(crate) async fn resume_interrupted_job(&self, fingerprint: u128) -> Result<Option<JobRecord>> {
-        let mut candidates = self.list_matching_jobs(Some(fingerprint)).await?;
-        for _ in 0..SILENT_POLL_COUNT {
-            if candidates.is_empty() {
-                break;
-            }
-            sleep(JOB_POLL_INTERVAL).await;
-            let current = self.list_matching_jobs(Some(fingerprint)).await?;
-            // One heartbeat proves nothing: it may have been in flight when its client died.
-            candidates.retain(|first| {
-                current.iter().any(|job| job.number == first.number && job.heartbeat_count <= first.heartbeat_count + 1)
-            });
-        }
-        let owner = rand::random();
-        for candidate in candidates {
-            let event = JobEvent::Resumed { previous_owner: candidate.owner, owner };
-            let job = self.update_job(&candidate.name, event).await?;
-            if job.owner == owner {
-                return Ok(Some(job));
-            }
-        }
-        Ok(None)
     }
 
     /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
@@ -121,9 +95,12 @@ pub(crate) fn refuse_deleted(job: JobRecord) -> Result<JobRecord> {
     if job.phase >= JobPhase::Deleting { Err(RequestError::JobDeleted.into()) } else { Ok(job) }
 }
 
-/// `owner` is `None` for a run that names its job, which any number of runs may share.
 pub(crate) fn check_owner(job: JobRecord, owner: Option<u64>) -> Result<()> {
-    if owner.is_some_and(|owner| owner != job.owner) { Err(ClientError::JobTakenOver(job.name)) } else { Ok(()) }
+    if job.accepts_owner(owner) { Ok(()) } else { Err(ClientError::JobTakenOver(job.name)) }
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
 pub(crate) fn generate_job_id() -> String {

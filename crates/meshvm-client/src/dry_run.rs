@@ -38,7 +38,7 @@ impl Client {
         let large_programs = Arc::new(Semaphore::new(LARGE_PROGRAM_COUNT));
         let (sender, mut batches) = TaskStream::new();
         batches.spawn(async move {
-            let mut chunks = inputs.into_launches();
+            let mut chunks = inputs.into_launches(&client);
             while let Some(launches) = chunks.next().await? {
                 let runs = stream::iter(launches).map(|launch| {
                     let (client, module, large_programs) = (client.clone(), module.clone(), large_programs.clone());

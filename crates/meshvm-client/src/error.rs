@@ -23,6 +23,12 @@ pub enum ClientError {
          programs run once, for that run. Repeat this command only if they are to run a second time"
     )]
     JobTakenOver(String),
+    #[error(
+        "job {job_id} shares program ids with this run and {reason}. No program was launched.\n\
+         Pass --job-id {job_id} to continue that job, which runs none of its programs twice, or --new-job to run every \
+         input again in a new job."
+    )]
+    JobOverlap { job_id: String, reason: crate::OverlapReason },
     #[error("job {job_id:?} has no program {program_id:?}")]
     ProgramNotFound { job_id: String, program_id: String },
     #[error("the cluster sent an invalid response: {0}")]

@@ -4,11 +4,12 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX};
+use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use twox_hash::XxHash3_128;
 
 use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
-use crate::{ClientError, Result, TaskStream};
+use crate::partitions::{PartitionLister, create_partition_launches};
+use crate::{Client, ClientError, Result, TaskStream};
 
 const INPUT_SHAPE: RowShape<1> =
     RowShape { names: [("id", NAME_BYTES_MAX)], payload: ("input", INPUT_BYTES_MAX), payload_repeats_names: true };
@@ -18,14 +19,15 @@ const INPUT_SHAPE: RowShape<1> =
 pub struct Inputs {
     /// The programs to launch. `storage` may have others.
     ids: Arc<HashSet<String>>,
-    hash: u128,
-    partition_prefix: Option<String>,
+    single_input_hash: Option<[u8; 16]>,
     storage: Storage,
 }
 
 #[derive(Clone)]
 enum Storage {
     Memory(Vec<Launch>),
+    /// The partitions with this prefix. They are not in `ids`.
+    Partitions(String),
     /// Read a second time for launching. `chunk_hashes` exposes a change in between.
     File {
         file: JsonLinesFile,
@@ -41,10 +43,8 @@ impl Inputs {
         let mut chunks = file.to_lines().parse_rows(INPUT_SHAPE, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
         let mut line_numbers = HashMap::new();
         let mut chunk_hashes = Vec::new();
-        let mut hasher = XxHash3_128::new();
         while let Some(chunk) = chunks.next().await? {
             chunk_hashes.push(chunk.hash);
-            hasher.write(&chunk.hash.to_le_bytes());
             for (line_index, id) in chunk.output {
                 let line_number = chunk.first_line_number + line_index;
                 match line_numbers.entry(id) {
@@ -57,85 +57,86 @@ impl Inputs {
             }
         }
         let storage = Storage::File { file, chunk_hashes };
-        Ok(Self {
-            ids: Arc::new(line_numbers.into_keys().collect()),
-            hash: hasher.finish_128(),
-            partition_prefix: None,
-            storage,
-        })
+        Ok(Self { ids: Arc::new(line_numbers.into_keys().collect()), single_input_hash: None, storage })
     }
 
     /// Takes pairs of a program id and an input as JSON text.
     pub fn from_json(inputs: impl IntoIterator<Item = (String, impl AsRef<[u8]>)>) -> Result<Self> {
         let mut document = Vec::new();
-        let launches = inputs.into_iter().map(|(id, json)| {
-            let describe = |cause: String| ClientError::InvalidArgument(format!("the input of {id:?}: {cause}"));
-            document.clear();
-            meshvm_document::encode_json(json.as_ref(), &mut document).map_err(|error| describe(error.to_string()))?;
-            check_length(INPUT_SHAPE.payload, document.len()).map_err(describe)?;
-            Ok(Launch::new(id, &document))
-        });
+        let launches = inputs.into_iter().map(|(id, json)| encode_launch(id, json.as_ref(), &mut document));
         Self::from_launches(launches.collect::<Result<_>>()?)
+    }
+
+    /// One input whose id need not identify it. It repeats an earlier run only if the input is equal too.
+    pub fn from_single(id: String, json: impl AsRef<[u8]>) -> Result<Self> {
+        let launch = encode_launch(id, json.as_ref(), &mut Vec::new())?;
+        Ok(Self { single_input_hash: Some(launch.input_hash), ..Self::from_launches(vec![launch])? })
+    }
+
+    /// One input `{"partition": NAME}`, whose id is NAME, for each partition that starts with `prefix`. A job lists them
+    /// once, before its first launch.
+    pub fn from_partitions(prefix: impl Into<String>) -> Self {
+        Self { ids: Arc::default(), single_input_hash: None, storage: Storage::Partitions(prefix.into()) }
     }
 
     fn from_launches(launches: Vec<Launch>) -> Result<Self> {
         let mut ids = HashSet::new();
-        let mut hasher = XxHash3_128::new();
-        for Launch { program_id, input_hash, .. } in &launches {
+        for Launch { program_id, .. } in &launches {
             check_length(INPUT_SHAPE.names[0], program_id.len()).map_err(ClientError::InvalidArgument)?;
             if !ids.insert(program_id.clone()) {
                 return Err(ClientError::InvalidArgument(format!("the id {program_id:?} is used more than once")));
             }
-            hasher.write(&(program_id.len() as u64).to_le_bytes());
-            hasher.write(program_id.as_bytes());
-            hasher.write(input_hash);
         }
-        Ok(Self {
-            ids: Arc::new(ids),
-            hash: hasher.finish_128(),
-            partition_prefix: None,
-            storage: Storage::Memory(launches),
-        })
+        Ok(Self { ids: Arc::new(ids), single_input_hash: None, storage: Storage::Memory(launches) })
     }
 
     /// Keeps only the programs `ids`, all of which must be present.
-    pub fn select_programs(self, ids: BTreeSet<String>) -> Result<Self> {
-        let mut hasher = XxHash3_128::new();
-        hasher.write(&self.hash.to_le_bytes());
-        for id in &ids {
-            if !self.ids.contains(id) {
-                return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
-            }
-            hasher.write(&XxHash3_128::oneshot(id.as_bytes()).to_le_bytes());
+    pub(crate) fn select_programs(self, ids: BTreeSet<String>) -> Result<Self> {
+        if let Some(id) = ids.iter().find(|id| !self.contains(id)) {
+            return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
         }
-        Ok(Self { ids: Arc::new(ids.into_iter().collect()), hash: hasher.finish_128(), partition_prefix: None, ..self })
+        match self.storage {
+            Storage::Partitions(_) => Self::from_launches(create_partition_launches(ids)?),
+            _ => Ok(Self { ids: Arc::new(ids.into_iter().collect()), ..self }),
+        }
     }
 
-    pub fn len(&self) -> u64 {
-        self.ids.len() as u64
+    /// Returns `None` for partitions.
+    pub fn count_programs(&self) -> Option<u64> {
+        self.partition_prefix().is_none().then_some(self.ids.len() as u64)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.ids.is_empty()
+    /// For partitions, whether `id` has their prefix.
+    pub(crate) fn contains(&self, id: &str) -> bool {
+        self.partition_prefix().map_or_else(|| self.ids.contains(id), |prefix| id.starts_with(prefix))
     }
 
-    /// Marks the inputs as the partitions with `prefix`. An interrupted job is then recognized by the prefix, because
-    /// its programs may have created or emptied partitions.
-    pub(crate) fn with_partition_prefix(self, prefix: &str) -> Self {
-        let hash = XxHash3_128::oneshot(format!("partitions {prefix}").as_bytes());
-        Self { hash, partition_prefix: Some(prefix.to_owned()), ..self }
+    pub(crate) fn may_contain_prefix(&self, prefix: &str) -> bool {
+        match self.partition_prefix() {
+            Some(own_prefix) => own_prefix.starts_with(prefix) || prefix.starts_with(own_prefix),
+            None => self.ids.iter().any(|id| id.starts_with(prefix)),
+        }
     }
 
     pub(crate) fn partition_prefix(&self) -> Option<&str> {
-        self.partition_prefix.as_deref()
+        if let Storage::Partitions(prefix) = &self.storage { Some(prefix) } else { None }
+    }
+
+    pub(crate) fn single_input_hash(&self) -> Option<[u8; 16]> {
+        self.single_input_hash
     }
 
     pub(crate) fn iter_ids(&self) -> impl Iterator<Item = &String> {
         self.ids.iter()
     }
 
-    pub(crate) fn hash(&self) -> u128 {
-        self.hash
+    /// Does not depend on the order of the inputs.
+    pub(crate) fn compute_submission_key(&self) -> SubmissionKey {
+        let prefix_hash =
+            self.partition_prefix().map_or(0, |prefix| XxHash3_128::oneshot_with_seed(1, prefix.as_bytes()));
+        SubmissionKey(
+            self.ids.iter().map(|id| XxHash3_128::oneshot(id.as_bytes())).fold(prefix_hash, u128::wrapping_add),
+        )
     }
 
     /// Describes the cells that decided the inferred types of other cells.
@@ -146,13 +147,31 @@ impl Inputs {
         }
     }
 
-    /// Encodes and compresses the inputs in parallel, a bounded distance ahead of the consumer.
-    pub(crate) fn into_launches(self) -> TaskStream<Vec<Launch>> {
+    /// Encodes and compresses the inputs in parallel, a bounded distance ahead of the consumer. Partitions are
+    /// those that are stored now, all listed at once and in order, for a dry run.
+    pub(crate) fn into_launches(self, client: &Client) -> TaskStream<Vec<Launch>> {
         let (sender, mut stream) = TaskStream::new();
         match self.storage {
             Storage::Memory(mut launches) => {
                 launches.retain(|launch| self.ids.contains(&launch.program_id));
                 sender.try_send(launches).expect("a new channel has room");
+            }
+            Storage::Partitions(prefix) => {
+                let mut lister = PartitionLister::new(client, &prefix);
+                stream.spawn(async move {
+                    let mut names = Vec::new();
+                    while let page = lister.read_names().await?
+                        && !page.is_empty()
+                    {
+                        names.extend(page);
+                    }
+                    if names.is_empty() {
+                        return Err(RequestError::NoPartition(prefix).into());
+                    }
+                    names.sort_unstable();
+                    let _ = sender.send(create_partition_launches(names)?).await;
+                    Ok(())
+                });
             }
             Storage::File { file, chunk_hashes } => stream.spawn(async move {
                 let mut chunks = file.to_lines().parse_rows(
@@ -175,4 +194,13 @@ impl Inputs {
         }
         stream
     }
+}
+
+/// Converts the JSON text of an input. `document` is a scratch buffer.
+pub(crate) fn encode_launch(id: String, json: &[u8], document: &mut Vec<u8>) -> Result<Launch> {
+    let describe = |cause: String| ClientError::InvalidArgument(format!("the input of {id:?}: {cause}"));
+    document.clear();
+    meshvm_document::encode_json(json, document).map_err(|error| describe(error.to_string()))?;
+    check_length(INPUT_SHAPE.payload, document.len()).map_err(describe)?;
+    Ok(Launch::new(id, document))
 }

@@ -17,7 +17,7 @@ pub struct JobStatus {
     pub id: String,
     pub phase: JobPhase,
     pub created_at_ms: u64,
-    /// Whether a client has had all its launches acknowledged.
+    /// Whether every program of every submission is launched.
     pub is_launch_complete: bool,
     pub launched_count: u64,
     pub queued_count: u64,
@@ -44,13 +44,12 @@ pub struct LockWaitStatus {
 }
 
 impl JobStatus {
-    fn new(job: JobRecord, shards: &[(ShardId, JobProgress)]) -> Self {
+    fn new(job: JobRecord, JobSnapshot { shards, is_launch_complete, unknown_count }: JobSnapshot) -> Self {
         let sum = |get_count: fn(&JobProgress) -> u64| shards.iter().map(|(_, shard)| get_count(shard)).sum::<u64>();
         let launched_count = sum(|shard| shard.launched_count);
         let queued_count = sum(|shard| shard.queued_count);
         let finished_count = sum(JobProgress::finished_count);
         let result_count = sum(JobProgress::get_final_result_count);
-        let unknown_count = count_unknown_outcomes(&job, shards);
         let mut status_counts = BTreeMap::new();
         for (&status, count) in shards.iter().flat_map(|(_, shard)| &shard.finished_counts) {
             *status_counts.entry(status).or_default() += count;
@@ -59,7 +58,7 @@ impl JobStatus {
             id: job.name,
             phase: job.phase,
             created_at_ms: job.created_at_ms,
-            is_launch_complete: job.program_count.is_some(),
+            is_launch_complete,
             launched_count,
             queued_count,
             running_count: result_count.saturating_sub(queued_count + finished_count),
@@ -72,14 +71,15 @@ impl JobStatus {
     }
 }
 
-/// The job's record also counts the launches that a home shard has lost.
-pub(crate) fn count_unknown_outcomes(job: &JobRecord, shards: &[(ShardId, JobProgress)]) -> u64 {
-    if !shards.iter().any(|(_, shard)| shard.is_abandoned) {
-        return 0;
-    }
-    let launched_count: u64 = shards.iter().map(|(_, shard)| shard.launched_count).sum();
-    let result_count: u64 = shards.iter().map(|(_, shard)| shard.get_final_result_count()).sum();
-    launched_count.max(job.program_count.unwrap_or(0)) - result_count
+/// What the homes have of a job, compared with its submissions.
+pub(crate) struct JobSnapshot {
+    pub(crate) shards: Vec<(ShardId, JobProgress)>,
+    pub(crate) is_launch_complete: bool,
+    pub(crate) unknown_count: u64,
+}
+
+pub(crate) fn count_launches(shards: &[(ShardId, JobProgress)]) -> u64 {
+    shards.iter().map(|(_, shard)| shard.launched_count).sum()
 }
 
 impl Client {
@@ -88,8 +88,28 @@ impl Client {
         if job.phase == JobPhase::Deleted {
             return Err(RequestError::JobDeleted.into());
         }
+        let snapshot = self.read_job_snapshot(&job).await?;
+        let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
+        Ok(JobStatus { lock_waits, ..JobStatus::new(job, snapshot) })
+    }
+
+    pub(crate) async fn read_job_snapshot(&self, job: &JobRecord) -> Result<JobSnapshot> {
+        // First, so that the counts of a complete job include all its launches.
+        let incomplete_submission = self.find_incomplete_submission(job).await?;
         let shards = self.get_progress_by_shard(job.number).await?;
-        Ok(JobStatus { lock_waits: self.describe_lock_waits(&job, &shards).await?, ..JobStatus::new(job, &shards) })
+        let launched_count = count_launches(&shards);
+        // In format version 1, launches beyond the recorded count are the only trace of an interrupted batch.
+        let has_unrecorded_launches = job.submission_count == 0 && job.program_count < Some(launched_count);
+        let mut unknown_count = 0;
+        if shards.iter().any(|(_, shard)| shard.is_abandoned) {
+            // The catalog also counts the launches that a home shard may have lost.
+            let planned_count =
+                incomplete_submission.as_ref().and_then(|submission| Some(submission.ids?.program_count));
+            let result_count: u64 = shards.iter().map(|(_, shard)| shard.get_final_result_count()).sum();
+            unknown_count = launched_count.max(planned_count.max(job.program_count).unwrap_or(0)) - result_count;
+        }
+        let is_launch_complete = incomplete_submission.is_none() && !has_unrecorded_launches;
+        Ok(JobSnapshot { shards, is_launch_complete, unknown_count })
     }
 
     async fn describe_lock_waits(
@@ -102,7 +122,7 @@ impl Client {
         waits.truncate(LOCK_WAIT_COUNT_MAX);
         let mut job_ids = BTreeMap::from([(job.number, job.name.clone())]);
         if waits.iter().flat_map(|wait| &wait.holder_jobs).any(|&holder| holder != job.number) {
-            job_ids.extend(self.list_matching_jobs(None).await?.into_iter().map(|job| (job.number, job.name)));
+            job_ids.extend(self.list_job_records().await?.into_iter().map(|job| (job.number, job.name)));
         }
         let describe_wait = |LockWait { partition, key, is_prefix, waiting_count, holder_jobs }| {
             let holder_jobs = holder_jobs.iter().filter_map(|number| job_ids.get(number).cloned()).collect();
@@ -115,8 +135,9 @@ impl Client {
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus> {
         let job = refuse_deleted(self.update_job(job_id, JobEvent::Advance(JobPhase::Cancelled)).await?)?;
         let request = ShardRequest::CancelJob { job: job.number };
-        let shards = self.collect_progress(self.map().data_shards().collect(), request).await?;
-        Ok(JobStatus::new(job, &shards))
+        self.collect_progress(self.map().data_shards().collect(), request).await?;
+        let snapshot = self.read_job_snapshot(&job).await?;
+        Ok(JobStatus::new(job, snapshot))
     }
 
     /// Cancels the job, waits for its programs to end, and removes its launches and results. If it is interrupted,
@@ -145,7 +166,7 @@ impl Client {
         self.collect_progress(self.map().data_shards().collect(), ShardRequest::GetJobProgress { job }).await
     }
 
-    async fn collect_progress(
+    pub(crate) async fn collect_progress(
         &self,
         shards: Vec<ShardId>,
         request: ShardRequest,

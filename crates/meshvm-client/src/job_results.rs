@@ -8,12 +8,12 @@ use meshvm_protocol::JobRecord;
 use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
-use crate::job_control::count_unknown_outcomes;
+use crate::job_control::JobSnapshot;
 use crate::{Client, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// Yields the result of each program that was launched when it was opened, once.
 pub struct JobResults {
-    /// False if the launching client stopped before all its launches were acknowledged.
+    /// False if a submission has programs that no run has launched.
     pub is_launch_complete: bool,
     pub program_count: u64,
     /// The programs that a recovery has abandoned. They have no result, and `program_count` excludes them.
@@ -33,17 +33,12 @@ impl JobResults {
 impl Client {
     /// Waits until no client is launching programs of `job_id`, then starts to read its results.
     pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
-        self.open_launched_results(&self.wait_until_launched(job_id).await?).await
-    }
-
-    /// Starts to read the results of the programs that the job has now.
-    pub(crate) async fn open_launched_results(&self, record: &JobRecord) -> Result<JobResults> {
+        let record = self.wait_until_launched(job_id).await?;
         let job = record.number;
-        let shards = self.get_progress_by_shard(job).await?;
+        let JobSnapshot { shards, is_launch_complete, unknown_count } = self.read_job_snapshot(&record).await?;
         // A purged shard reports no programs, which must not pass for a complete answer.
         refuse_deleted(self.get_job(&record.name).await?)?;
         let program_count = shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum();
-        let unknown_count = count_unknown_outcomes(record, &shards);
         let unread_count = Arc::new(AtomicU64::new(program_count));
         let (sender, mut batches) = TaskStream::new();
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
@@ -65,14 +60,13 @@ impl Client {
                 Ok(())
             });
         }
-        let is_launch_complete = record.program_count.is_some();
         Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
     }
 
     async fn wait_until_launched(&self, job_id: &str) -> Result<JobRecord> {
         let mut job = refuse_deleted(self.get_job(job_id).await?)?;
         let mut silent_poll_count = 0;
-        while job.program_count.is_none() && silent_poll_count < SILENT_POLL_COUNT {
+        while (job.program_count.is_none() || job.open_submission_count > 0) && silent_poll_count < SILENT_POLL_COUNT {
             sleep(JOB_POLL_INTERVAL).await;
             let current = refuse_deleted(self.get_job(job_id).await?)?;
             silent_poll_count = if current.heartbeat_count == job.heartbeat_count { silent_poll_count + 1 } else { 0 };

@@ -11,29 +11,37 @@ use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResu
 use tokio::sync::{mpsc, watch};
 
 use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH};
+use crate::job_control::count_launches;
 use crate::{Client, ClientError, Result, ResultBatch};
+
+/// The unfinished programs per shard whose latency a run over partitions measures.
+const TIMED_PARTITION_COUNT_MAX: usize = 256;
 
 /// What the shard tasks of one run share.
 pub(crate) struct RunState {
     pub(crate) client: Client,
     pub(crate) job: JobNumber,
+    pub(crate) run_id: u64,
     pub(crate) definition: JobDefinition,
+    /// Present if the inputs are partitions.
+    pub(crate) partition_prefix: Option<String>,
     pub(crate) acknowledged_count: watch::Sender<u64>,
     pub(crate) new_count: AtomicU64,
     pub(crate) received_count: AtomicU64,
 }
 
 impl Client {
-    /// Launches programs whose home is `shard` and returns how many of them are new.
+    /// Launches programs whose home is `shard` and returns how many programs the run `run_id` has added there.
     pub async fn launch_batch(
         &self,
         shard: ShardId,
         job: JobNumber,
         definition: JobDefinition,
         launches: Vec<Launch>,
+        run_id: Option<u64>,
     ) -> Result<u64> {
         let byte_count = launches.iter().map(|launch| size_of_val(launch) + launch.packed_input.len()).sum();
-        match self.send_request(shard, ShardRequest::Launch { job, definition, launches }).await? {
+        match self.send_request(shard, ShardRequest::Launch { job, definition, launches, run_id }).await? {
             Response::Launched { new_count, sync_time } => {
                 self.launch_window().record_acknowledgement(byte_count, sync_time);
                 Ok(new_count)
@@ -50,15 +58,19 @@ pub(crate) async fn run_shard(
     mut queue: BatchReceiver<Launch>,
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
-    let mut matcher = ResultMatcher::default();
+    let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
     let mut launches = FuturesUnordered::new();
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
-    let mut is_queue_open = true;
+    let (mut is_queue_open, mut new_count) = (true, 0);
     loop {
         let is_launching = is_queue_open || !launches.is_empty();
         if !is_launching {
             matcher.discard_unmatched();
+            if output.is_some() && run.partition_prefix.is_some() && matcher.end_index.is_none() {
+                let request = ShardRequest::GetJobProgress { job: run.job };
+                matcher.end_index = Some(count_launches(&run.client.collect_progress(vec![shard], request).await?));
+            }
         }
         if let Some(output) = &output
             && deliveries.is_empty()
@@ -72,7 +84,8 @@ pub(crate) async fn run_shard(
                 reads.push(run.client.read_results_paced(shard, run.job, matcher.next_index, unfinished_count));
             }
         }
-        if !is_launching && matcher.awaited.is_empty() && deliveries.is_empty() {
+        if !is_launching && !matcher.expects_results() && deliveries.is_empty() {
+            run.new_count.fetch_add(new_count, Relaxed);
             return Ok(());
         }
         tokio::select! {
@@ -81,7 +94,8 @@ pub(crate) async fn run_shard(
                 None => is_queue_open = false,
             },
             Some(acknowledgement) = launches.next() => {
-                let (program_ids, sent_at) = acknowledgement?;
+                let (program_ids, sent_at, reported_count) = acknowledgement?;
+                new_count = new_count.max(reported_count);
                 if output.is_some() {
                     matcher.add_launches(program_ids, sent_at);
                 }
@@ -93,20 +107,25 @@ pub(crate) async fn run_shard(
     }
 }
 
-async fn send_launches(run: &RunState, shard: ShardId, batch: Batch<Launch>) -> Result<(Vec<String>, Instant)> {
+async fn send_launches(run: &RunState, shard: ShardId, batch: Batch<Launch>) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
-    let new_count = run.client.launch_batch(shard, run.job, run.definition.clone(), batch.items).await?;
+    let new_count =
+        run.client.launch_batch(shard, run.job, run.definition.clone(), batch.items, Some(run.run_id)).await?;
     drop(batch.permit);
-    run.new_count.fetch_add(new_count, Relaxed);
     run.acknowledged_count.send_modify(|count| *count += program_ids.len() as u64);
-    Ok((program_ids, sent_at))
+    Ok((program_ids, sent_at, new_count))
 }
 
 /// Pairs a shard's results with acknowledged launches, in whichever order they arrive. A result without such a launch
 /// is withheld: it belongs to another client's input, or to an earlier launch that may conflict with ours.
 #[derive(Default)]
-struct ResultMatcher {
+struct ResultMatcher<'a> {
+    /// A run over partitions keeps no ids. It takes every result with this prefix, and `awaited` is only a sample.
+    partition_prefix: Option<&'a str>,
+    /// With `partition_prefix`: the job's launches on the shard after the run's last one.
+    end_index: Option<u64>,
+    launch_count: u64,
     /// The acknowledged launches without a result, and when they were sent.
     awaited: HashMap<String, Instant>,
     unmatched: HashMap<String, ProgramResult>,
@@ -115,17 +134,25 @@ struct ResultMatcher {
     ready: VecDeque<(ProgramResult, Option<Duration>)>,
 }
 
-impl ResultMatcher {
+impl ResultMatcher<'_> {
+    fn expects_results(&self) -> bool {
+        match self.partition_prefix {
+            Some(_) => self.next_index < self.end_index.unwrap_or(self.launch_count),
+            None => !self.awaited.is_empty(),
+        }
+    }
+
     fn needs_results(&self) -> bool {
-        !self.awaited.is_empty() && self.unmatched_bytes < BATCH_BYTES
+        self.expects_results() && self.unmatched_bytes < BATCH_BYTES
     }
 
     fn add_launches(&mut self, program_ids: Vec<String>, sent_at: Instant) {
+        self.launch_count += program_ids.len() as u64;
         for program_id in program_ids {
             if let Some(result) = self.unmatched.remove(&program_id) {
                 self.unmatched_bytes -= result.packed_outcome.len();
                 self.ready.push_back((result, Some(sent_at.elapsed())));
-            } else {
+            } else if self.partition_prefix.is_none() || self.awaited.len() < TIMED_PARTITION_COUNT_MAX {
                 self.awaited.insert(program_id, sent_at);
             }
         }
@@ -136,6 +163,8 @@ impl ResultMatcher {
         for result in results {
             if let Some(sent_at) = self.awaited.remove(&result.program_id) {
                 self.ready.push_back((result, Some(sent_at.elapsed())));
+            } else if let Some(prefix) = self.partition_prefix {
+                self.ready.extend(result.program_id.starts_with(prefix).then_some((result, None)));
             } else {
                 self.unmatched_bytes += result.packed_outcome.len();
                 self.unmatched.insert(result.program_id.clone(), result);

@@ -20,6 +20,7 @@
 //! |---|---|
 //! | Reaching a shard's leader | `routing` |
 //! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `window`, `results`; `dry_run` runs it in this process |
+//! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
 //! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `recovery` |
@@ -27,6 +28,7 @@
 
 mod batching;
 mod catalog;
+mod code_hash;
 mod cut;
 mod dry_run;
 mod error;
@@ -42,8 +44,11 @@ mod partitions;
 mod records;
 mod recovery;
 mod results;
+mod retry;
 mod routing;
 mod run;
+mod run_arguments;
+mod submission;
 mod task_stream;
 mod trace;
 mod window;
@@ -62,7 +67,10 @@ pub use meshvm_transport::Credentials;
 pub use records::write_record_line;
 pub use recovery::RecoveryClient;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
+pub use retry::{RetryOptions, RetrySelection};
 pub use routing::{Client, ClientOptions, query_node_status};
 pub use run::{JobRun, RunOptions, RunProgress, RunSummary, find_percentile_ms};
+pub use run_arguments::RunArguments;
+pub use submission::OverlapReason;
 pub use task_stream::TaskStream;
 pub use trace::{Position, ProgramTrace, TracedStop};

@@ -5,20 +5,27 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use meshvm_protocol::{JobDefinition, JobEvent, JobRecord, Launch};
+use meshvm_protocol::{JobDefinition, JobEvent, JobRecord, Launch, RequestError, RunPhase, SubmissionKey};
 use serde::Serialize;
 use tokio::sync::mpsc;
-use twox_hash::XxHash3_128;
 
 use crate::batching::{ShardQueues, group_by_shard};
-use crate::catalog::{check_owner, generate_job_id};
+use crate::catalog::check_owner;
 use crate::launcher::{RunState, run_shard};
-use crate::{Client, Inputs, Result, ResultBatch, ResultCounts, TaskStream};
+use crate::submission::RecordedSubmission;
+use crate::{Client, ClientError, Inputs, Result, ResultBatch, ResultCounts, RetryOptions, RetrySelection, TaskStream};
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
-    /// Without an id, an identical job that was interrupted is resumed; otherwise a new job is created.
+    /// Without an id, a run that shares a program id with a running or interrupted job of the same program resumes that
+    /// job or fails with `JobOverlap`. Any other creates a job.
     pub job_id: Option<String>,
+    /// Creates a job although another one shares program ids with the run.
+    pub is_new_job: bool,
+    /// The program's file name without its directory, by which a job is recognized after the program was edited.
+    pub program_name: Option<String>,
+    /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
+    pub retry: Option<RetryOptions>,
     /// Ends the run when every launch is acknowledged, without reading results.
     pub is_detached: bool,
     /// The maximum number of launches per second.
@@ -35,8 +42,10 @@ pub struct RunProgress {
 pub struct RunSummary {
     pub job_id: String,
     pub program_count: u64,
-    /// The programs that the cluster did not have before. A launch repeated after a failover may be missing.
+    /// The programs that the cluster did not have before.
     pub new_count: u64,
+    /// For a retry, the programs of the earlier job that were left out because their outcome is unknown.
+    pub unknown_count: u64,
     #[serde(flatten)]
     pub counts: ResultCounts,
     pub elapsed_seconds: f64,
@@ -45,20 +54,48 @@ pub struct RunSummary {
     pub latency_p99_ms: Option<f64>,
 }
 
+impl RunSummary {
+    pub fn is_success(&self) -> bool {
+        self.unknown_count == 0 && self.counts.is_all_completed()
+    }
+}
+
+/// A uniform random sample of bounded length.
+#[derive(Default)]
+struct LatencySample {
+    latencies: Vec<Duration>,
+    added_count: usize,
+}
+
+impl LatencySample {
+    const LENGTH_MAX: usize = 1 << 16;
+
+    fn add_latency(&mut self, latency: Duration) {
+        self.added_count += 1;
+        if self.added_count <= Self::LENGTH_MAX {
+            self.latencies.push(latency);
+        } else if let Some(slot) = self.latencies.get_mut(rand::random_range(0..self.added_count)) {
+            *slot = latency;
+        }
+    }
+}
+
 /// A job in progress. Dropping it stops this client's work and leaves the job resumable.
 pub struct JobRun {
     pub job: JobRecord,
-    /// Whether an interrupted job was recognized by its fingerprint.
+    /// Whether a run without a job id has taken over an interrupted job.
     pub is_resumed: bool,
     pub program_count: u64,
+    unknown_count: u64,
     /// `None` if the run names its job.
     owner: Option<u64>,
+    final_phase: RunPhase,
     state: Arc<RunState>,
     batches: TaskStream<ResultBatch>,
     /// Yields no item and ends only in an error.
     heartbeats: TaskStream<()>,
     counts: ResultCounts,
-    latencies: Vec<Duration>,
+    latencies: LatencySample,
     started_at: Instant,
 }
 
@@ -68,40 +105,67 @@ impl Client {
         &self,
         definition: JobDefinition,
         mut inputs: Inputs,
-        options: RunOptions,
+        mut options: RunOptions,
     ) -> Result<JobRun> {
-        let started_at = Instant::now();
-        let (job, is_resumed) = if let Some(job_id) = &options.job_id {
-            (self.create_job(job_id, definition.clone(), None).await?, false)
-        } else {
-            let fingerprint = compute_fingerprint(&definition, &inputs);
-            match self.resume_interrupted_job(fingerprint).await? {
-                Some(job) => (job, true),
-                None => (self.create_job(&generate_job_id(), definition.clone(), Some(fingerprint)).await?, false),
-            }
-        };
-        let (_, mut heartbeats) = TaskStream::new();
-        let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(job.owner));
-        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
-        if !options.is_detached {
-            inputs = self.restore_partition_inputs(&job, inputs, is_resumed && job.program_count.is_some()).await?;
+        if options.is_new_job && (options.job_id.is_some() || options.retry.is_some()) {
+            return Err(ClientError::InvalidArgument("a new job can have neither a job id nor a job to retry".into()));
         }
+        let mut unknown_count = 0;
+        if let Some(retry) = &options.retry {
+            options.job_id = Some(retry.derive_job_id(options.job_id)?);
+            RetrySelection { inputs, unknown_count } = self.select_failed_inputs(inputs, retry).await?;
+        }
+        let (started_at, run_id) = (Instant::now(), rand::random());
+        let RecordedSubmission { job, definition, key, ids, is_resumed } =
+            Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
+        if is_resumed {
+            tracing::warn!("resuming job {}, which was interrupted", job.name);
+        }
+        let (_, mut heartbeats) = TaskStream::new();
+        let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
+        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
         let state = Arc::new(RunState {
             client: self.clone(),
             job: job.number,
+            run_id,
             definition,
+            partition_prefix: inputs.partition_prefix().map(str::to_owned),
             acknowledged_count: Default::default(),
             new_count: Default::default(),
             received_count: Default::default(),
         });
-        let program_count = inputs.len();
-
+        let type_causes = inputs.get_type_causes();
+        let launches = match inputs.partition_prefix() {
+            Some(_) => self.stream_recorded_partitions(&job.name, ids),
+            None => inputs.into_launches(self),
+        };
         let (sender, mut batches) = TaskStream::new();
-        batches.spawn(launch_inputs(state.clone(), inputs, options.rate, (!options.is_detached).then_some(sender)));
-        batches.spawn(record_program_count(state.clone(), job.clone(), program_count));
+        batches.spawn(launch_inputs(
+            state.clone(),
+            launches,
+            type_causes,
+            options.rate,
+            (!options.is_detached).then_some(sender),
+        ));
+        batches.spawn(close_when_launched(state.clone(), job.clone(), key, ids.program_count));
 
-        let (counts, latencies) = Default::default();
-        Ok(JobRun { job, is_resumed, program_count, owner, state, batches, heartbeats, counts, latencies, started_at })
+        // Only a run without a job id releases finished detached jobs. A service that names all its jobs and has no
+        // program file would accumulate them.
+        let stays_unreleased = options.is_detached && (owner.is_some() || options.program_name.is_some());
+        Ok(JobRun {
+            job,
+            is_resumed,
+            program_count: ids.program_count,
+            unknown_count,
+            owner,
+            final_phase: if stays_unreleased { RunPhase::Detached } else { RunPhase::Released },
+            state,
+            batches,
+            heartbeats,
+            counts: ResultCounts::default(),
+            latencies: LatencySample::default(),
+            started_at,
+        })
     }
 }
 
@@ -115,7 +179,9 @@ impl JobRun {
         };
         if let Some(batch) = &batch {
             self.counts.add_batch(batch);
-            self.latencies.extend(batch.programs.iter().filter_map(|program| program.latency));
+            for latency in batch.programs.iter().filter_map(|program| program.latency) {
+                self.latencies.add_latency(latency);
+            }
         }
         Ok(batch)
     }
@@ -127,28 +193,67 @@ impl JobRun {
         }
     }
 
-    /// Calls `summarize`, then `release`.
-    pub async fn finish(mut self) -> Result<RunSummary> {
-        let summary = self.summarize().await?;
-        self.release().await.map(|()| summary)
+    /// Says what was launched before `error` and how to continue, unless the error does. `None` is an error of the caller.
+    pub fn describe_interruption(&self, error: Option<&ClientError>) -> Option<String> {
+        let advice = match error {
+            Some(ClientError::Refused(RequestError::JobDeleted) | ClientError::JobTakenOver(_)) => return None,
+            Some(ClientError::Refused(_) | ClientError::InvalidFile { .. }) => "see `meshvm job status`",
+            _ => "run the same command again to resume",
+        };
+        let (job_id, acknowledged_count) = (&self.job.name, self.get_progress().acknowledged_count);
+        let program_count = self.program_count;
+        Some(format!(
+            "job {job_id} stopped with {acknowledged_count} of {program_count} launches acknowledged ({advice})"
+        ))
     }
 
-    /// Makes an identical run start a new job. Call it once the results are stored. It may take effect even if it
-    /// fails, so no failure but `JobTakenOver` means that the run is incomplete.
-    pub async fn release(&self) -> Result<()> {
-        let job = self.state.client.update_job(&self.job.name, JobEvent::Released { owner: self.job.owner }).await?;
-        check_owner(job, self.owner)
+    /// Ends the run: `summarize`, `confirm_delivery`, then `release`. Call it once the results are stored.
+    pub async fn finish(mut self) -> Result<RunSummary> {
+        let summary = self.summarize().await?;
+        self.confirm_delivery().await?;
+        self.release(std::future::pending()).await;
+        Ok(summary)
+    }
+
+    /// Decides whether the run has succeeded. After an error, the same run resumes this job or is refused. After
+    /// success, it starts a new job or is refused. So it neither repeats a failed run nor counts a job twice.
+    pub async fn confirm_delivery(&self) -> Result<()> {
+        if self.owner.is_none() {
+            return Ok(());
+        }
+        check_owner(self.advance_phase(RunPhase::Delivered).await?, self.owner)
+    }
+
+    /// After `confirm_delivery`, lets the same run start a new job. The caller must report success whatever happens, so
+    /// a failure, or an `interruption` that is ready first, only logs a warning.
+    pub async fn release(&self, interruption: impl Future<Output = ()>) {
+        let is_released = tokio::select! {
+            job = self.advance_phase(self.final_phase) => job.is_ok(),
+            () = interruption => false,
+        };
+        if !is_released {
+            tracing::warn!(
+                "job {} is complete, but the cluster has not confirmed its release; another run of these inputs may \
+                 need --new-job",
+                self.job.name
+            );
+        }
+    }
+
+    async fn advance_phase(&self, phase: RunPhase) -> Result<JobRecord> {
+        self.state.client.update_job(&self.job.name, JobEvent::AdvanceRun { owner: self.owner, phase }).await
     }
 
     /// Waits for the end of the run, discarding unread results.
     pub async fn summarize(&mut self) -> Result<RunSummary> {
         while self.next_batch().await?.is_some() {}
         Ok(RunSummary {
-            latency_p50_ms: find_percentile_ms(&mut self.latencies, 50),
-            latency_p99_ms: find_percentile_ms(&mut self.latencies, 99),
+            latency_p50_ms: find_percentile_ms(&mut self.latencies.latencies, 50),
+            latency_p99_ms: find_percentile_ms(&mut self.latencies.latencies, 99),
             job_id: self.job.name.clone(),
             program_count: self.program_count,
             new_count: self.state.new_count.load(Relaxed),
+            unknown_count: self.unknown_count,
             counts: self.counts.clone(),
             elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
         })
@@ -161,43 +266,29 @@ pub fn find_percentile_ms(durations: &mut [Duration], percent: usize) -> Option<
     Some(durations.select_nth_unstable(index).1.as_secs_f64() * 1e3)
 }
 
-fn compute_fingerprint(definition: &JobDefinition, inputs: &Inputs) -> u128 {
-    let JobDefinition { module, budget, placement, max_attempts } = definition;
-    let mut hasher = XxHash3_128::new();
-    hasher.write(&inputs.hash().to_le_bytes());
-    hasher.write(&budget.gas.to_le_bytes());
-    hasher.write(&budget.hops.to_le_bytes());
-    hasher.write(&[*placement as u8]);
-    hasher.write(&max_attempts.map_or(0, NonZeroU32::get).to_le_bytes());
-    hasher.write(module);
-    hasher.finish_128()
-}
-
-/// Marks the launch as complete once all `input_count` launches are acknowledged.
-async fn record_program_count(state: Arc<RunState>, job: JobRecord, input_count: u64) -> Result<()> {
-    let _ = state.acknowledged_count.subscribe().wait_for(|&count| count == input_count).await;
-    let mut program_count = input_count;
-    if job.program_count.is_some() {
-        // An earlier run may have launched other programs in this job.
-        let shards = state.client.get_progress_by_shard(job.number).await?;
-        program_count = shards.iter().map(|(_, progress)| progress.launched_count).sum();
-    }
-    state.client.update_job(&job.name, JobEvent::Launched { program_count }).await.map(drop)
+/// Closes the submission `key` once all its `program_count` launches are acknowledged.
+async fn close_when_launched(
+    state: Arc<RunState>,
+    job: JobRecord,
+    key: SubmissionKey,
+    program_count: u64,
+) -> Result<()> {
+    let _ = state.acknowledged_count.subscribe().wait_for(|&count| count == program_count).await;
+    state.client.close_submission(&job, key).await
 }
 
 async fn launch_inputs(
     state: Arc<RunState>,
-    inputs: Inputs,
+    mut chunks: TaskStream<Vec<Launch>>,
+    type_causes: Arc<[String]>,
     rate: Option<NonZeroU32>,
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
-    let type_causes = inputs.get_type_causes();
     let mut queues = ShardQueues::new(state.client.launch_window(), |shard, queue| {
         let (task, type_causes) = (run_shard(state.clone(), shard, queue, output.clone()), type_causes.clone());
         async move { task.await.map_err(|error| error.explain_launch_conflict(&type_causes)) }
     });
     let mut throttle = rate.map(Throttle::new);
-    let mut chunks = inputs.into_launches();
     while let Some(launches) = chunks.next().await? {
         let mut launches = launches.into_iter();
         while launches.len() > 0 {

@@ -288,7 +288,7 @@ impl Search<'_> {
             StopWait::Memory => ("memory", "the stop is long and waits for other long stops to end".to_owned()),
             StopWait::Commit => ("commit", "the stop has run and waits for two replicas to store it".to_owned()),
             StopWait::Lock(lock) => {
-                let mut jobs = self.client.list_matching_jobs(None).await?;
+                let mut jobs = self.client.list_job_records().await?;
                 jobs.retain(|job| lock.holder_jobs.contains(&job.number));
                 let names: Vec<_> = jobs.iter().map(|job| format!("{:?}", job.name)).collect();
                 let holder =

@@ -62,6 +62,7 @@ impl From<ClientError> for ApiError {
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
             ClientError::Refused(RequestError::JobAbandoned) => Self::new(StatusCode::GONE, "job_abandoned", message),
             ClientError::Refused(RequestError::JobConflict(_) | RequestError::LaunchConflict(_))
+            | ClientError::JobOverlap { .. }
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
             ClientError::InvalidResponse(_) | ClientError::RuntimeShutdown => Self::internal(message),
             ClientError::InvalidLine { line_number, .. } => Self::invalid(message).with_field("line", line_number),

@@ -97,7 +97,7 @@ fn prepare_run(body: &[u8]) -> Result<(JobDefinition, Inputs, RunOptions), ApiEr
     let definition =
         JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement, max_attempts };
     let inputs = Inputs::from_json(inputs.into_iter().map(|row| (row.id, row.input.get())))?;
-    Ok((definition, inputs, RunOptions { job_id: Some(job_id), is_detached: true, rate }))
+    Ok((definition, inputs, RunOptions { job_id: Some(job_id), is_detached: true, rate, ..Default::default() }))
 }
 
 pub(crate) async fn list_jobs(State(api): ApiState) -> Result<Json<Value>, ApiError> {

@@ -2,6 +2,7 @@
 //!
 //! [`CutOpener`] and [`RecoveryPlan`] are client logic without I/O. They are here so that the simulator runs them too.
 
+mod catalog;
 mod cluster_map;
 mod cut;
 pub mod format;
@@ -15,14 +16,19 @@ mod request;
 mod status;
 mod trace;
 
+pub use catalog::{
+    ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobEvent, JobPhase, JobRecord, JobVersion,
+    LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RunPhase, Submission, SubmissionKey, SubmissionOpening,
+    SubmissionRequest,
+};
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT};
 pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, CutStatus,
 };
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
-    INPUT_BYTES_MAX, JobDefinition, JobEvent, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, Launch, LockWait,
-    NAME_BYTES_MAX, Placement, ProgramResult,
+    INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,
+    ProgramResult,
 };
 pub use meshvm_vm::{
     AttemptSummary, Budget, EXECUTION_FINGERPRINT, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError,

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, Incarnation, Initialization, JobDefinition, JobEvent,
-    JobNumber, JobProgress, JobRecord, Launch, Member, NodeId, NodeRecoveryState, NodeState, NodeStatus, ProgramResult,
-    RecoveryProgress, RecoveryStep, ShardId, ShardOverride, TraceRequest, TraceResponse,
+    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, IdBlock, Incarnation, Initialization, JobDefinition,
+    JobEvent, JobNumber, JobProgress, JobRecord, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState,
+    NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, ShardId, ShardOverride, Submission, SubmissionRequest,
+    TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -46,7 +47,6 @@ pub enum ShardRequest {
     CreateJob {
         name: String,
         definition: JobDefinition,
-        fingerprint: Option<u128>,
         created_at_ms: u64,
     },
     /// Metadata shard. Returns `Job`.
@@ -59,10 +59,17 @@ pub enum ShardRequest {
         event: JobEvent,
     },
     /// Metadata shard. Returns `Jobs`: a page of the jobs that are not deleted, in name order; empty at the end.
-    /// With `fingerprint`, only the open, unreleased jobs that have it.
     ListJobs {
         start_after: Option<String>,
-        fingerprint: Option<u128>,
+    },
+    /// Metadata shard.
+    Submission {
+        job_name: String,
+        request: SubmissionRequest,
+    },
+    /// The metadata shard or a home. Returns `JobDefinition`.
+    GetJobDefinition {
+        job: JobNumber,
     },
 
     /// Stores the programs that the shard does not have yet, and returns `Launched` once they are durable.
@@ -71,6 +78,13 @@ pub enum ShardRequest {
         job: JobNumber,
         definition: JobDefinition,
         launches: Vec<Launch>,
+        /// Names the run whose `new_count` the shard keeps.
+        run_id: Option<u64>,
+    },
+    /// Returns `Launches`, confirmed by a quorum.
+    ReadLaunches {
+        job: JobNumber,
+        selection: LaunchSelection,
     },
     /// Returns `Results` from `first_index` of this shard's append-only result list. If there is none yet, the
     /// answer waits up to `ClusterMap::get_result_poll_timeout` and may be empty.
@@ -183,8 +197,15 @@ pub enum Response {
     NodeStatus(NodeStatus),
     Job(JobRecord),
     Jobs(Vec<JobRecord>),
-    /// `new_count` excludes the programs that an earlier request had launched.
+    Submission(Box<(JobRecord, Submission)>),
+    Submissions(Vec<Submission>),
+    IdBlock(IdBlock),
+    JobDefinition(Option<JobDefinition>),
+    /// Pairs of a program id and the hash of its input.
+    Launches(Vec<(String, [u8; 16])>),
     Launched {
+        /// The programs that all requests with this `run_id` have added to the shard, so a lost response changes
+        /// nothing. Without a `run_id`, those that this request has added.
         new_count: u64,
         /// The duration of the node's last log sync, to which the client adapts its window.
         sync_time: Duration,
@@ -233,6 +254,8 @@ pub enum RequestError {
     JobConflict(String),
     #[error("program {0:?} was already launched in this job with another input")]
     LaunchConflict(String),
+    #[error("no stored partition starts with {0:?}\nNo program was launched.")]
+    NoPartition(String),
     #[error("{0}")]
     Invalid(String),
     #[error(

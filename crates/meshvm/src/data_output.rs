@@ -1,10 +1,10 @@
 //! The destination of results and records, and the progress bar that shares a terminal with it.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, IsTerminal, Write};
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, IsTerminal, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -30,6 +30,10 @@ pub(crate) struct DataOutput {
     /// Whether the output is a regular file that the user has named.
     is_named_file: bool,
     needs_truncation: bool,
+    /// Present if another command is writing the named file. `file` is then a temporary file, whose contents replace
+    /// this path at the end, so that neither command waits for the other or damages its output.
+    replaced_path: Option<PathBuf>,
+    path: PathBuf,
     is_terminal: bool,
 }
 
@@ -38,14 +42,21 @@ impl DataOutput {
     pub(crate) fn open(path: Option<&Path>) -> Result<Self> {
         let (name, file, is_named_file) = match path.filter(|&path| path != Path::new("-")) {
             Some(path) => {
-                let file = OpenOptions::new().write(true).create(true).truncate(false).open(path);
-                let file = file.with_context(|| format!("cannot write to {}", path.display()))?;
+                let file = open_file(path).with_context(|| format!("cannot write to {}", path.display()))?;
                 let is_regular = file.metadata()?.is_file();
                 (path.display().to_string(), file, is_regular)
             }
             None => ("standard output".to_owned(), io::stdout().as_fd().try_clone_to_owned()?.into(), false),
         };
-        Ok(Self { name, is_terminal: file.is_terminal(), file, is_named_file, needs_truncation: is_named_file })
+        Ok(Self {
+            name,
+            is_terminal: file.is_terminal(),
+            file,
+            is_named_file,
+            needs_truncation: is_named_file,
+            replaced_path: None,
+            path: path.map(Path::to_owned).unwrap_or_default(),
+        })
     }
 
     pub(crate) fn refuse_to_overwrite(&self, input_path: &Path) -> Result<()> {
@@ -74,7 +85,8 @@ impl DataOutput {
     }
 
     pub(crate) fn finish(mut self) -> Result<()> {
-        self.truncate_once()
+        self.truncate_once()?;
+        self.replace_shared_file().with_context(|| format!("cannot replace {}", self.name))
     }
 
     /// Like `finish`, and syncs a named file.
@@ -83,13 +95,39 @@ impl DataOutput {
         if self.is_named_file {
             self.file.sync_data().with_context(|| format!("cannot sync {}", self.name))?;
         }
-        Ok(())
+        self.finish()
     }
 
     fn truncate_once(&mut self) -> Result<()> {
         if std::mem::take(&mut self.needs_truncation) {
-            self.file.set_len(0).with_context(|| format!("cannot truncate {}", self.name))?;
+            self.claim_file().with_context(|| format!("cannot truncate {}", self.name))?;
         }
         Ok(())
     }
+
+    fn claim_file(&mut self) -> io::Result<()> {
+        // Another command may have replaced the file since `open`.
+        self.file = open_file(&self.path)?;
+        if !matches!(self.file.try_lock(), Err(TryLockError::WouldBlock)) {
+            return self.file.set_len(0);
+        }
+        let path = self.replaced_path.insert(self.path.canonicalize()?);
+        let permissions = self.file.metadata()?.permissions();
+        self.file = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
+        self.file.set_permissions(permissions)
+    }
+
+    fn replace_shared_file(&mut self) -> io::Result<()> {
+        let Some(path) = &self.replaced_path else { return Ok(()) };
+        let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        self.file.rewind()?;
+        io::copy(&mut self.file, copy.as_file_mut())?;
+        copy.as_file().set_permissions(self.file.metadata()?.permissions())?;
+        copy.as_file().sync_data()?;
+        Ok(copy.persist(path).map(drop)?)
+    }
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).open(path)
 }

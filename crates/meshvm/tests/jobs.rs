@@ -1,5 +1,7 @@
 //! `run`, `job` and `check` against a real cluster.
 
+#[path = "jobs/repeats.rs"]
+mod repeats;
 mod support;
 
 use std::process::Child;

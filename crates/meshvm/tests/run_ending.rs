@@ -1,10 +1,12 @@
-//! A `run` without `--job-id` must not report a failure once repeating it would start a new job.
+//! A `run` without `--job-id` never fails if its repeat would start a new job, and never succeeds if it would resume.
 #![cfg(target_os = "linux")]
 
 mod support;
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::Read;
 
+use clap::{Args, FromArgMatches};
+use meshvm_client::{Client, RunArguments};
 use meshvm_harness::{ClusterOptions, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -81,18 +83,39 @@ fn resumed_run_over_partitions_ignores_those_that_its_programs_have_created_or_e
 }
 
 #[test]
-fn run_succeeds_if_it_is_terminated_while_it_releases_its_job() {
+fn run_that_loses_its_quorum_after_the_last_result_fails_and_is_not_repeated() {
     let test = start_cluster();
-    let mut client = test.spawn_client(&RUN);
-    let (mut stdout, stderr) = (client.stdout.take().unwrap(), client.stderr.take().unwrap());
+    let mut client = test.spawn_client(&[&RUN[..], &["--request-timeout=3"]].concat());
+    let mut stdout = client.stdout.take().unwrap();
     stdout.read_exact(&mut [0]).unwrap();
     wait_until_launch_is_recorded(&test);
-    // The client has its result, and cannot have sent the release.
-    test.cluster.nodes().iter().for_each(|node| node.pause().unwrap());
-    BufReader::new(stdout).skip_until(b'\n').unwrap();
-    let mut messages = BufReader::new(stderr).lines().map(Result::unwrap);
-    assert!(messages.any(|line| line.contains("1 completed")));
-    kill_process(Pid::from_child(&client), Signal::TERM).unwrap();
-    assert!(messages.any(|line| line.contains("has not confirmed its release")));
-    wait_for_exit(client).assert_success();
+    // The client has its result, and cannot have confirmed the delivery.
+    test.cluster.nodes()[1..].iter().for_each(|node| node.pause().unwrap());
+    stdout.read_to_end(&mut Vec::new()).unwrap();
+    wait_for_exit(client).assert_error("served no request");
+    test.cluster.nodes()[1..].iter().for_each(|node| node.resume().unwrap());
+
+    // The confirmation may have been committed after the client gave up.
+    let repeat = test.run_client(&RUN);
+    assert!(repeat.stderr.contains(if repeat.code == Some(0) { "resuming" } else { "--new-job" }), "{repeat:?}");
+    assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 1);
+}
+
+#[test]
+fn successful_run_whose_release_is_lost_is_not_resumed() {
+    let test = start_cluster();
+    let addresses: Vec<_> = test.cluster.nodes().iter().map(|node| node.address.clone()).collect();
+    let summary = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&addresses, Default::default()).await.unwrap();
+        let matches = RunArguments::augment_args(clap::Command::new("run")).get_matches_from(["run", "--input=0"]);
+        let arguments = RunArguments::from_arg_matches(&matches).unwrap();
+        let definition = arguments.create_definition(meshvm_compiler::compile(PROGRAM).unwrap());
+        let inputs = arguments.read_inputs(None, &Default::default()).await.unwrap();
+        let mut run = client.start_run(definition, inputs, arguments.create_options(None)).await.unwrap();
+        let summary = run.summarize().await.unwrap();
+        run.confirm_delivery().await.map(|()| summary).unwrap()
+    });
+    test.run_client(&RUN).assert_error(&format!("--job-id {}", summary.job_id));
+    test.run_client(&[&RUN[..], &["--new-job"]].concat()).assert_success();
+    assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 2);
 }

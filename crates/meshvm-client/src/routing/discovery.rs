@@ -1,36 +1,61 @@
 //! Getting the cluster map from the addresses that the user gave.
 
+use std::io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meshvm_protocol::{ClusterMap, Request, Response};
+use meshvm_transport::TransportError;
 use tokio::time::sleep;
 
 use super::ClientOptions;
 use super::link::Link;
+use super::stopwatch::Stopwatch;
 use crate::{ClientError, Result};
 
 /// The delay between the first requests to consecutive addresses.
 const SEED_STAGGER: Duration = Duration::from_millis(50);
+/// The minimum time between two requests to one address.
+const ROUND_DURATION_MIN: Duration = Duration::from_millis(250);
+const WARNING_SECONDS: u64 = 5;
 
 /// Returns the map of whichever address answers first, unless the addresses belong to different clusters, as they do
-/// when another cluster has taken the port of a stopped node.
+/// when another cluster has taken the port of a stopped node. Addresses that are cut off are retried until
+/// `options.request_timeout`.
 pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptions) -> Result<ClusterMap> {
     let addresses: Vec<_> = addresses.iter().map(|address| address.trim()).collect();
     if addresses.is_empty() {
         return Err(ClientError::InvalidArgument("no cluster address was given".to_owned()));
     }
-    let mut queries: FuturesUnordered<_> =
-        addresses.iter().zip(0..).map(|(&address, index)| query_map(address, index, options)).collect();
-    let mut causes = Vec::new();
-    let (seed, map) = loop {
-        match queries.next().await {
-            Some((address, Ok(map))) => break (address, map),
-            Some((address, Err(cause))) => causes.push(format!("{address}: {cause}")),
-            None => return Err(ClientError::Unreachable { causes: causes.join("; ") }),
+    let mut stopwatch = Stopwatch::start();
+    let mut is_cut_off = false;
+    let (seed, map, mut queries) = 'discovery: loop {
+        let round_start = stopwatch.read_elapsed();
+        let timeout = options.connect_timeout.min(options.request_timeout.saturating_sub(round_start));
+        let mut queries: FuturesUnordered<_> =
+            addresses.iter().zip(0..).map(|(&address, index)| query_map(address, index, timeout, options)).collect();
+        let mut causes = Vec::new();
+        while let Some((address, answer)) = stopwatch.run_with_timeout(Duration::MAX, queries.next()).await.flatten() {
+            match answer {
+                Ok(map) => break 'discovery (address, map, queries),
+                Err(failure) => {
+                    is_cut_off |= failure.is_cut_off;
+                    causes.push(format!("{address}: {}", failure.cause));
+                }
+            }
         }
+        // If every host has refused the connection from the start, the addresses are wrong or the cluster is stopped.
+        let (causes, elapsed) = (causes.join("; "), stopwatch.read_elapsed());
+        let next_round_start = elapsed.max(round_start + ROUND_DURATION_MIN);
+        if !is_cut_off || next_round_start >= options.request_timeout {
+            return Err(ClientError::Unreachable { causes });
+        }
+        if next_round_start.as_secs() / WARNING_SECONDS > round_start.as_secs() / WARNING_SECONDS {
+            tracing::warn!("waiting for the cluster: {causes}");
+        }
+        stopwatch.sleep(next_round_start - elapsed).await;
     };
 
     // A host name, or any address if the seed itself is not listed, may be another name for a member.
@@ -43,9 +68,9 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
     let mut is_other_cluster = false;
     let mut alias_count = 0;
     while let Some((address, answer)) = queries.next().await {
-        let is_same_cluster = answer.map(|other| other.cluster_id == map.cluster_id);
-        is_other_cluster |= is_same_cluster == Ok(false);
-        alias_count += usize::from(is_same_cluster == Ok(true) && is_foreign(&address));
+        let is_same_cluster = answer.ok().map(|other| other.cluster_id == map.cluster_id);
+        is_other_cluster |= is_same_cluster == Some(false);
+        alias_count += usize::from(is_same_cluster == Some(true) && is_foreign(&address));
     }
     // After a removal, an address that does not answer may be that of a former member.
     let has_removed_nodes = map.last_node.0 as usize > map.members.len();
@@ -58,16 +83,33 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
     Ok(map)
 }
 
-async fn query_map<'a>(address: &'a str, index: u32, options: &ClientOptions) -> (&'a str, Result<ClusterMap, String>) {
+struct QueryFailure {
+    cause: String,
+    /// Whether the address did not answer at all.
+    is_cut_off: bool,
+}
+
+async fn query_map<'a>(
+    address: &'a str,
+    index: u32,
+    timeout: Duration,
+    options: &ClientOptions,
+) -> (&'a str, Result<ClusterMap, QueryFailure>) {
     if index > 0 {
         sleep(SEED_STAGGER * index.min(10)).await;
     }
     let link = Link::new(address, None, &options.credentials);
-    let map = match link.send_within(&Request::GetClusterMap, options.connect_timeout).await {
-        Ok(Response::ClusterMap(map)) => Ok(map),
-        Ok(Response::Error(error)) => Err(error.to_string()),
-        Ok(_) => Err("the response is not a cluster map".to_owned()),
-        Err(cause) => Err(cause),
-    };
-    (address, map)
+    let (cause, is_cut_off) =
+        match Stopwatch::start().run_with_timeout(timeout, link.call(&Request::GetClusterMap)).await {
+            Some(Ok(Response::ClusterMap(map))) => return (address, Ok(map)),
+            Some(Ok(Response::Error(error))) => (error.to_string(), false),
+            Some(Ok(_)) => ("the response is not a cluster map".to_owned(), false),
+            Some(Err(TransportError::Io(error))) => (
+                error.to_string(),
+                matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown),
+            ),
+            Some(Err(error)) => (error.to_string(), false),
+            None => (format!("no response within {timeout:.1?}"), true),
+        };
+    (address, Err(QueryFailure { cause, is_cut_off }))
 }

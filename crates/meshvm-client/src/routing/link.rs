@@ -7,7 +7,9 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use meshvm_protocol::{ClusterId, NodeStatus, Request, Response};
 use meshvm_transport::{Connection, Credentials, TransportError};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::stopwatch::Stopwatch;
 
 /// The minimum time between two probes of a node, however many requests wait for one.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -53,8 +55,11 @@ impl Link {
 
     /// Waits for the response without a timeout. The error describes why the connection failed.
     pub(super) async fn send(&self, request: &Request) -> Result<Response, String> {
-        let connection = self.get_connection().await.map_err(|error| error.to_string())?;
-        let response = connection.call(request.clone()).await.map_err(|error| error.to_string())?;
+        self.call(request).await.map_err(|error| error.to_string())
+    }
+
+    pub(super) async fn call(&self, request: &Request) -> Result<Response, TransportError> {
+        let response = self.get_connection().await?.call(request.clone()).await?;
         *self.last_response_at.lock().unwrap() = Instant::now();
         Ok(response)
     }
@@ -68,8 +73,8 @@ impl Link {
     }
 
     pub(super) async fn send_within(&self, request: &Request, time_limit: Duration) -> Result<Response, String> {
-        let response = timeout(time_limit, self.send(request)).await;
-        response.unwrap_or_else(|_| Err(format!("no response within {time_limit:.1?}")))
+        let response = Stopwatch::start().run_with_timeout(time_limit, self.send(request)).await;
+        response.unwrap_or_else(|| Err(format!("no response within {time_limit:.1?}")))
     }
 
     /// Returns a recent status of the node, or `None` if it does not answer.

@@ -3,6 +3,7 @@
 mod discovery;
 mod link;
 mod shard_requests;
+mod stopwatch;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct ClientOptions {
     /// `None` for a loopback cluster.
     pub credentials: Option<Credentials>,
-    /// How long `connect` waits for any address to answer.
+    /// How long one attempt of `connect` waits for an address to answer.
     pub connect_timeout: Duration,
     /// How long one request is repeated before the operation fails.
     pub request_timeout: Duration,

@@ -7,10 +7,11 @@ use std::time::Duration;
 use futures_util::future::select_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{NodeId, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Client;
 use super::link::PROBE_INTERVAL;
+use super::stopwatch::Stopwatch;
 use super::topology::Topology;
 use crate::{ClientError, Result};
 
@@ -51,7 +52,7 @@ impl Client {
         let route = self.0.routes.get(shard.0 as usize);
         let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
         let request = Request::Shard(shard, request);
-        let mut started_at = Instant::now();
+        let mut stopwatch = Stopwatch::start();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let mut causes = BTreeMap::new();
         let mut failure_count = 0;
@@ -61,12 +62,14 @@ impl Client {
             let presumed_leader = route.leader.load(Relaxed);
             let node =
                 Some(NodeId(presumed_leader)).filter(|node| topology.nodes.contains_key(node)).unwrap_or(replicas[0]);
-            let time_limit = attempt_timeout.min(self.0.options.request_timeout.saturating_sub(started_at.elapsed()));
-            let retry = match timeout(time_limit, self.attempt_request(&topology, shard, node, &request)).await {
-                Ok(Ok(Response::Error(error))) => return Err(error.into()),
-                Ok(Ok(response)) => return Ok(response),
-                Ok(Err(retry)) => retry,
-                Err(_) => {
+            let time_limit =
+                attempt_timeout.min(self.0.options.request_timeout.saturating_sub(stopwatch.read_elapsed()));
+            let attempt = self.attempt_request(&topology, shard, node, &request);
+            let retry = match stopwatch.run_with_timeout(time_limit, attempt).await {
+                Some(Ok(Response::Error(error))) => return Err(error.into()),
+                Some(Ok(response)) => return Ok(response),
+                Some(Err(retry)) => retry,
+                None => {
                     attempt_timeout *= 2;
                     topology.get_link(shard, node).disconnect();
                     Retry { cause: "no response".to_owned(), next_node: None, delay: None }
@@ -74,7 +77,7 @@ impl Client {
             };
             // A busy leader whose reason changes, such as the length of its backlog, is making progress.
             if retry.delay.is_some() && causes.get(&node).is_some_and(|cause| *cause != retry.cause) {
-                started_at = Instant::now();
+                stopwatch = Stopwatch::start();
             }
             causes.insert(node, retry.cause);
             let next_index = replicas.iter().position(|&replica| replica == node).map_or(0, |index| index + 1);
@@ -90,16 +93,14 @@ impl Client {
             failure_count += 1;
             let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
             let delay = retry.delay.map_or(backoff, |hint| (hint * failure_count).min(BUSY_BACKOFF_MAX).max(hint));
-            if started_at.elapsed() + delay >= self.0.options.request_timeout {
+            if stopwatch.read_elapsed() + delay >= self.0.options.request_timeout {
                 let causes = topology.describe_causes(&causes);
                 return Err(ClientError::ShardUnavailable { shard, timeout: self.0.options.request_timeout, causes });
             }
-            if started_at.elapsed() >= WARNING_INTERVAL && self.is_warning_due() {
+            if stopwatch.read_elapsed() >= WARNING_INTERVAL && self.is_warning_due() {
                 tracing::warn!("waiting for shard {shard}: {}", topology.describe_causes(&causes));
             }
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
+            stopwatch.sleep(delay).await;
         }
     }
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use meshvm_client::{Client, ClientOptions, FileOptions, ImportProgress, Source, write_record_line};
 use meshvm_protocol::{
-    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobNumber, JobPhase, JobProgress, JobRecord, Member, NodeId,
-    NodeStatus, Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId,
-    ShardRequest, Status, unpack,
+    ClusterId, ClusterMap, Epoch, INPUT_BYTES_MAX, JobNumber, JobProgress, JobRecord, Member, NodeId, NodeStatus,
+    Outcome, ProgramResult, Record, ReplicaRole, ReplicaStatus, Request, RequestError, Response, ShardId, ShardRequest,
+    Status, Submission, SubmissionKey, SubmissionRequest, unpack,
 };
 use meshvm_transport::{Accepted, CallId, ServerIdentity, TransportError, accept};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,6 +34,8 @@ pub(crate) struct State {
     pub(crate) jobs: Vec<JobRecord>,
     records: BTreeMap<(String, String), Record>,
     next_batch_indexes: HashMap<(u128, ShardId), u64>,
+    submissions: HashMap<(JobNumber, SubmissionKey), Submission>,
+    new_counts: HashMap<(u64, ShardId), u64>,
     input_hashes: HashMap<(JobNumber, String), [u8; 16]>,
     results: HashMap<(JobNumber, ShardId), Vec<ProgramResult>>,
 }
@@ -152,23 +154,7 @@ impl State {
 
     fn apply_request(&mut self, map: &ClusterMap, shard: ShardId, request: ShardRequest) -> Response {
         match request {
-            ShardRequest::CreateJob { name, fingerprint, created_at_ms, .. } => {
-                if !self.jobs.iter().any(|job| job.name == name) {
-                    self.jobs.push(JobRecord {
-                        name: name.clone(),
-                        number: JobNumber(self.jobs.len() as u64),
-                        phase: JobPhase::Open,
-                        definition_hash: 0,
-                        fingerprint,
-                        created_at_ms,
-                        program_count: None,
-                        is_released: false,
-                        heartbeat_count: 0,
-                        owner: 0,
-                    });
-                }
-                Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
-            }
+            ShardRequest::Submission { job_name, request } => self.apply_submission_request(job_name, request),
             ShardRequest::GetJob { name } => {
                 Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
             }
@@ -177,12 +163,8 @@ impl State {
                 job.apply_event(event);
                 Response::Job(job.clone())
             }
-            ShardRequest::ListJobs { start_after, fingerprint } => {
-                let is_listed = |job: &&JobRecord| start_after.is_none() && job.fingerprint == fingerprint;
-                Response::Jobs(self.jobs.iter().filter(is_listed).filter(|job| !job.is_released).cloned().collect())
-            }
-            ShardRequest::Launch { job, launches, .. } => {
-                let mut new_count = 0;
+            ShardRequest::Launch { job, launches, run_id, .. } => {
+                let mut new_count = run_id.and_then(|id| self.new_counts.get(&(id, shard)).copied()).unwrap_or(0);
                 for launch in launches {
                     assert_eq!(map.locate_program(job, &launch.program_id), shard);
                     let key = (job, launch.program_id.clone());
@@ -200,6 +182,7 @@ impl State {
                     let result = ProgramResult { program_id: launch.program_id, packed_outcome };
                     self.results.entry((job, shard)).or_default().push(result);
                 }
+                self.new_counts.extend(run_id.map(|id| ((id, shard), new_count)));
                 Response::Launched { new_count, sync_time: Duration::ZERO }
             }
             ShardRequest::GetJobProgress { job } => {
@@ -236,6 +219,31 @@ impl State {
             }
             request => Response::Error(RequestError::Invalid(format!("the mock does not serve {request:?}"))),
         }
+    }
+
+    /// Compares no run with other jobs. The tests of repeated runs use a real cluster.
+    fn apply_submission_request(&mut self, name: String, request: SubmissionRequest) -> Response {
+        let index = self.jobs.iter().position(|job| job.name == name).unwrap_or(self.jobs.len());
+        if index == self.jobs.len() {
+            self.jobs.push(JobRecord { name, number: JobNumber(index as u64), ..Default::default() });
+        }
+        let job = &mut self.jobs[index];
+        let submission = match request {
+            SubmissionRequest::Open(opening) => {
+                let entry = self.submissions.entry((job.number, opening.key));
+                let submission = entry.or_insert_with(|| job.add_submission(&opening));
+                submission.ids = opening.first_upload.map(|upload| upload.list);
+                (job.program, job.owner) = (Some(opening.program), opening.claim.map(|claim| claim.owner));
+                submission
+            }
+            SubmissionRequest::Close { key, launched_count } => {
+                let submission = self.submissions.get_mut(&(job.number, key)).unwrap();
+                job.close_submission(submission, launched_count);
+                submission
+            }
+            request => unreachable!("the client sent {request:?}"),
+        };
+        Response::Submission(Box::new((job.clone(), submission.clone())))
     }
 
     /// Returns the records as JSON lines, ordered by partition and key.

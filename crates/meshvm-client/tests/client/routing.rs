@@ -11,7 +11,7 @@ use crate::runs::create_definition;
 async fn launch_program(client: &Client, program_id: &str) -> meshvm_client::Result<u64> {
     let shard = client.map().locate_program(JobNumber(1), program_id);
     let launches = vec![Launch::new(program_id.to_owned(), meshvm_document::NIL)];
-    client.launch_batch(shard, JobNumber(1), create_definition(), launches).await
+    client.launch_batch(shard, JobNumber(1), create_definition(), launches, None).await
 }
 
 async fn connect_with_timeout(cluster: &MockCluster, request_timeout: Duration) -> Client {
@@ -82,7 +82,7 @@ async fn connect_needs_only_one_address_that_answers() {
     cluster.lock_state().paused_node = Some(NodeId(1));
     assert_eq!(cluster.connect().await.map(), &cluster.map);
 
-    let options = ClientOptions { connect_timeout: Duration::from_millis(100), ..Default::default() };
+    let options = ClientOptions { request_timeout: Duration::from_millis(100), ..Default::default() };
     let addresses = &cluster.get_addresses()[..1];
     let outcome = Client::connect(addresses, options).await;
     assert!(matches!(outcome, Err(ClientError::Unreachable { causes }) if causes.contains(&addresses[0])));
@@ -114,4 +114,18 @@ async fn cluster_that_takes_over_the_addresses_gets_no_launch() {
     cluster.lock_state().replacement_cluster_id = Some(ClusterId(0));
     assert!(matches!(launch_program(&client, "a").await, Err(ClientError::ShardUnavailable { .. })));
     assert_eq!(cluster.lock_state().received_launch_count, 0);
+}
+
+#[tokio::test]
+async fn connect_retries_its_only_address_until_the_request_timeout() {
+    let cluster = MockCluster::start().await;
+    cluster.lock_state().paused_node = Some(NodeId(1));
+    let options = ClientOptions { connect_timeout: Duration::from_millis(200), ..Default::default() };
+    let resume_node = async {
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        cluster.lock_state().paused_node = None;
+    };
+    let addresses = cluster.get_addresses();
+    let (client, ()) = tokio::join!(Client::connect(&addresses[..1], options), resume_node);
+    assert_eq!(client.unwrap().map(), &cluster.map);
 }

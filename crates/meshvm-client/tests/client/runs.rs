@@ -1,4 +1,4 @@
-//! Runs: one result for each input, resumption, and refused inputs.
+//! Runs: one result for each input, and refused inputs.
 
 use std::io::Cursor;
 use std::num::NonZeroU32;
@@ -89,7 +89,7 @@ async fn file_of_many_chunks_gets_each_result_once_when_results_precede_acknowle
     assert_eq!(collect_ids(&mut run).await, Vec::from_iter(0..5000));
     assert_eq!(run.finish().await.unwrap().new_count, 5000);
     let job = cluster.lock_state().jobs[0].clone();
-    assert_eq!((job.program_count, job.is_released), (Some(5000), true));
+    assert_eq!((job.program_count, job.is_unreleased()), (Some(5000), false));
 }
 
 #[tokio::test]
@@ -112,46 +112,6 @@ async fn conflicting_input_never_gets_the_earlier_result() {
 }
 
 #[tokio::test]
-async fn only_an_identical_interrupted_job_is_resumed() {
-    let client = MockCluster::start().await.connect().await;
-    let interrupted_job = start_run(&client, None, create_inputs(0..20)).await.job;
-    assert!(!start_run(&client, None, create_inputs(0..21)).await.is_resumed);
-    let limited = JobDefinition { max_attempts: NonZeroU32::new(3), ..create_definition() };
-    assert!(!client.start_run(limited, create_inputs(0..20), RunOptions::default()).await.unwrap().is_resumed);
-
-    let mut resumed = start_run(&client, None, create_inputs(0..20)).await;
-    assert_eq!((resumed.is_resumed, resumed.job.number), (true, interrupted_job.number));
-    let concurrent = start_run(&client, None, create_inputs(0..20)).await;
-    assert!(!concurrent.is_resumed);
-
-    assert_eq!(collect_ids(&mut resumed).await, Vec::from_iter(0..20));
-    resumed.finish().await.unwrap();
-    concurrent.finish().await.unwrap();
-    assert!(!start_run(&client, None, create_inputs(0..20)).await.is_resumed);
-}
-
-#[tokio::test]
-async fn only_one_of_two_simultaneous_runs_resumes_an_interrupted_job() {
-    let client = MockCluster::start().await.connect().await;
-    drop(start_run(&client, None, create_inputs(0..1)).await);
-    let start = || start_run(&client, None, create_inputs(0..1));
-    let (first, second) = tokio::join!(start(), start());
-    assert!(first.is_resumed != second.is_resumed && first.job.number != second.job.number);
-}
-
-#[tokio::test]
-async fn last_heartbeat_of_a_dead_client_does_not_start_a_second_job() {
-    let client = MockCluster::start().await.connect().await;
-    let interrupted_job = start_run(&client, None, create_inputs(0..1)).await.job;
-    let send_late_heartbeat = async {
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        client.update_job(&interrupted_job.name, JobEvent::Heartbeat).await.unwrap();
-    };
-    let (run, ()) = tokio::join!(start_run(&client, None, create_inputs(0..1)), send_late_heartbeat);
-    assert_eq!(run.job.number, interrupted_job.number);
-}
-
-#[tokio::test]
 async fn run_ends_when_its_job_is_deleted() {
     let cluster = MockCluster::start().await;
     cluster.lock_state().commit_delay = Duration::from_secs(3600);
@@ -164,7 +124,7 @@ async fn run_ends_when_its_job_is_deleted() {
 #[tokio::test]
 async fn rate_spaces_the_launches() {
     let client = MockCluster::start().await.connect().await;
-    let options = RunOptions { rate: NonZeroU32::new(200), is_detached: true, job_id: None };
+    let options = RunOptions { rate: NonZeroU32::new(200), is_detached: true, ..Default::default() };
     let started_at = Instant::now();
     let run = client.start_run(create_definition(), create_inputs(0..61), options).await.unwrap();
     assert_eq!(run.finish().await.unwrap().new_count, 61);

@@ -8,7 +8,7 @@ use super::Leader;
 use super::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use super::proposals::Completion;
 use super::requests::{REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES};
-use crate::codec::encode;
+use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::io::RequestId;
 use crate::state::{Command, LaunchRecord, Shard};
@@ -18,13 +18,18 @@ use crate::store::{Memtable, encode_writes, keys};
 const LAUNCH_OVERHEAD_BYTES: usize = 48;
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+pub(super) struct LaunchBatch {
+    pub job: JobNumber,
+    pub definition: JobDefinition,
+    pub launches: Vec<Launch>,
+    pub run_id: Option<u64>,
+}
+
 impl Leader {
     pub(super) fn handle_launches(
         &mut self,
         request: RequestId,
-        job: JobNumber,
-        definition: JobDefinition,
-        launches: Vec<Launch>,
+        LaunchBatch { job, definition, launches, run_id }: LaunchBatch,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
@@ -63,6 +68,13 @@ impl Leader {
                 }
             }
         }
+        let mut new_count = new_launches.len() as u64;
+        if let Some(key) = run_id.map(|run_id| keys::encode_launch_count(job, run_id)) {
+            new_count += reader.get_inline(&key)?.map_or(Ok(0), decode::<u64>)?;
+            if !new_launches.is_empty() {
+                writes.put(key, encode(&new_count)[..].into());
+            }
+        }
         drop(reader);
         // A launch that the shard lacks may be among those that it has lost.
         if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || is_atomic.is_some()) {
@@ -93,7 +105,7 @@ impl Leader {
             launches: records,
             writes: encode_writes(&writes, &mut self.write_buffer),
         };
-        batch.add(&command, Completion::Launch { request, job, packed_inputs });
+        batch.add(&command, Completion::Launch { request, job, packed_inputs, new_count });
         self.proposals.expose_writes(writes, context);
         Ok(())
     }

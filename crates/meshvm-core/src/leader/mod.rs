@@ -27,6 +27,7 @@ mod fetch;
 mod imports;
 mod inbox;
 mod input_prefetch;
+mod launch_queries;
 mod launcher;
 mod launches;
 mod module_waits;
@@ -369,9 +370,8 @@ impl Leader {
                         JobProgress { lock_waits: self.list_lock_waits(job), ..shard.ledger.get_progress(job) };
                     context.respond(request, Response::JobProgress(progress));
                 }
-                (Completion::Launch { request, job, packed_inputs }, Applied::Launch { first_serial }) => {
-                    let new_count = packed_inputs.len() as u64;
-                    context.counters.programs_launched += new_count;
+                (Completion::Launch { request, job, packed_inputs, new_count }, Applied::Launch { first_serial }) => {
+                    context.counters.programs_launched += packed_inputs.len() as u64;
                     let sync_time = context.log.0.borrow().get_last_sync_time();
                     context.respond(request, Response::Launched { new_count, sync_time });
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);

@@ -48,7 +48,7 @@ pub(super) enum Completion {
     Nothing,
     Respond(RequestId, Response),
     RespondWithProgress(RequestId, JobNumber),
-    Launch { request: RequestId, job: JobNumber, packed_inputs: Vec<Bytes> },
+    Launch { request: RequestId, job: JobNumber, packed_inputs: Vec<Bytes>, new_count: u64 },
     Stop(StopCompletion),
     Result(Inbound),
     Wound(AttemptId),

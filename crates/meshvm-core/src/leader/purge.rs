@@ -52,9 +52,12 @@ impl Leader {
         let (mut deletions, mut next_key) = (Memtable::default(), None);
         let bytes_max = context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR;
         // In key order.
-        for prefix in
-            [keys::encode_input_hash(job, ""), keys::encode_result_prefix(job), keys::encode_job_definition(job)]
-        {
+        for prefix in [
+            keys::encode_input_hash(job, ""),
+            keys::encode_result_prefix(job),
+            keys::encode_job_definition(job),
+            keys::encode_launch_count_prefix(job),
+        ] {
             self.proposals.read(shard).scan(&prefix, &purge.next_key, |key, _| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
                     next_key.get_or_insert_with(|| Key::from_slice(key));

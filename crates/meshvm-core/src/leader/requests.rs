@@ -7,6 +7,8 @@ use meshvm_protocol::{CutRequest, JobNumber, Response, ShardId, ShardRequest};
 
 use super::failure::{Failure, create_invalid_failure};
 use super::imports::ImportBatch;
+use super::launch_queries::{read_definition, read_launches};
+use super::launches::LaunchBatch;
 use super::proposals::Completion;
 use super::{Leader, catalog};
 use crate::context::Context;
@@ -77,8 +79,17 @@ impl Leader {
                 let (writes, response) = catalog::decide_request(request, shard, &self.proposals.read(shard))?;
                 self.respond_after(writes, id, response, 0, context);
             }
-            ShardRequest::Launch { job, definition, launches } => {
-                self.handle_launches(id, job, definition, launches, shard, context)?
+            ShardRequest::Launch { job, definition, launches, run_id } => {
+                self.handle_launches(id, LaunchBatch { job, definition, launches, run_id }, shard, context)?
+            }
+            ShardRequest::ReadLaunches { job, selection } => {
+                let launches = read_launches(job, selection, &self.proposals.read(shard))?;
+                let byte_count = launches.iter().map(|launch| size_of_val(launch) + launch.0.len()).sum();
+                self.respond_after(Memtable::default(), id, Response::Launches(launches), byte_count, context);
+            }
+            ShardRequest::GetJobDefinition { job } => {
+                let response = read_definition(job, &self.proposals.read(shard))?;
+                self.respond_after(Memtable::default(), id, response, 0, context);
             }
             ShardRequest::ReadResults { job, first_index } => {
                 self.result_readers.add(id, job, first_index, shard, context)?

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use meshvm_protocol::{JobNumber, PARTITION_BYTES_MAX, ShardId};
+use meshvm_protocol::{JobNumber, PARTITION_BYTES_MAX, ShardId, SubmissionKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -33,7 +33,7 @@ enum Space {
     Import,
     /// Job name: its `JobRecord`.
     Catalog,
-    /// Fingerprint, job name: empty. Present while a client could resume the job.
+    /// Fingerprint, job name: empty. Only format version 1 wrote these.
     Fingerprint,
     /// The last job number.
     JobCounter,
@@ -43,6 +43,16 @@ enum Space {
     Cuts,
     /// Cut clock, record key: the document at that cut, or empty if there was none.
     BeforeImage,
+    /// Job, whether it is closed, submission key: the `Submission`.
+    Submission = 32,
+    /// Job, run id, block index: an `IdBlock`.
+    IdBlock = 33,
+    /// A hash of the program's file name or code, job name: empty. Present while `JobRecord::is_unreleased`.
+    UnreleasedJob = 34,
+    /// How far the jobs of format version 1 are in `UnreleasedJob`.
+    CatalogMigration = 35,
+    /// Job, run id: the number of programs that the run has added to this home.
+    LaunchCount = 36,
 }
 
 #[inline(always)]
@@ -128,10 +138,23 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 9] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 12] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
-    [Link, Footprint, LaunchInput, ProgramId, InputHash, Space::Result, JobDefinition, Attempt, BeforeImage]
-        .map(|space| join(space, &[]))
+    [
+        Link,
+        Footprint,
+        LaunchInput,
+        ProgramId,
+        InputHash,
+        Space::Result,
+        JobDefinition,
+        Attempt,
+        BeforeImage,
+        Space::Submission,
+        Space::IdBlock,
+        Space::LaunchCount,
+    ]
+    .map(|space| join(space, &[]))
 }
 
 pub(crate) fn get_link_prefix() -> Key {
@@ -227,6 +250,39 @@ pub(crate) fn encode_catalog(job_name: &str) -> Key {
 
 pub(crate) fn encode_fingerprint(fingerprint: u128, job_name: &str) -> Key {
     join(Space::Fingerprint, &[&fingerprint.to_be_bytes(), job_name.as_bytes()])
+}
+
+pub(crate) fn encode_submission_prefix(job: JobNumber, is_closed: bool) -> Key {
+    join(Space::Submission, &[&job.0.to_be_bytes(), &[is_closed.into()]])
+}
+
+pub(crate) fn encode_submission(job: JobNumber, is_closed: bool, key: SubmissionKey) -> Key {
+    extend(&encode_submission_prefix(job, is_closed), &key.0.to_be_bytes())
+}
+
+pub(crate) fn encode_id_block(job: JobNumber, run_id: u64, block_index: u64) -> Key {
+    join(Space::IdBlock, &[&job.0.to_be_bytes(), &run_id.to_be_bytes(), &block_index.to_be_bytes()])
+}
+
+/// The prefixes of the keys that the metadata shard deletes with a job.
+pub(crate) fn list_catalog_prefixes(job: JobNumber) -> [Key; 3] {
+    [Space::JobDefinition, Space::Submission, Space::IdBlock].map(|space| join(space, &[&job.0.to_be_bytes()]))
+}
+
+pub(crate) fn encode_unreleased_job(program_hash: u128, job_name: &str) -> Key {
+    join(Space::UnreleasedJob, &[&program_hash.to_be_bytes(), job_name.as_bytes()])
+}
+
+pub(crate) fn encode_catalog_migration() -> Key {
+    join(Space::CatalogMigration, &[])
+}
+
+pub(crate) fn encode_launch_count_prefix(job: JobNumber) -> Key {
+    join(Space::LaunchCount, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_launch_count(job: JobNumber, run_id: u64) -> Key {
+    extend(&encode_launch_count_prefix(job), &run_id.to_be_bytes())
 }
 
 pub(crate) fn encode_job_counter() -> Key {

@@ -114,7 +114,7 @@ impl Context {
     /// Returns `None` if the job was deleted.
     async fn create_job<'a>(&self, plan: &'a JobPlan) -> Result<Option<Job<'a>>, Violation> {
         let (name, definition) = (plan.name.clone(), plan.build_definition());
-        let request = ShardRequest::CreateJob { name, definition, fingerprint: None, created_at_ms: 0 };
+        let request = ShardRequest::CreateJob { name, definition, created_at_ms: 0 };
         match self.call_shard(ShardId::METADATA, request).await {
             Response::Job(record) if record.phase < JobPhase::Deleting => Ok(Some(Job { plan, number: record.number })),
             response if self.confirms_deletion(plan, &response) => Ok(None),
@@ -140,7 +140,7 @@ impl Context {
         let launches =
             programs.iter().map(|program| Launch::new(program.id.clone(), &encode_document(program))).collect();
         let definition = job.plan.build_definition();
-        self.call_shard(shard, ShardRequest::Launch { job: job.number, definition, launches }).await
+        self.call_shard(shard, ShardRequest::Launch { job: job.number, definition, launches, run_id: None }).await
     }
 
     /// Launches those of `programs` whose home is `shard`, then checks that the shard refuses another input.

@@ -108,7 +108,7 @@ impl<'a> Load<'a> {
         let (slot_count, job_count_max) = match pacing {
             Pacing::ClosedLoop { in_flight_count } => (in_flight_count, usize::MAX),
             Pacing::OpenLoop { .. } => (u32::MAX as usize, usize::MAX),
-            Pacing::Sequential => (self.parts[0].0.len() as usize, self.parts.len()),
+            Pacing::Sequential => (self.parts[0].0.count_programs().unwrap_or_default() as usize, self.parts.len()),
         };
         let progress = Arc::new(Progress { free_slots: Semaphore::new(slot_count), latencies: Mutex::default() });
         let mut parts = self.parts.iter().cycle().take(job_count_max).peekable();
@@ -117,7 +117,7 @@ impl<'a> Load<'a> {
             let mut next_start = tokio::time::Instant::now();
             loop {
                 let is_last_job_started = matches!(pacing, Pacing::Sequential).then(|| parts.peek().is_none());
-                let next_size = parts.peek().map_or(0, |(inputs, _)| inputs.len() as u32);
+                let next_size = parts.peek().map_or(0, |(inputs, _)| inputs.count_programs().unwrap_or_default() as u32);
                 let wait_for_turn = async {
                     tokio::time::sleep_until(next_start).await;
                     progress.free_slots.acquire_many(next_size).await

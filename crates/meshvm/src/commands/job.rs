@@ -104,7 +104,9 @@ async fn write_results(
         eprintln!("job {job_id}: {}", describe_results(&results.counts));
     }
     if !results.is_launch_complete {
-        eprintln!("warning: launching was interrupted, so programs may be missing; repeat `meshvm run` to resume it");
+        eprintln!(
+            "warning: launching was interrupted, so programs are missing; repeat `meshvm run` with --job-id {job_id}"
+        );
     }
     if results.unknown_count > 0 {
         eprintln!(

@@ -127,7 +127,10 @@ impl ClosedLoop {
             batches.entry(self.client.map().locate_program(job, &id)).or_default().push(Launch::new(id, &input));
         }
         let requests = batches.into_iter().map(|(shard, launches)| {
-            self.client.send_request(shard, ShardRequest::Launch { job, definition: self.definition.clone(), launches })
+            self.client.send_request(
+                shard,
+                ShardRequest::Launch { job, definition: self.definition.clone(), launches, run_id: None },
+            )
         });
         Ok(try_join_all(requests).await.map(drop)?)
     }
@@ -140,7 +143,7 @@ impl ClosedLoop {
         ledger: &mut TransferLedger,
     ) -> Result<(WorkSummary, u64)> {
         let job_id = format!("conflict-{in_flight_count}");
-        let job = self.client.create_job(&job_id, self.definition.clone(), None).await?.number;
+        let job = self.client.create_job(&job_id, self.definition.clone()).await?.number;
         let read_results = async |shard, index| (shard, index, self.client.read_results(shard, job, index).await);
         let mut reads: FuturesUnordered<_> =
             self.client.map().data_shards().map(|shard| read_results(shard, 0)).collect();

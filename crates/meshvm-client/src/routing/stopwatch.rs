@@ -1,0 +1,48 @@
+//! Measures timeouts in the time for which this process has run. A suspended process could not have read a response,
+//! so that time says nothing about the cluster.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Of a longer interval between two readings, the rest counts as a suspension.
+const INTERVAL_MAX: Duration = Duration::from_millis(300);
+
+/// It must be read every `TICK`, so its owner waits only through its methods.
+pub(super) struct Stopwatch {
+    elapsed: Duration,
+    read_at: Instant,
+}
+
+impl Stopwatch {
+    pub(super) fn start() -> Self {
+        Self { elapsed: Duration::ZERO, read_at: Instant::now() }
+    }
+
+    pub(super) fn read_elapsed(&mut self) -> Duration {
+        let previous = std::mem::replace(&mut self.read_at, Instant::now());
+        self.elapsed += (self.read_at - previous).min(INTERVAL_MAX);
+        self.elapsed
+    }
+
+    pub(super) async fn sleep(&mut self, duration: Duration) {
+        let end = self.read_elapsed().saturating_add(duration);
+        while self.read_elapsed() < end {
+            sleep((end - self.elapsed).min(TICK)).await;
+        }
+    }
+
+    /// Returns `None` if `future` is not ready within `timeout`.
+    pub(super) async fn run_with_timeout<T>(
+        &mut self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.sleep(timeout) => None,
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What the homes have of a job.
+
+use std::collections::{BTreeMap, HashMap};
+
+use futures_util::future::try_join_all;
+use meshvm_protocol::{
+    JobDefinition, JobNumber, JobRecord, LAUNCH_PAGE_LENGTH, LaunchSelection, Response, ShardId, ShardRequest,
+};
+
+use crate::{Client, ClientError, Result};
+
+/// By program id, the hash of the input with which it was launched.
+pub(super) type InputHashes = HashMap<String, [u8; 16]>;
+
+impl Client {
+    /// Returns those of `ids` that are launched.
+    pub(super) async fn find_launches(&self, job: JobNumber, ids: Vec<String>) -> Result<InputHashes> {
+        let mut ids_by_shard: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for id in ids {
+            ids_by_shard.entry(self.map().locate_program(job, &id)).or_default().push(id);
+        }
+        let requests = ids_by_shard.into_iter().map(|(shard, ids)| async move {
+            let mut launches = Vec::new();
+            for page in ids.chunks(LAUNCH_PAGE_LENGTH) {
+                launches.extend(self.read_launches(shard, job, LaunchSelection::Ids(page.to_vec())).await?);
+            }
+            Result::<_>::Ok(launches)
+        });
+        Ok(try_join_all(requests).await?.into_iter().flatten().collect())
+    }
+
+    pub(super) async fn list_launches(&self, job: JobNumber) -> Result<InputHashes> {
+        let requests = self.map().data_shards().map(|shard| async move {
+            let mut launches: Vec<(String, _)> = Vec::new();
+            loop {
+                let start_after = launches.last().map(|(id, _)| id.clone());
+                match self.read_launches(shard, job, LaunchSelection::Page { start_after }).await? {
+                    page if page.is_empty() => return Result::<_>::Ok(launches),
+                    page => launches.extend(page),
+                }
+            }
+        });
+        Ok(try_join_all(requests).await?.into_iter().flatten().collect())
+    }
+
+    async fn read_launches(
+        &self,
+        shard: ShardId,
+        job: JobNumber,
+        selection: LaunchSelection,
+    ) -> Result<Vec<(String, [u8; 16])>> {
+        match self.send_request(shard, ShardRequest::ReadLaunches { job, selection }).await? {
+            Response::Launches(launches) => Ok(launches),
+            _ => Err(ClientError::unexpected_response("a list of launches")),
+        }
+    }
+
+    /// Returns `None` for a job of format version 1 without a launch, because only its homes would have the definition.
+    pub(super) async fn find_definition(&self, job: &JobRecord) -> Result<Option<JobDefinition>> {
+        let mut shard = ShardId::METADATA;
+        if job.program.is_none() {
+            let shards = self.get_progress_by_shard(job.number).await?;
+            shard = shards.iter().find(|(_, progress)| progress.launched_count > 0).map_or(shard, |(home, _)| *home);
+        }
+        match self.send_request(shard, ShardRequest::GetJobDefinition { job: job.number }).await? {
+            Response::JobDefinition(definition) => Ok(definition),
+            _ => Err(ClientError::unexpected_response("the definition of a job")),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The submissions of a job, and their blocks of program ids, which the catalog never unpacks.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use meshvm_protocol::{
+    ID_BLOCK_BYTES_MAX, IdBlock, IdUpload, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX,
+    PARTITION_BYTES_MAX, RequestError, Response, RunPhase, Submission, SubmissionKey, SubmissionOpening,
+    SubmissionRequest,
+};
+
+use super::{Catalog, PAGE_LENGTH, limit_page};
+use crate::codec::{decode, encode};
+use crate::error::{FatalError, create_busy_error};
+use crate::leader::failure::{Failure, check_length, create_invalid_failure};
+use crate::store::keys;
+
+/// The values that one request reads while it deletes them.
+const DELETED_BYTES_MAX: usize = 16 << 20;
+
+impl Catalog<'_> {
+    pub(super) fn decide_submission_request(
+        &mut self,
+        job_name: String,
+        request: SubmissionRequest,
+    ) -> Result<Response, Failure> {
+        match request {
+            SubmissionRequest::Open(opening) => self.open_submission(job_name, &opening),
+            SubmissionRequest::RecordIds(key, upload) => {
+                let (mut job, mut submission) = self.get_submission(job_name, key)?;
+                job.apply_event(JobEvent::Heartbeat);
+                self.record_ids(job.number, &mut submission, &upload)?;
+                self.save_submission(job, submission)
+            }
+            SubmissionRequest::Close { key, launched_count } => {
+                let (mut job, mut submission) = self.get_submission(job_name, key)?;
+                job.close_submission(&mut submission, launched_count);
+                self.save_submission(job, submission)
+            }
+            SubmissionRequest::Get(key) => {
+                let job = self.get_undeleted_job(job_name)?;
+                Ok(Response::Submissions(Vec::from_iter(self.find_submission(job.number, key)?)))
+            }
+            SubmissionRequest::List { is_closed, start_after } => {
+                let job = self.get_undeleted_job(job_name)?;
+                Ok(Response::Submissions(self.list_submissions(job.number, is_closed, start_after)?))
+            }
+            SubmissionRequest::ReadIds { run_id, block_index } => {
+                let key = keys::encode_id_block(self.get_undeleted_job(job_name)?.number, run_id, block_index);
+                let block = self.reader.get_inline(&key)?;
+                let block = block.ok_or_else(|| report_missing(format!("id block {block_index} of run {run_id}")))?;
+                Ok(Response::IdBlock(IdBlock(Bytes::copy_from_slice(block))))
+            }
+        }
+    }
+
+    fn open_submission(&mut self, job_name: String, opening: &SubmissionOpening) -> Result<Response, Failure> {
+        let get_length = |text: &Option<String>| text.as_ref().map_or(0, String::len);
+        check_length("the program's file name", get_length(&opening.program.file_name), NAME_BYTES_MAX)?;
+        check_length("the partition prefix", get_length(&opening.partition_prefix), PARTITION_BYTES_MAX)?;
+        let existing_job = self.find_matching_job(&job_name, &opening.definition)?;
+        // If the job has the claim's owner, an earlier copy of this request has succeeded.
+        let claim = opening
+            .claim
+            .as_ref()
+            .filter(|claim| existing_job.as_ref().is_none_or(|job| job.owner != Some(claim.owner)));
+        if let Some(claim) = claim {
+            let expected_state = (claim.previous_owner, RunPhase::Working, JobPhase::Open);
+            if let Some(job) =
+                existing_job.as_ref().filter(|job| (job.owner, job.run_phase, job.phase) != expected_state)
+            {
+                return Ok(Response::Job(job.clone()));
+            }
+            if let Some(busy_error) = self.index_version_1_jobs()? {
+                return Ok(Response::Error(busy_error));
+            }
+            let unchecked_jobs = self.list_unchecked_jobs(opening, claim)?;
+            if !unchecked_jobs.is_empty() {
+                return Ok(Response::Jobs(unchecked_jobs));
+            }
+        }
+        let mut job = match existing_job {
+            Some(job) => job,
+            None => JobRecord {
+                program: Some(opening.program.clone()),
+                ..self.create_job(job_name, &opening.definition, opening.created_at_ms)?
+            },
+        };
+        job.owner = claim.map(|claim| claim.owner).or(job.owner);
+        let submission = self.find_submission(job.number, opening.key)?;
+        let mut submission = submission.unwrap_or_else(|| job.add_submission(opening));
+        if let Some(upload) = &opening.first_upload {
+            if let (None, Some(prefix), 0) = (submission.ids, &opening.partition_prefix, upload.list.program_count) {
+                return Err(Failure::Confirmed(RequestError::NoPartition(prefix.clone())));
+            }
+            self.record_ids(job.number, &mut submission, upload)?;
+        }
+        self.save_submission(job, submission)
+    }
+
+    fn record_ids(&mut self, job: JobNumber, submission: &mut Submission, upload: &IdUpload) -> Result<(), Failure> {
+        check_length("a block of program ids", upload.block.0.len(), ID_BLOCK_BYTES_MAX)?;
+        let block_index = upload.list.block_count.checked_sub(1);
+        let block_index = block_index.ok_or_else(|| create_invalid_failure("block_count is 0".to_owned()))?;
+        if submission.ids.is_none() {
+            self.writes.put(keys::encode_id_block(job, upload.list.run_id, block_index), upload.block.0[..].into());
+            submission.ids = upload.is_last.then_some(upload.list);
+        }
+        Ok(())
+    }
+
+    fn get_undeleted_job(&self, name: String) -> Result<JobRecord, Failure> {
+        let job = self.get_job(name)?;
+        if job.phase >= JobPhase::Deleting { Err(Failure::Confirmed(RequestError::JobDeleted)) } else { Ok(job) }
+    }
+
+    fn find_submission(&self, job: JobNumber, key: SubmissionKey) -> Result<Option<Submission>, FatalError> {
+        let read_value = |is_closed| self.reader.get_inline(&keys::encode_submission(job, is_closed, key));
+        read_value(false)?.or(read_value(true)?).map(decode).transpose()
+    }
+
+    fn get_submission(&self, job_name: String, key: SubmissionKey) -> Result<(JobRecord, Submission), Failure> {
+        let job = self.get_undeleted_job(job_name)?;
+        let submission = self.find_submission(job.number, key)?;
+        Ok((job, submission.ok_or_else(|| report_missing(format!("submission {:032x}", key.0)))?))
+    }
+
+    fn save_submission(&mut self, job: JobRecord, submission: Submission) -> Result<Response, Failure> {
+        let encode_key = |is_closed| keys::encode_submission(job.number, is_closed, submission.key);
+        if submission.is_closed {
+            self.writes.delete(encode_key(false));
+        }
+        self.writes.put(encode_key(submission.is_closed), encode(&submission)[..].into());
+        self.save_job(&job)?;
+        Ok(Response::Submission(Box::new((job, submission))))
+    }
+
+    fn list_submissions(
+        &self,
+        job: JobNumber,
+        is_closed: bool,
+        start_after: Option<SubmissionKey>,
+    ) -> Result<Vec<Submission>, FatalError> {
+        let first_key = start_after.map(|key| keys::get_successor(&keys::encode_submission(job, is_closed, key)));
+        let mut submissions = Vec::new();
+        self.reader.scan(
+            &keys::encode_submission_prefix(job, is_closed),
+            &first_key.unwrap_or_default(),
+            |_, value| {
+                submissions.push(decode(value.expect_inline())?);
+                Ok(limit_page(submissions.len()))
+            },
+        )?;
+        Ok(submissions)
+    }
+
+    /// Deletes a bounded part of the job's definition, submissions and ids. Returns a `Busy` error if more remain.
+    pub(super) fn delete_submissions(&mut self, job: JobNumber) -> Result<Option<RequestError>, FatalError> {
+        let (mut byte_count, mut next_key) = (0, None);
+        for prefix in keys::list_catalog_prefixes(job) {
+            self.reader.scan(&prefix, &prefix, |key, value| {
+                if self.writes.len() >= PAGE_LENGTH || byte_count >= DELETED_BYTES_MAX {
+                    next_key.get_or_insert(key);
+                    return Ok(ControlFlow::Break(()));
+                }
+                byte_count += value.expect_inline().len();
+                self.writes.delete(key.into());
+                Ok(ControlFlow::Continue(()))
+            })?;
+        }
+        Ok(next_key.map(|key| create_busy_error(format!("the job's submissions are deleted up to key {key:02x?}"))))
+    }
+}
+
+fn report_missing(description: String) -> Failure {
+    Failure::Confirmed(RequestError::Invalid(format!("the job has no {description}")))
+}

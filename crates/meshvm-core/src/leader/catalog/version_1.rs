@@ -1,0 +1,79 @@
+//! Jobs of format version 1. They have no submissions and no program identity.
+
+use meshvm_protocol::{JobNumber, JobPhase, JobRecord, RequestError, RunPhase};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, PAGE_LENGTH, RECORD_MARKER, limit_page};
+use crate::codec::{decode, encode};
+use crate::error::{Result, create_busy_error};
+use crate::store::keys;
+
+#[derive(Deserialize)]
+struct StoredJob {
+    name: String,
+    number: JobNumber,
+    phase: JobPhase,
+    definition_hash: u128,
+    /// Present if the job was created without a job id.
+    fingerprint: Option<u128>,
+    created_at_ms: u64,
+    program_count: Option<u64>,
+    is_released: bool,
+    heartbeat_count: u64,
+    owner: u64,
+}
+
+pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord> {
+    let job: StoredJob = decode(value)?;
+    Ok(JobRecord {
+        name: job.name,
+        number: job.number,
+        phase: job.phase,
+        definition_hash: job.definition_hash,
+        created_at_ms: job.created_at_ms,
+        program_count: job.program_count,
+        run_phase: if job.is_released { RunPhase::Released } else { RunPhase::Working },
+        heartbeat_count: job.heartbeat_count,
+        owner: job.fingerprint.map(|_| job.owner),
+        ..Default::default()
+    })
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Migration {
+    next_key: Vec<u8>,
+    scanned_count: usize,
+    is_complete: bool,
+}
+
+impl Catalog<'_> {
+    /// Adds a page of these jobs to the index of unreleased jobs. Returns a `Busy` error unless `reader` already shows
+    /// the complete index.
+    pub(super) fn index_version_1_jobs(&mut self) -> Result<Option<RequestError>> {
+        let stored = self.reader.get_inline(&keys::encode_catalog_migration())?;
+        let mut migration: Migration = stored.map(decode).transpose()?.unwrap_or_default();
+        if migration.is_complete {
+            return Ok(None);
+        }
+        let mut page = Vec::new();
+        self.reader.scan(&keys::encode_catalog(""), &migration.next_key, |key, value| {
+            page.push((key, value.expect_inline()));
+            Ok(limit_page(page.len()))
+        })?;
+        for &(key, value) in &page {
+            migration.next_key = keys::get_successor(key).to_vec();
+            if value.first() != Some(&RECORD_MARKER) {
+                let StoredJob { name, fingerprint, .. } = decode(value)?;
+                if let Some(fingerprint) = fingerprint {
+                    self.writes.delete(keys::encode_fingerprint(fingerprint, &name));
+                }
+                self.index_job(&decode_job(value)?)?;
+            }
+        }
+        migration.scanned_count += page.len();
+        migration.is_complete = page.len() < PAGE_LENGTH;
+        let must_retry = !(migration.is_complete && self.writes.is_empty());
+        self.writes.put(keys::encode_catalog_migration(), encode(&migration)[..].into());
+        Ok(must_retry.then(|| create_busy_error(format!("{} jobs are indexed so far", migration.scanned_count))))
+    }
+}
