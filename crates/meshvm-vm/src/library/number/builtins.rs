@@ -72,7 +72,7 @@ fn construct_int(heap: &mut Heap, &[source, base, ..]: &Arguments) -> Result<Val
         heap.charge(source.to_span().length)?;
         return heap.new_int(int);
     }
-    let radix = heap.get_int_or(base, 10)?;
+    let radix = heap.get_saturated_int(base).map_or_else(|| heap.get_int_or(base, 10), Ok)?;
     match source.kind() {
         _ if !matches!(radix, 0 | 2..=36) => Err(exception!(ValueError, "int() base must be >= 2 and <= 36, or 0")),
         Kind::Str | Kind::Bytes => match parse_int(&read_number_text(heap, source)?, radix as u32)? {
