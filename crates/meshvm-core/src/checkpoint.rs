@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
 use crate::replica::{Durability, Replica};
-use crate::replication::{EntryId, Vote};
+use crate::replication::{EntryId, Mark, Vote};
 use crate::state::Ledger;
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
 
@@ -51,6 +51,8 @@ pub(crate) struct SavedReplica {
     pub table: TableId,
     pub applied: EntryId,
     pub vote: Option<Vote>,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<2, _, _>")]
+    pub mark: Mark,
     pub ledger: Ledger,
     /// Values that are not in the store, but in the log before `Manifest::log_position`.
     pub logged_values: Vec<(Key, LoggedValue)>,
@@ -246,9 +248,8 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
             replica.durability = Durability::InCheckpoint;
         }
         let (vote, ledger) = (replica.group.begin_checkpoint(context), shard.ledger.clone());
-        manifest
-            .replicas
-            .insert(id, SavedReplica { table: shard.table.id, applied: shard.applied, vote, ledger, logged_values });
+        let (table, applied, mark) = (shard.table.id, shard.applied, replica.group.get_mark());
+        manifest.replicas.insert(id, SavedReplica { table, applied, vote, mark, ledger, logged_values });
     }
     Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), tables, manifest }
 }

@@ -6,10 +6,10 @@ use meshvm_vm::State;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::Evidence;
+use crate::audit::AuditResponse;
 use crate::leader::{CopyVersion, FetchedStop};
 use crate::membership::MembershipMessage;
-use crate::replication::{EntryId, RaftMessage, RejoinAnswer, SnapshotChunk};
+use crate::replication::{EntryId, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::store::{LinkId, PartitionCopy};
 use crate::token::{AttemptId, FencingToken, QueueKey, TransferId, measure_state};
 
@@ -103,23 +103,26 @@ pub(crate) enum Body {
     },
     SnapshotChunk(ShardId, SnapshotChunk),
     Membership(MembershipMessage),
-    /// Any node answers with what its replicas know about the shard.
-    AuditRequest(ShardId),
-    AuditResponse(ShardId, Vec<Evidence>),
+    /// Any node answers with what its replicas know about `shards`.
+    AuditRequest {
+        nonce: u64,
+        shards: Vec<ShardId>,
+    },
+    AuditResponse(AuditResponse),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GroupMessage {
-    Raft(RaftMessage),
+    Raft(RaftMessage, Mark),
     /// Only a leader sends `committed`, and only a serving one a `replicated_index` above 0.
     Heartbeat {
         epoch: Epoch,
         committed: Option<EntryId>,
         replicated_index: u64,
+        mark: Mark,
     },
     RejoinQuery {
         nonce: u64,
-        is_voter: bool,
     },
     RejoinAnswer(Box<RejoinAnswer>),
     /// The leader no longer has the entries up to `compacted`, and the follower may need them.
@@ -225,7 +228,7 @@ pub(crate) struct Acknowledgement {
 
 impl GroupMessage {
     pub(crate) fn estimate_bytes(&self) -> usize {
-        ITEM_BYTES + if let Self::Raft(message) = self { message.entry_bytes() } else { 0 }
+        ITEM_BYTES + if let Self::Raft(message, _) = self { message.entry_bytes() } else { 0 }
     }
 }
 
@@ -257,6 +260,7 @@ impl Body {
                 Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
                 Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
+                Body::AuditResponse(response) => response.estimate_bytes(),
                 _ => 0,
             }
     }
@@ -319,7 +323,7 @@ impl PeerMessage {
             Body::SnapshotRequest { .. } => "snapshot_request",
             Body::SnapshotChunk(..) => "snapshot_chunk",
             Body::Membership(_) => "membership",
-            Body::AuditRequest(_) | Body::AuditResponse(..) => "audit",
+            Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
         }
     }
 }

@@ -77,6 +77,10 @@ define_counters! {
     snapshots_installed,
     /// Proofs from other shards that a shard of this node has lost committed entries.
     regressions_detected,
+    /// Marked shards that this node led when the other shards confirmed them.
+    shards_confirmed,
+    /// Marked shards that this node led when the operator accepted their disks.
+    shards_accepted,
     configurations_proposed,
     maps_proposed,
     replicas_deleted,

@@ -1,6 +1,6 @@
 //! One shard on one node: its Raft group, its applied state and, while it leads, its `Leader`.
 
-use meshvm_protocol::{NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
+use meshvm_protocol::{AuditState, NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
 
 use crate::audit::Audit;
 use crate::context::Context;
@@ -12,9 +12,6 @@ use crate::message::{Body, CustodyMessage, GroupMessage, PayloadId};
 use crate::replication::{Group, SnapshotChunk, Snapshots};
 use crate::state::{Applied, Shard};
 use crate::store::{Table, keys};
-
-const REGRESSION_PROBLEM: &str = "other shards prove that it has lost committed writes, because two of its disks are \
-                                  old copies; `meshvm cluster recover` accepts the loss";
 
 /// Where an installed snapshot is. The replica acknowledges nothing until a checkpoint has made it durable.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,7 +29,7 @@ pub(crate) struct Replica {
     elected_leader: Option<ElectedLeader>,
     pub snapshots: Snapshots,
     pub durability: Durability,
-    pub audit: Audit,
+    pub audit: Option<Audit>,
 }
 
 impl Replica {
@@ -44,7 +41,7 @@ impl Replica {
             elected_leader: None,
             snapshots: Snapshots::default(),
             durability: Durability::Durable,
-            audit: Audit::default(),
+            audit: None,
         };
         replica.learn_applied_configuration();
         replica
@@ -58,11 +55,11 @@ impl Replica {
     /// Ends the leader's work as soon as its epoch has ended. Call after anything that can change the Raft role.
     pub(crate) fn check_leadership(&mut self, context: &mut Context) {
         if self.leader.as_ref().is_some_and(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
-            || self.audit.is_pending()
+            || self.group.get_mark().is_unconfirmed()
         {
             self.dismiss_leader(context);
         }
-        let (is_elected, epoch) = (self.group.is_leader() && !self.shard.ledger.has_regressed, self.group.epoch());
+        let (is_elected, epoch) = (self.group.is_leader() && self.get_audit_state().is_none(), self.group.epoch());
         if let Some(elected_leader) = self.elected_leader.take_if(|elected| !is_elected || elected.epoch != epoch) {
             elected_leader.resign(&mut self.shard, context);
         }
@@ -95,7 +92,6 @@ impl Replica {
         if self.durability != Durability::Durable {
             return;
         }
-        self.audit.observe_message(sender, &message, self.group.epoch());
         if let Some(source) = self.group.handle_message(sender, message, context) {
             self.snapshots.begin_download(source, self.shard.id, context);
         }
@@ -171,16 +167,18 @@ impl Replica {
 
     pub(crate) fn handle_request(&mut self, id: RequestId, request: ShardRequest, context: &mut Context) -> Result<()> {
         let shard = self.shard.id;
-        if let Some((leader, shard)) = self.get_working_leader() {
-            let ShardRequest::Recover { incarnation, step } = request else {
-                return leader.handle_request(id, request, shard, context);
-            };
+        if let ShardRequest::Recover { incarnation, step } = request
+            && (self.needs_audit() || self.get_working_leader().is_some())
+        {
             let response = self.commit_recovery_step(incarnation, step, context)?;
             context.respond(id, response);
             return Ok(());
         }
-        let error = if self.shard.ledger.has_regressed {
-            create_busy_error(format!("shard {shard}: {REGRESSION_PROBLEM}"))
+        if let Some((leader, shard)) = self.get_working_leader() {
+            return leader.handle_request(id, request, shard, context);
+        }
+        let error = if let Some(state) = self.get_reportable_audit_state() {
+            create_busy_error(format!("shard {shard}: {state}"))
         } else if self.group.is_leader() {
             create_busy_error(format!("shard {shard} is changing its leader"))
         } else {
@@ -206,15 +204,13 @@ impl Replica {
     }
 
     pub(crate) fn send_heartbeats(&mut self, context: &mut Context) {
-        if self.group.send_heartbeats(self.leader.is_some(), context) {
-            self.audit.clear();
-        }
+        self.group.send_heartbeats(self.leader.is_some(), context);
     }
 
     pub(crate) fn needs_tick(&self, context: &Context) -> bool {
         self.group.needs_tick(context)
             || self.snapshots.is_downloading()
-            || (self.audit.is_pending() && self.group.is_leader())
+            || self.needs_audit()
             || self.leader.as_ref().is_some_and(Leader::needs_tick)
     }
 
@@ -236,20 +232,21 @@ impl Replica {
                 None => {}
             }
         }
-        if self.leader.is_none() && self.is_settled_leader() && !self.shard.ledger.has_regressed {
-            self.advance_audit(context);
-            if !self.audit.is_pending() {
-                self.shard.table.index_records()?;
-                let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
-                if let Some(elected_leader) = self.elected_leader.take() {
-                    elected_leader.deliver_messages(leader, &self.shard, context)?;
-                }
+        if self.leader.is_none() && self.is_settled_leader() && self.get_audit_state().is_none() {
+            self.shard.table.index_records()?;
+            let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
+            if let Some(elected_leader) = self.elected_leader.take() {
+                elected_leader.deliver_messages(leader, &self.shard, context)?;
             }
         }
         if self.durability == Durability::Durable {
             self.group.record_applied(self.shard.applied);
         }
         Ok(())
+    }
+
+    fn get_reportable_audit_state(&self) -> Option<AuditState> {
+        self.get_audit_state().filter(|&state| state != AuditState::AwaitingLeader)
     }
 
     pub(crate) fn get_status(&self, context: &Context) -> ReplicaStatus {
@@ -269,10 +266,11 @@ impl Replica {
             stop_count: self.shard.stop_count,
             outbox_length: self.shard.ledger.count_unacknowledged(),
             incarnation: self.shard.ledger.incarnation,
+            is_unconfirmed: self.group.get_mark().is_unconfirmed(),
             problem: if is_copying {
                 Some("copying a snapshot".to_owned())
-            } else if self.shard.ledger.has_regressed {
-                Some(REGRESSION_PROBLEM.to_owned())
+            } else if let Some(state) = self.get_reportable_audit_state() {
+                Some(state.to_string())
             } else {
                 self.group.describe_problem(context)
             },

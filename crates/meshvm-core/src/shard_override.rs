@@ -30,6 +30,8 @@ impl Replica {
         Ok(ReplicaRecoveryState {
             shard: self.shard.id,
             is_leader: self.leader.is_some(),
+            audit: self.get_audit_state(),
+            mark_generation: self.group.get_mark().generation,
             configuration: *self.group.get_committed_configuration(),
             has_seen_loss: self.group.has_seen_loss(context) || self.shard.ledger.has_regressed,
             last_entry: (last_entry.epoch, last_entry.index),
@@ -92,7 +94,7 @@ impl Replica {
         Ok(())
     }
 
-    /// The replica must be a working leader. It starts afresh once the step is applied.
+    /// The replica must be a working leader, or one that waits for its audit. It starts afresh once the step is applied.
     pub(crate) fn commit_recovery_step(
         &mut self,
         incarnation: Incarnation,
@@ -100,6 +102,10 @@ impl Replica {
         context: &mut Context,
     ) -> Result<Response> {
         if self.shard.ledger.has_committed(incarnation, step) {
+            // The programs are abandoned, so none can run twice.
+            if self.needs_audit() && self.shard.ledger.incarnation == incarnation {
+                self.group.confirm_mark();
+            }
             return Ok(Response::RecoveryProgress(RecoveryProgress {
                 applied_index: self.shard.applied.index,
                 outbox_length: self.shard.ledger.count_unacknowledged(),

@@ -16,7 +16,7 @@ use crate::error::FatalError;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
 use crate::replica::Replica;
-use crate::replication::{Group, LogRecord, RaftLog, Vote};
+use crate::replication::{Group, LogRecord, Mark, RaftLog, Vote};
 use crate::state::Shard;
 use crate::store::{Memtable, Table};
 use crate::{DISK_FORMAT_VERSION, Node};
@@ -25,11 +25,12 @@ struct ReplayedReplica {
     shard: Shard,
     entries: RaftLog,
     vote: Option<Vote>,
+    mark: Mark,
 }
 
 impl ReplayedReplica {
-    fn new(shard: Shard, vote: Option<Vote>) -> Self {
-        Self { entries: RaftLog::new(shard.applied), shard, vote }
+    fn new(shard: Shard, vote: Option<Vote>, mark: Mark) -> Self {
+        Self { entries: RaftLog::new(shard.applied), shard, vote, mark }
     }
 }
 
@@ -51,11 +52,13 @@ impl Startup {
         if let Some(map) = manifest.map.filter(|map| map.version > identity.map.version) {
             identity.map = map;
         }
-        for (id, SavedReplica { table, applied, vote, ledger, logged_values }) in manifest.replicas {
+        for (id, SavedReplica { table, applied, vote, mark, ledger, logged_values }) in manifest.replicas {
             let mut table = Table::new(table, tables.store.clone());
             table.active = Memtable::from_logged(&logged_values);
-            replicas
-                .insert(id, ReplayedReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote));
+            replicas.insert(
+                id,
+                ReplayedReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote, mark),
+            );
         }
         Ok(Self { identity, config, tables, replay_position: manifest.log_position, replicas })
     }
@@ -80,12 +83,13 @@ impl Startup {
             LogRecord::Removal { shard } => {
                 self.tables.dropped.extend(self.replicas.remove(&shard).map(|replica| replica.shard.table.id));
             }
-            LogRecord::Vote { shard, .. } | LogRecord::Entry { shard, .. }
+            LogRecord::Vote { shard, .. } | LogRecord::Entry { shard, .. } | LogRecord::Mark { shard, .. }
                 if shard.0 > self.identity.map.data_shard_count() =>
             {
                 return Err(corrupt("is for a shard that the cluster does not have"));
             }
             LogRecord::Vote { shard, vote } => self.open_replica(shard).vote = Some(vote),
+            LogRecord::Mark { shard, mark } => self.open_replica(shard).mark = mark,
             LogRecord::Entry { shard, id, committed_index } => {
                 let replica = self.open_replica(shard);
                 let entries = &mut replica.entries;
@@ -105,7 +109,7 @@ impl Startup {
     }
 
     fn open_replica(&mut self, shard: ShardId) -> &mut ReplayedReplica {
-        let create = || ReplayedReplica::new(Shard::create_empty(shard, self.tables.create()), None);
+        let create = || ReplayedReplica::new(Shard::create_empty(shard, self.tables.create()), None, Mark::default());
         self.replicas.entry(shard).or_insert_with(create)
     }
 
@@ -116,8 +120,14 @@ impl Startup {
         }
         let mut context =
             Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
-        let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote })| {
-            (id, Replica::new(Group::new(id, entries, vote, &mut context), Shard { stop_count: 0, ..shard }))
+        let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
+            (
+                id,
+                Replica::new(
+                    Group::new(id, entries, vote, &mut context).with_saved_mark(mark),
+                    Shard { stop_count: 0, ..shard },
+                ),
+            )
         });
         let mut replicas = replicas.collect();
         reconcile_replicas(&mut replicas, &mut context);

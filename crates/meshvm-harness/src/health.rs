@@ -10,6 +10,8 @@ use serde::Serialize;
 
 const QUORUM_SIZE: usize = REPLICA_COUNT / 2 + 1;
 const LISTED_SHARD_COUNT_MAX: usize = 20;
+/// A smaller lag is normal under load, because the nodes answer at different times.
+const REPORTED_LAG_ENTRY_COUNT_MIN: u64 = 100;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterHealth {
@@ -51,6 +53,12 @@ pub struct ShardHealth {
     pub epoch: Epoch,
     /// The stops that the leader has applied since its process started.
     pub stop_count: u64,
+    /// The highest one of any replica.
+    pub applied_index: u64,
+    /// The entries up to `applied_index` that the slowest working replica has not applied.
+    pub lag_entry_count: u64,
+    /// Two replicas have restarted together, and the shard waits for the confirmation of their disks.
+    pub is_unconfirmed: bool,
     /// Why replicas do not take part.
     pub problems: Vec<String>,
 }
@@ -142,7 +150,12 @@ fn assess_shard(
     // A leader of an earlier epoch is a zombie, and one without a quorum commits nothing.
     let leader = (voters.iter().filter(|_| voters.len() >= QUORUM_SIZE))
         .find(|(_, replica)| replica.role == ReplicaRole::Leader && replica.epoch == epoch);
-    if leader.is_none() && voters.len() >= QUORUM_SIZE {
+    let is_unconfirmed = leader.is_none() && voters.iter().any(|(_, replica)| replica.is_unconfirmed);
+    let has_waiting_leader =
+        voters.iter().any(|&(node, replica)| replica.leader == Some(node) && replica.problem.is_some());
+    let applied_indexes = || voters.iter().map(|(_, replica)| replica.applied_index);
+    let applied_index = applied_indexes().max().unwrap_or(0);
+    if leader.is_none() && voters.len() >= QUORUM_SIZE && !has_waiting_leader {
         problems.push("no leader is elected".to_owned());
     }
     ShardHealth {
@@ -151,6 +164,9 @@ fn assess_shard(
         leader: leader.map(|(node, _)| *node),
         epoch,
         stop_count: leader.map_or(0, |(_, replica)| replica.stop_count),
+        applied_index,
+        lag_entry_count: applied_index - applied_indexes().min().unwrap_or(0),
+        is_unconfirmed,
         problems,
     }
 }
@@ -177,8 +193,20 @@ impl fmt::Display for ClusterHealth {
         if self.move_count > 0 {
             write!(formatter, "\n  {} shards are moving a replica", self.move_count)?;
         }
+        let unconfirmed_count = self.shards.iter().filter(|shard| shard.is_unconfirmed).count();
+        if unconfirmed_count > 0 {
+            write!(formatter, "\n  {unconfirmed_count} shards are unconfirmed")?;
+        }
+        let lagging_shards = self.shards.iter().filter(|shard| shard.lag_entry_count >= REPORTED_LAG_ENTRY_COUNT_MIN);
+        if let Some(ShardHealth { id, lag_entry_count, .. }) = lagging_shards.max_by_key(|shard| shard.lag_entry_count)
+        {
+            write!(formatter, "\n  a replica of shard {id} is {lag_entry_count} entries behind")?;
+        }
         let mut shards: Vec<_> = self.shards.iter().filter(|shard| !shard.is_healthy()).collect();
-        shards.sort_by_key(|shard| shard.leader.is_some());
+        // An unconfirmed shard often only waits for another stalled one.
+        shards.sort_by_key(|shard| {
+            (shard.leader.is_some(), shard.is_unconfirmed, std::cmp::Reverse(shard.problems.len()))
+        });
         for shard in shards.iter().take(LISTED_SHARD_COUNT_MAX) {
             let state = if shard.leader.is_some() { "degraded" } else { "stalled" };
             write!(formatter, "\n  shard {} is {state}: {}", shard.id, shard.problems.join("; "))?;
@@ -212,6 +240,7 @@ mod tests {
                     stop_count: 0,
                     outbox_length: 0,
                     incarnation: Default::default(),
+                    is_unconfirmed: false,
                     problem: (role == Recovering).then(|| "waiting for node 3".to_owned()),
                 });
                 NodeStatus { node, replicas: replicas.collect(), counters: [].into(), gauges: [].into() }
@@ -233,6 +262,17 @@ mod tests {
         let health = assess_roles([Some((Leader, 2)), Some((Recovering, 0)), None]);
         let expected = "shard 0 is stalled: node 2: waiting for node 3; node 3 does not answer";
         assert!(!health.is_available && health.to_string().contains(expected), "{health}");
+    }
+
+    #[test]
+    fn a_replica_has_caught_up_once_it_has_the_entries_of_the_previous_poll() {
+        let mut health = assess_roles([Some((Leader, 2)), Some((Follower, 2)), Some((Follower, 2))]);
+        let mut tracker = crate::CatchUpTracker::default();
+        let verdicts = [(500, 400), (600, 150), (700, 3)].map(|indexes| {
+            (health.shards[1].applied_index, health.shards[1].lag_entry_count) = indexes;
+            tracker.observe_health(&health)
+        });
+        assert_eq!(verdicts, [false, false, true]);
     }
 
     #[test]

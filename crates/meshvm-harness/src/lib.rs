@@ -2,6 +2,7 @@
 //! generates and verifies workloads for the demo, the benchmarks, the fault checks and the tests. Every function
 //! blocks, so call it outside an async runtime.
 
+mod catch_up;
 mod cluster;
 mod files;
 mod health;
@@ -13,6 +14,7 @@ mod polling;
 mod scope;
 pub mod workload;
 
+pub use catch_up::CatchUpTracker;
 pub use cluster::{
     ClusterOptions, LocalCluster, LocalNode, STARTUP_TIMEOUT, bind_probe, choose_node_count, find_private_addresses,
 };

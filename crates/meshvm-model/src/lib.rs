@@ -8,9 +8,11 @@
 //! A stop reads the launch input from the home shard, which deletes it with the commit of the result. The input never
 //! changes, so the delay of that read is not modelled.
 //!
-//! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits.
+//! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits
+//! or is marked. [`ConfirmationModel`] checks when a marked shard serves again.
 
 mod atomic;
+mod confirmation;
 mod fetch;
 mod properties;
 mod reachability;
@@ -20,6 +22,9 @@ mod state;
 mod transitions;
 
 pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY_IS_SERIALIZABLE, Mode};
+pub use confirmation::{
+    ConfirmationAction, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, EVIDENT_ROLLBACK_STALLS,
+};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
 };

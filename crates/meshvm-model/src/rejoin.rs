@@ -3,12 +3,12 @@
 //! Three replicas run a reduced Raft, in which an append arrives together with its answer. The answers to a rejoin
 //! query are given at different times, and a vote may be delayed.
 //! Membership changes are left to `meshvm-sim`, and so is the replicated
-//! index, which only stops more shards.
+//! index, which only stops more shards. A mark is confirmed only if the shard has lost nothing, so the search shows
+//! that every loss is marked.
 
 use stateright::{Model, Property, Representative};
 
-pub const COMMITS_ARE_PERMANENT: &str =
-    "no new leader lacks a committed entry, and no commit contradicts an earlier one";
+pub const COMMITS_ARE_PERMANENT: &str = "no unmarked leader lacks a committed entry, or contradicts an earlier commit";
 const REPLICA_COUNT: usize = 3;
 
 /// A change to the protocol that the search must refute.
@@ -30,6 +30,9 @@ pub enum RejoinDefect {
     NoDataCheck,
     /// A candidate counts a vote that an earlier start of its replica has requested.
     NoVoteNonce,
+
+    /// A vote does not carry the mark to the candidate.
+    NoMarkInVote,
 }
 
 /// The disk losses that the search injects.
@@ -39,7 +42,7 @@ pub enum DiskLosses {
     WithinPromise,
     /// Any disks are wiped at any time. A rollback coincides with no other loss.
     BeyondPromise,
-    /// Any disks are also rolled back at any time, which no protocol survives.
+    /// Any disks are also rolled back at any time.
     Unrestricted,
 }
 
@@ -52,6 +55,9 @@ pub struct RejoinModel {
     pub disk_losses: DiskLosses,
     /// Whether a restart can lose the vote of a candidate for itself, and a vote can arrive late.
     pub has_delayed_votes: bool,
+    /// Whether overlapping restarts mark the shard. The audit cannot detect every loss, so only
+    /// `DiskLosses::Unrestricted` may depend on that.
+    pub has_marks: bool,
     pub defect: Option<RejoinDefect>,
 }
 
@@ -72,6 +78,24 @@ struct Disk {
     has_voted: bool,
     log: Vec<Entry>,
     floor: Position,
+    mark: Mark,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Mark {
+    generation: u8,
+    confirmed_generation: u8,
+}
+
+impl Mark {
+    fn is_unconfirmed(self) -> bool {
+        self.generation > self.confirmed_generation
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.generation = self.generation.max(other.generation);
+        self.confirmed_generation = self.confirmed_generation.max(other.confirmed_generation);
+    }
 }
 
 impl Disk {
@@ -91,6 +115,9 @@ struct Answers {
     epoch: u8,
     position: Position,
     blank_count: u8,
+    has_restarted_peer: bool,
+    has_founding_peer: bool,
+    mark: Mark,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,8 +140,8 @@ struct Replica {
     role: Role,
     /// The durable `epoch` and `has_voted`, until a candidate has synced its vote.
     durable_vote: Option<(u8, bool)>,
-    /// The epoch of a vote that is on its way to this replica.
-    delayed_vote: Option<u8>,
+    /// The epoch and the mark of a vote that is on its way to this replica.
+    delayed_vote: Option<(u8, Mark)>,
     /// `cluster init` has told this process that the cluster is new.
     may_initialize: bool,
     /// For the fault rules only: what the disk has lost since the last completed rejoin.
@@ -124,6 +151,10 @@ struct Replica {
 impl Replica {
     fn is_rejoining(&self) -> bool {
         matches!(self.role, Role::Rejoining(_))
+    }
+
+    fn is_founder(&self) -> bool {
+        self.may_initialize && !self.disk.is_founded
     }
 
     fn has_caught_up(&self) -> bool {
@@ -213,6 +244,8 @@ pub enum RejoinAction {
     CountDelayedVote(usize),
     SyncVote(usize),
     Propose(usize),
+    /// The audit, or the operator, confirms the mark of a leader that has every commit.
+    Confirm(usize),
     Replicate {
         leader: usize,
         peer: usize,
@@ -243,6 +276,7 @@ impl RejoinModel {
         let Role::Rejoining(answers) = replica.role else { return None };
         let answer_count = answers.has_answered.iter().filter(|&&has_answered| has_answered).count();
         (answer_count >= if self.has_defect(RejoinDefect::OneAnswer) { 1 } else { 2 }).then_some(())?;
+        let is_founder = replica.is_founder();
         let disk = &mut replica.disk;
         let position = answers.position.max(disk.get_position());
         let has_quorum = answers.blank_count + u8::from(!disk.is_founded) < 2
@@ -259,6 +293,12 @@ impl RejoinModel {
         if !self.has_defect(RejoinDefect::NoEpochAdoption) {
             (disk.epoch, disk.has_voted) = (disk.epoch.max(answers.epoch), true);
         }
+        disk.mark.merge(answers.mark);
+        let has_overlap = match position.1 {
+            0 => answers.has_restarted_peer && !is_founder,
+            _ => answers.has_restarted_peer || answers.has_founding_peer,
+        };
+        disk.mark.generation += u8::from(has_overlap);
         (disk.is_founded, replica.role, replica.loss) = (true, Role::Follower, None);
         replica.may_initialize = false;
         Some(())
@@ -294,9 +334,9 @@ fn count_vote(cluster: &mut RejoinCluster, index: usize) {
     let candidate = &mut cluster.replicas[index];
     (candidate.role, candidate.durable_vote, candidate.delayed_vote) = (Role::Leader, None, None);
     // A late winner may lack the commits of later epochs.
-
     let is_late = cluster.committed.last().is_some_and(|entry| entry.epoch > candidate.disk.epoch);
-    cluster.has_contradiction |= !is_late && !candidate.disk.log.starts_with(&cluster.committed);
+    cluster.has_contradiction |=
+        !is_late && !candidate.disk.mark.is_unconfirmed() && !candidate.disk.log.starts_with(&cluster.committed);
 }
 
 /// The peer takes the leader's whole log, which commits it.
@@ -305,9 +345,13 @@ fn replicate_log(cluster: &mut RejoinCluster, leader: usize, peer: usize) -> Opt
     let (epoch, last_entry) = (leader.disk.epoch, leader.disk.get_last_entry());
     (leader.role == Role::Leader && last_entry.0 == epoch && peer.observe_epoch(epoch)).then_some(())?;
     (peer.role, peer.disk.log) = (Role::Follower, leader.disk.log.clone());
+    leader.disk.mark.merge(peer.disk.mark);
+    peer.disk.mark = leader.disk.mark;
     let log = &leader.disk.log;
-    cluster.has_contradiction |= !log.starts_with(&cluster.committed) && !cluster.committed.starts_with(log);
-    if log.len() > cluster.committed.len() {
+    cluster.has_contradiction |= !leader.disk.mark.is_unconfirmed()
+        && !log.starts_with(&cluster.committed)
+        && !cluster.committed.starts_with(log);
+    if log.starts_with(&cluster.committed) {
         cluster.committed = log.clone();
     }
     for disk in [&mut leader.disk, &mut peer.disk].into_iter().filter(|disk| last_entry >= disk.floor) {
@@ -361,13 +405,18 @@ impl Model for RejoinModel {
                     actions.extend(
                         peers.filter(|_| self.has_delayed_votes).map(|peer| DelayVote { candidate: index, peer }),
                     );
-                    actions
-                        .extend((replica.delayed_vote == Some(replica.disk.epoch)).then_some(CountDelayedVote(index)));
+                    actions.extend(
+                        replica
+                            .delayed_vote
+                            .is_some_and(|(epoch, _)| epoch == replica.disk.epoch)
+                            .then_some(CountDelayedVote(index)),
+                    );
                     actions.extend(replica.durable_vote.map(|_| SyncVote(index)));
                 }
                 Role::Leader => {
                     actions.extend(peers.map(|peer| Replicate { leader: index, peer }));
                     actions.extend((cluster.entry_count < self.entry_count_max).then_some(Propose(index)));
+                    actions.extend(replica.disk.mark.is_unconfirmed().then_some(Confirm(index)));
                 }
             }
             if replica.may_campaign() && replica.role != Role::Leader && replica.disk.epoch < self.epoch_max {
@@ -395,6 +444,12 @@ impl Model for RejoinModel {
                 answers.epoch = answers.epoch.max(disk.epoch);
                 answers.position = answers.position.max(disk.get_position());
                 answers.blank_count += u8::from(!disk.is_founded);
+                if self.has_marks {
+                    let sender = &previous.replicas[peer];
+                    answers.has_restarted_peer |= sender.is_rejoining() && !sender.is_founder();
+                    answers.has_founding_peer |= sender.is_founder();
+                    answers.mark.merge(disk.mark);
+                }
                 replicas[peer].durable_vote = None;
             }
             RejoinAction::EvaluateAnswers(index) => self.evaluate_answers(&mut replicas[index])?,
@@ -405,13 +460,25 @@ impl Model for RejoinModel {
             }
             RejoinAction::Vote { candidate, peer } => {
                 replicas[peer].grant_vote(&previous.replicas[candidate].disk)?;
+                if !self.has_defect(RejoinDefect::NoMarkInVote) {
+                    replicas[candidate].disk.mark.merge(previous.replicas[peer].disk.mark);
+                }
                 count_vote(&mut cluster, candidate);
             }
             RejoinAction::DelayVote { candidate, peer } => {
                 replicas[peer].grant_vote(&previous.replicas[candidate].disk)?;
-                replicas[candidate].delayed_vote = Some(replicas[candidate].disk.epoch);
+                replicas[candidate].delayed_vote = Some((replicas[candidate].disk.epoch, replicas[peer].disk.mark));
             }
-            RejoinAction::CountDelayedVote(index) => count_vote(&mut cluster, index),
+            RejoinAction::CountDelayedVote(index) => {
+                let (_, mark) = replicas[index].delayed_vote?;
+                replicas[index].disk.mark.merge(mark);
+                count_vote(&mut cluster, index);
+            }
+            RejoinAction::Confirm(index) => {
+                let disk = &mut replicas[index].disk;
+                (disk.log == cluster.committed && disk.get_last_entry().0 == disk.epoch).then_some(())?;
+                disk.mark.confirmed_generation = disk.mark.generation;
+            }
             RejoinAction::SyncVote(index) => replicas[index].durable_vote = None,
             RejoinAction::Propose(index) => {
                 let disk = &mut replicas[index].disk;
@@ -427,6 +494,7 @@ impl Model for RejoinModel {
             RejoinAction::RollBack { replica, entry_count } => {
                 let disk = &mut replicas[replica].disk;
                 disk.log.truncate(entry_count);
+                disk.mark = Mark::default();
                 (disk.epoch, disk.has_voted, disk.floor) = (disk.get_last_entry().0, false, (0, 0));
                 self.restart_replica(&mut cluster, replica, Some(Loss::Rollback))?;
             }

@@ -1,7 +1,8 @@
-//! Founding and the rejoin rule pass an exhaustive search, and fail it when a mechanism is removed.
+//! Founding, the rejoin rule and the audit pass an exhaustive search, and fail it when a mechanism is removed.
 
 use meshvm_model::{
-    COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel, search_stuck_state,
+    COMMITS_ARE_PERMANENT, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, DiskLosses,
+    EVIDENT_ROLLBACK_STALLS, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel, search_stuck_state,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -10,10 +11,17 @@ const MODEL: RejoinModel = RejoinModel {
     entry_count_max: 2,
     fault_count_max: 2,
     disk_losses: DiskLosses::BeyondPromise,
+    has_marks: false,
     has_delayed_votes: false,
     defect: None,
 };
 const DELAYING_MODEL: RejoinModel = RejoinModel { epoch_max: 1, has_delayed_votes: true, ..MODEL };
+
+const MARKING_MODEL: RejoinModel = RejoinModel { disk_losses: DiskLosses::Unrestricted, has_marks: true, ..MODEL };
+const CONFIRMATION_MODEL: ConfirmationModel =
+    ConfirmationModel { transfer_count_max: 2, has_intact_shard: true, has_operator: true, defect: None };
+const THREE_NODE_MODEL: ConfirmationModel =
+    ConfirmationModel { transfer_count_max: 1, has_intact_shard: false, ..CONFIRMATION_MODEL };
 
 fn assert_safe(model: RejoinModel) {
     let checker = model.checker().symmetry().threads(2).spawn_dfs().join();
@@ -42,6 +50,7 @@ fn no_commit_is_lost_silently() {
 fn no_commit_is_lost_silently_within_larger_bounds() {
     assert_safe(RejoinModel { epoch_max: 2, ..DELAYING_MODEL });
     assert_safe(RejoinModel { fault_count_max: 3, ..MODEL });
+    assert_safe(RejoinModel { fault_count_max: 3, ..MARKING_MODEL });
     assert_safe(RejoinModel { epoch_max: 3, entry_count_max: 3, ..MODEL });
 }
 
@@ -59,8 +68,39 @@ fn one_lost_disk_and_one_restart_lose_a_commit_without_the_nonce_of_a_vote() {
 }
 
 #[test]
-fn two_old_copies_can_lose_a_commit() {
-    assert_counterexample(RejoinModel { disk_losses: DiskLosses::Unrestricted, ..MODEL });
+fn old_copies_lose_a_commit_only_in_a_marked_shard() {
+    assert_safe(MARKING_MODEL);
+    assert_counterexample(RejoinModel { has_marks: false, ..MARKING_MODEL });
+    assert_counterexample(RejoinModel { defect: Some(RejoinDefect::NoMarkInVote), ..MARKING_MODEL });
+}
+
+#[test]
+fn rollback_with_evidence_stalls() {
+    for model in [CONFIRMATION_MODEL, THREE_NODE_MODEL] {
+        let checker = model.checker().spawn_dfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn current_disks_need_the_operator_only_if_no_shard_is_intact() {
+    let is_finished = |cluster: &ConfirmationCluster| cluster.is_serving() || cluster.has_lost_entries();
+    let can_stall = |model: ConfirmationModel| search_stuck_state(&model, |_| true, is_finished).is_some();
+    assert!(!can_stall(ConfirmationModel { has_operator: false, ..CONFIRMATION_MODEL }));
+    assert!(can_stall(ConfirmationModel { has_operator: false, ..THREE_NODE_MODEL }));
+    assert!(!can_stall(THREE_NODE_MODEL));
+}
+
+#[test]
+fn each_rule_of_the_audit_is_needed() {
+    use ConfirmationDefect::*;
+    for defect in [Timeout, AnyReplicaAnswers, NoIntactWitness, NoBarrier, NoOutboundCheck, NoInboundCheck] {
+        let model = if defect == NoIntactWitness { THREE_NODE_MODEL } else { CONFIRMATION_MODEL };
+        let checker =
+            ConfirmationModel { defect: Some(defect), ..model }.checker().finish_when(HasDiscoveries::AnyFailures);
+        checker.spawn_dfs().join().assert_any_discovery(EVIDENT_ROLLBACK_STALLS);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod catalog;
 mod cluster_map;
 mod cut;
+mod disk_acceptance;
 pub mod format;
 mod ids;
 mod job;
@@ -25,6 +26,7 @@ pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_CO
 pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, CutStatus,
 };
+pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, Epoch, JobNumber, NodeId, REPLICA_COUNT, ShardId};
+use crate::{AuditState, Configuration, Epoch, JobNumber, NodeId, REPLICA_COUNT, ShardId};
 
 /// The number of recoveries that a cluster has begun.
 ///
@@ -37,6 +37,10 @@ pub struct NodeRecoveryState {
 pub struct ReplicaRecoveryState {
     pub shard: ShardId,
     pub is_leader: bool,
+    /// `None` if nothing casts doubt on the disks.
+    pub audit: Option<AuditState>,
+    /// Identifies the restarts that `audit` is about.
+    pub mark_generation: u32,
     /// The latest one that the replica knows to be committed.
     pub configuration: Configuration,
     /// The replica has evidence that the shard has lost committed entries.

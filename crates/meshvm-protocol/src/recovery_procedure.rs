@@ -9,7 +9,7 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use crate::{
-    ClusterMap, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryProgress, RecoveryStep,
+    AuditState, ClusterMap, Incarnation, JobNumber, NodeId, NodeRecoveryState, RecoveryProgress, RecoveryStep,
     ReplicaRecoveryState, Request, RequestError, Response, ShardId, ShardOverride, ShardRequest,
 };
 
@@ -67,6 +67,10 @@ pub struct Survivor {
 pub struct RecoveryPlan {
     /// One for each shard that has lost entries. Empty if only an interrupted recovery remains to be finished.
     pub survivors: Vec<Survivor>,
+    /// The leaders of the other shards whose disks are not confirmed. They keep their logs.
+    pub unconfirmed_leaders: Vec<ReplicaRecoveryState>,
+    /// An earlier recovery is unfinished.
+    is_repeated: bool,
     incarnation: Incarnation,
     map: ClusterMap,
 }
@@ -86,10 +90,18 @@ impl RecoveryPlan {
             map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, incarnation).transpose());
         let survivors = survivors.collect::<Result<Vec<_>, _>>()?;
         let is_finished = replicas().any(|replica| (replica.shard, replica.incarnation) == (ShardId::METADATA, latest));
-        if survivors.is_empty() && is_finished {
-            return Err(RecoveryError::NothingToRecover);
+        let is_overridden = |shard| survivors.iter().any(|survivor| survivor.state.shard == shard);
+        let leaders = replicas().filter(|replica| is_unconfirmed_leader(replica) && !is_overridden(replica.shard));
+        let unconfirmed_leaders: Vec<_> = leaders.cloned().collect();
+        let needs_operator = |leader: &ReplicaRecoveryState| {
+            matches!(leader.audit, Some(AuditState::AwaitingOperator | AuditState::AwaitingRecovery))
+        };
+        if survivors.is_empty() && is_finished && !unconfirmed_leaders.iter().any(needs_operator) {
+            return Err(unconfirmed_leaders.first().map_or(RecoveryError::NothingToRecover, |leader| {
+                RecoveryError::ShardNotReady { shard: leader.shard, reason: "it waits for other shards".to_owned() }
+            }));
         }
-        Ok(Self { survivors, incarnation, map })
+        Ok(Self { survivors, unconfirmed_leaders, is_repeated: !is_finished, incarnation, map })
     }
 
     /// Returns whether the metadata shard may have forgotten jobs, which only `may_forget_jobs` permits.
@@ -106,14 +118,29 @@ impl RecoveryPlan {
 
         // No data shard runs anything now, so `last_job` is final.
         let catalog = self.survivors.iter().find(is_metadata);
-        let has_forgotten_jobs =
-            catalog.is_some_and(|Survivor { state, .. }| state.last_entry.1 == 0 || state.last_job < last_job);
+        let has_forgotten_jobs = self.may_have_forgotten_jobs(last_job);
         if has_forgotten_jobs && !may_forget_jobs {
             return Err(RecoveryError::ForgottenJobs);
         }
         self.override_shards(transport, catalog).await?;
         self.commit_step(transport, vec![ShardId::METADATA], RecoveryStep::DropLocks).await?;
         Ok(has_forgotten_jobs)
+    }
+
+    /// `last_job` is the last one that a data shard knows. It proves nothing if every data shard may have lost entries,
+    /// which an interrupted recovery hides.
+    fn may_have_forgotten_jobs(&self, last_job: JobNumber) -> bool {
+        let states = self.survivors.iter().map(|survivor| &survivor.state).chain(&self.unconfirmed_leaders);
+        let states: BTreeMap<_, _> = states.map(|state| (state.shard, state)).collect();
+        let is_intact = |shard| {
+            states.get(&shard).is_none_or(|state| matches!(state.audit, Some(AuditState::AwaitingShards { .. })))
+        };
+        let has_intact_shard = self.map.data_shards().any(is_intact)
+            && !self.is_repeated
+            && states.values().all(|state| state.audit != Some(AuditState::AwaitingOperator));
+        states
+            .get(&ShardId::METADATA)
+            .is_some_and(|state| state.last_entry.1 == 0 || state.last_job < last_job || !has_intact_shard)
     }
 
     async fn override_shards(
@@ -171,7 +198,7 @@ async fn wait_before_retry(transport: &impl RecoveryTransport, cause: &str) -> R
     transport.wait_before_retry().await.map_err(|error| RecoveryError::Interrupted(format!("{error}: {cause}")))
 }
 
-async fn fetch_states(
+pub(crate) async fn fetch_states(
     transport: &impl RecoveryTransport,
     mut map: ClusterMap,
 ) -> (ClusterMap, BTreeMap<NodeId, NodeRecoveryState>) {
@@ -194,7 +221,11 @@ async fn fetch_states(
     }
 }
 
-/// Returns `None` if `shard` works.
+fn is_unconfirmed_leader(state: &ReplicaRecoveryState) -> bool {
+    state.audit.is_some_and(|audit| !matches!(audit, AuditState::AwaitingLeader | AuditState::Contradicted))
+}
+
+/// Returns `None` if `shard` has a leader.
 fn find_survivor(
     map: &ClusterMap,
     shard: ShardId,
@@ -222,7 +253,10 @@ fn find_survivor(
     };
     // A learner cannot campaign, even if only it has the entries that the voters wait for.
     let is_lost = !members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
-    if !is_lost && members.len() >= 2 && members.iter().any(|(_, state)| state.is_leader) {
+    if !is_lost
+        && members.len() >= 2
+        && members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state))
+    {
         return Ok(None);
     }
     let create_error = |reason: String| RecoveryError::ShardNotReady { shard, reason };

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, IdBlock, Incarnation, Initialization, JobDefinition,
-    JobEvent, JobNumber, JobProgress, JobRecord, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState,
-    NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, ShardId, ShardOverride, Submission, SubmissionRequest,
-    TraceRequest, TraceResponse,
+    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, IdBlock, Incarnation, Initialization,
+    JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, LaunchSelection, Member, NodeId,
+    NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, ShardId, ShardOverride,
+    Submission, SubmissionRequest, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -39,6 +39,8 @@ pub enum Request {
     GetRecoveryState,
     /// Returns `Done`. The shard then elects a leader, unless the node stops before its next checkpoint.
     OverrideShard(ShardOverride),
+    /// Returns `Done`. `GetRecoveryState` shows the effect.
+    AcceptDisks(DiskAcceptance),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub struct ReplicaStatus {
     /// Transfers in custody that the destination has not acknowledged.
     pub outbox_length: u64,
     pub incarnation: Incarnation,
+    /// Two replicas have restarted together, and neither the other shards nor the operator have confirmed the disks.
+    pub is_unconfirmed: bool,
     /// Why the replica cannot take part in its shard, in words for an operator.
     pub problem: Option<String>,
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{NodeId, ShardId};
+use meshvm_protocol::{DiskAcceptance, NodeId, Request, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -13,6 +13,7 @@ use crate::simulation::Simulation;
 use crate::{Mode, NetworkConditions};
 
 const OUTAGE_RENEWAL_INTERVAL: Duration = Duration::from_millis(700);
+const OPERATOR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Which faults may begin.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -210,6 +211,29 @@ impl Simulation<'_> {
         })
     }
 
+    /// Call before `node` starts.
+    pub(crate) fn observe_restart(&mut self, node: NodeId) {
+        let has_lost_data = |node| self.machines[&node].has_lost_data;
+        let mut recovering_nodes = self.list_nodes().filter(|&other| other != node && !self.has_recovered(other));
+        self.has_restart_during_loss |= recovering_nodes.any(|other| has_lost_data(other) || has_lost_data(node));
+    }
+
+    /// The operator accepts only disks that are current, and never has to after a single failure.
+    pub(crate) fn accept_disks(&mut self) {
+        let scheduler = &mut *self.context.get_scheduler();
+        scheduler.schedule_event(OPERATOR_POLL_INTERVAL, Event::AcceptDisks);
+        if !self.has_restart_during_loss || (self.scenario.mode == Mode::Unrestricted && self.has_exceeded_promise) {
+            return;
+        }
+        for machine in self.machines.values_mut() {
+            let state = machine.get_node().and_then(|node| node.get_recovery_state().ok());
+            if let Some(acceptance) = state.and_then(|state| DiskAcceptance::select_shards(&state, false)) {
+                let (call_id, _) = scheduler.open_call(Duration::ZERO);
+                machine.enqueue_request(scheduler, call_id, Request::AcceptDisks(acceptance));
+            }
+        }
+    }
+
     pub(crate) fn renew_outage(&mut self) {
         let Some((node, kind)) = self.scenario.outage.filter(|_| self.phase != Phase::Finished) else { return };
         if self.phase == Phase::Outage
@@ -229,6 +253,7 @@ impl Simulation<'_> {
         let mut scheduler = self.context.get_scheduler();
         scheduler.trace_event(format_args!("HEAL"));
         scheduler.schedule_event(Duration::ZERO, Event::RenewOutage);
+        scheduler.schedule_event(OPERATOR_POLL_INTERVAL, Event::AcceptDisks);
         for (&node, machine) in &mut self.machines {
             machine.disk.0.borrow_mut().reads_until_error = None;
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));

@@ -56,6 +56,8 @@ pub(crate) enum Event {
         duration: Duration,
     },
     Heal,
+    /// The operator looks for shards that wait for `cluster accept-disks`.
+    AcceptDisks,
     CrashDuringRecovery(NodeId),
     /// Begins or extends the scenario's outage.
     RenewOutage,

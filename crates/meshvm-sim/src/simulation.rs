@@ -117,6 +117,8 @@ pub(crate) struct Simulation<'a> {
     /// The faults that wait for a message.
     pub(crate) armed_faults: Vec<Fault>,
     pub(crate) has_exceeded_promise: bool,
+    /// A node has crashed or was down while another had not recovered from the loss of its disk.
+    pub(crate) has_restart_during_loss: bool,
     pub(crate) has_had_outage: bool,
     pub(crate) phase: Phase,
     pub(crate) move_fault_stage: MoveFaultStage,
@@ -142,6 +144,7 @@ impl<'a> Simulation<'a> {
             partitions: Partitions::default(),
             armed_faults: Vec::new(),
             has_exceeded_promise: false,
+            has_restart_during_loss: false,
             has_had_outage: false,
             phase: Phase::Faulty,
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
@@ -318,6 +321,7 @@ impl<'a> Simulation<'a> {
             }
             Event::Start(node) => {
                 context.get_scheduler().trace_event(format_args!("START node {node}"));
+                self.observe_restart(node);
                 let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario);
                 self.check_node(node, result)?;
             }
@@ -326,6 +330,7 @@ impl<'a> Simulation<'a> {
             Event::RenewOutage => self.renew_outage(),
             Event::Inject { node, kind, duration } => self.inject_fault(node, kind, duration),
             Event::Heal => self.heal_faults(),
+            Event::AcceptDisks => self.accept_disks(),
             Event::CrashDuringRecovery(node) => self.crash_node(node, RESTART_DELAY),
         }
         Ok(())

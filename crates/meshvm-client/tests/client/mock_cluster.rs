@@ -116,7 +116,8 @@ impl State {
             Request::GetInitialization
             | Request::Initialize { .. }
             | Request::GetRecoveryState
-            | Request::OverrideShard(_) => unreachable!("the client sent {request:?}"),
+            | Request::OverrideShard(_)
+            | Request::AcceptDisks(_) => unreachable!("the client sent {request:?}"),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status(map, node)),
             Request::Shard(shard, _) if self.leader != Some(node) => {
                 Response::Error(RequestError::NotLeader { shard, leader: self.leader })
@@ -139,6 +140,7 @@ impl State {
         let is_stale = self.stale_leader == Some(node);
         let describe_replica = |shard| ReplicaStatus {
             shard,
+            is_unconfirmed: false,
             role: if is_stale || self.leader == Some(node) { ReplicaRole::Leader } else { ReplicaRole::Follower },
             epoch: Epoch(if is_stale { 0 } else { self.epoch }),
             leader: self.leader,

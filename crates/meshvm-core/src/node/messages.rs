@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshvm_protocol::NodeId;
 
 use super::Node;
-use crate::audit::Evidence;
+use crate::audit::AuditResponse;
 use crate::error::FatalError;
 use crate::membership::MembershipMessage;
 use crate::message::{Body, GroupMessage, Lane, PeerMessage};
@@ -31,7 +31,7 @@ impl Node {
             if body.get_lane() == Lane::Transfer
                 && !matches!(
                     body,
-                    Body::Ping | Body::Pong | Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest(_)
+                    Body::Ping | Body::Pong | Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest { .. }
                 )
             {
                 context.routes.record_message(sender, context.now);
@@ -68,7 +68,7 @@ impl Node {
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, message, context);
-                    } else if let GroupMessage::RejoinQuery { nonce, .. } = message
+                    } else if let GroupMessage::RejoinQuery { nonce } = message
                         && context.has_shard(shard)
                     {
                         let answer =
@@ -128,16 +128,10 @@ impl Node {
             Body::Finished(serials) => {
                 serials.into_iter().for_each(|(home, serials)| context.finished_programs.update(home, serials))
             }
-            Body::AuditRequest(shard) => {
-                let evidence = replicas.values().map(|replica| Evidence::collect(&replica.shard, shard, context));
-                let response = Body::AuditResponse(shard, evidence.collect());
-                context.send(sender, response);
+            Body::AuditRequest { nonce, shards } => {
+                context.send(sender, Body::AuditResponse(AuditResponse::new(nonce, &shards, replicas, context)))
             }
-            Body::AuditResponse(shard, evidence) => {
-                if let Some(replica) = replicas.get_mut(&shard) {
-                    replica.handle_evidence(sender, &evidence, context)?;
-                }
-            }
+            Body::AuditResponse(response) => self.auditor.handle_response(sender, response, replicas, context)?,
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
                     context.send(sender, replica.create_redirect(context));

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, ShardId};
 
+use crate::audit::Auditor;
 use crate::balancer::ShardLoad;
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
@@ -36,6 +37,7 @@ pub struct Node {
     checkpointer: Checkpointer,
     delegate: Delegate,
     membership: Membership,
+    auditor: Auditor,
     idle_detector: IdleDetector,
     context: Context,
     /// What the last step asked the driver for.
@@ -54,6 +56,7 @@ impl Node {
             checkpointer,
             delegate: Delegate::default(),
             membership: Membership::default(),
+            auditor: Auditor::default(),
             idle_detector: IdleDetector::default(),
             context,
             deadline: now,
@@ -180,6 +183,7 @@ impl Node {
         for replica in self.replicas.values_mut() {
             replica.tick(context)?;
         }
+        self.auditor.tick(&mut self.replicas, context);
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
             if self.idle_detector.is_heartbeat_due(&self.replicas, context) {

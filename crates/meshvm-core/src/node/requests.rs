@@ -5,6 +5,7 @@ use meshvm_protocol::{
 };
 
 use super::Node;
+use crate::audit::accept_disks;
 use crate::error::FatalError;
 use crate::io::RequestId;
 use crate::leader::Leader;
@@ -23,19 +24,15 @@ impl Node {
                 }
                 Response::Initialization(self.get_initialization())
             }
-            Request::GetRecoveryState => {
-                let (replicas, context) = (self.replicas.values(), &self.context);
-                Response::RecoveryState(NodeRecoveryState {
-                    boot_id: context.boot_id,
-                    map_version: context.map.version,
-                    last_observed_node: self.membership.last_observed_node,
-                    replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
-                })
-            }
+            Request::GetRecoveryState => Response::RecoveryState(self.get_recovery_state()?),
             Request::OverrideShard(request) => match self.replicas.get_mut(&request.shard) {
                 Some(replica) => replica.override_shard(request, &mut self.context)?,
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
             },
+            Request::AcceptDisks(request) => {
+                accept_disks(request, &mut self.replicas, &mut self.context);
+                Response::Done
+            }
             Request::Checkpoint => {
                 self.checkpointer.request(id);
                 return Ok(());
@@ -60,6 +57,16 @@ impl Node {
         };
         self.context.respond(id, response);
         Ok(())
+    }
+
+    pub fn get_recovery_state(&self) -> Result<NodeRecoveryState, FatalError> {
+        let (replicas, context) = (self.replicas.values(), &self.context);
+        Ok(NodeRecoveryState {
+            boot_id: context.boot_id,
+            map_version: context.map.version,
+            last_observed_node: self.membership.last_observed_node,
+            replicas: replicas.map(|replica| replica.get_recovery_state(context)).collect::<Result<_, _>>()?,
+        })
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -258,7 +258,8 @@ impl Group {
 
     fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {
         let now = context.now;
-        let Some(preferred) = self.choose_successor(context) else {
+        // A successor would have to begin the audit again.
+        let Some(preferred) = self.choose_successor(context).filter(|_| !self.mark.is_unconfirmed()) else {
             if self.election.handover_deadline.take().is_some() {
                 self.raw.raft.abort_leader_transfer();
             }

@@ -16,7 +16,7 @@ use super::election::Election;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
 use super::wire::RaftKind;
-use super::{EntryId, LogRecord, RaftLog, RaftMessage, Vote};
+use super::{EntryId, LogRecord, Mark, RaftLog, RaftMessage, Vote};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
@@ -57,6 +57,8 @@ pub(crate) struct Group {
     /// `None` on a blank disk.
     pub(super) saved_vote: Option<Vote>,
     pub(super) floor: Option<EntryId>,
+    pub(super) mark: Mark,
+    pub(super) saved_mark: Mark,
     /// See [`Vote::replicated_index`].
     pub(super) replicated_index: u64,
     /// The value of `replicated_index` that is in the vote, and when it may follow next.
@@ -89,6 +91,8 @@ impl Group {
             peers: Peer::list(&effective, context.node),
             saved_vote,
             floor: saved_vote.and_then(|vote| vote.floor),
+            mark: Mark::default(),
+            saved_mark: Mark::default(),
             replicated_index: saved_vote.map_or(0, |vote| vote.replicated_index),
             logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
             rejoin: Some(Rejoin::new(nonce)),
@@ -171,14 +175,18 @@ impl Group {
         context: &mut Context,
     ) -> Option<NodeId> {
         match message {
-            GroupMessage::RejoinQuery { nonce, .. } => self.answer_rejoin_query(sender, nonce, context),
+            GroupMessage::RejoinQuery { nonce } => self.answer_rejoin_query(sender, nonce, context),
             GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, *answer, context),
             GroupMessage::Heartbeat { epoch, .. } if self.rejoin.is_some() => {
                 self.query_survivor(sender, epoch, context)
             }
             _ if self.rejoin.is_some() => {}
-            GroupMessage::Raft(message) => self.step(sender, message, context),
-            GroupMessage::Heartbeat { epoch, committed, replicated_index } => {
+            GroupMessage::Raft(message, mark) => {
+                self.mark.merge(mark);
+                self.step(sender, message, context);
+            }
+            GroupMessage::Heartbeat { epoch, committed, replicated_index, mark } => {
+                self.mark.merge(mark);
                 self.replicated_index = self.replicated_index.max(replicated_index);
                 self.handle_heartbeat(sender, epoch, committed, context);
             }
@@ -275,12 +283,10 @@ impl Group {
             && (!self.is_leader() || self.peers.iter().all(is_current))
     }
 
-    /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers. Returns
-    /// whether the replica `is_serving`, and every member has followed it since that member's last start.
-    pub(crate) fn send_heartbeats(&mut self, is_serving: bool, context: &mut Context) -> bool {
+    /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers.
+    pub(crate) fn send_heartbeats(&mut self, is_serving: bool, context: &mut Context) {
         if self.rejoin.is_some() {
-            self.send_rejoin_queries(context);
-            return false;
+            return self.send_rejoin_queries(context);
         }
         let configurations = [&self.configurations.committed, self.configurations.get_effective()];
         let members = configurations.into_iter().flat_map(Configuration::iter_members).filter(|_| is_serving);
@@ -292,13 +298,13 @@ impl Group {
         let (committed_index, committed_epoch) = self.raw.raft.raft_log.commit_info();
         let committed = self.is_leader().then_some(EntryId { epoch: Epoch(committed_epoch), index: committed_index });
         for peer_index in 0..self.peers.len() {
-            let heartbeat = GroupMessage::Heartbeat { epoch: self.epoch(), committed, replicated_index };
+            let heartbeat =
+                GroupMessage::Heartbeat { epoch: self.epoch(), committed, replicated_index, mark: self.mark };
             context.send_to_group(self.peers[peer_index].node, self.shard, heartbeat);
             if self.is_leader() {
                 self.retry_follower(peer_index, context);
             }
         }
-        replicated_index > 0
     }
 
     /// Resumes replication to a follower that has made no progress for a heartbeat interval.
@@ -386,6 +392,11 @@ impl Group {
     }
 
     fn save_vote(&mut self, context: &Context) {
+        // Before the vote, with which a blank disk stops being blank.
+        if self.mark != self.saved_mark {
+            LogRecord::Mark { shard: self.shard, mark: self.mark }.append_to(&context.log, Bytes::new());
+            (self.saved_mark, self.written_position) = (self.mark, context.log.end());
+        }
         let vote = self.get_vote();
         if self.rejoin.is_none() && self.saved_vote != Some(vote) {
             LogRecord::Vote { shard: self.shard, vote }.append_to(&context.log, Bytes::new());
@@ -408,7 +419,7 @@ impl Group {
             self.applicable_index = entry.index;
         }
         for (node, message) in ready.take_messages().into_iter().map(RaftMessage::from_raft) {
-            context.send_to_group(node, self.shard, GroupMessage::Raft(message));
+            context.send_to_group(node, self.shard, GroupMessage::Raft(message, self.mark));
         }
         let mut held_messages = Vec::new();
         for (node, mut message) in ready.take_persisted_messages().into_iter().map(RaftMessage::from_raft) {
@@ -417,9 +428,9 @@ impl Group {
             }
             // A pre-vote promises nothing, and nor does a request for votes (see `ballot`).
             if matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse | RaftKind::Vote) {
-                context.send_to_group(node, self.shard, GroupMessage::Raft(message));
+                context.send_to_group(node, self.shard, GroupMessage::Raft(message, self.mark));
             } else {
-                held_messages.push((node, GroupMessage::Raft(message)));
+                held_messages.push((node, GroupMessage::Raft(message, self.mark)));
             }
         }
         self.send_when_durable(Some(ready.number()), held_messages);

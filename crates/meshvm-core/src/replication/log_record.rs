@@ -4,7 +4,7 @@ use bytes::Bytes;
 use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::EntryId;
+use super::{EntryId, Mark};
 use crate::codec::encode;
 use crate::context::SharedLog;
 use crate::io::LogPosition;
@@ -40,6 +40,10 @@ pub(crate) enum LogRecord {
     },
     /// A later version of the cluster map follows.
     Map,
+    Mark {
+        shard: ShardId,
+        mark: Mark,
+    },
 }
 
 impl LogRecord {

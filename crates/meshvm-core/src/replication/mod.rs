@@ -9,6 +9,7 @@ mod configuration;
 mod election;
 mod group;
 mod log_record;
+mod mark;
 mod raft_log;
 mod rejoin;
 mod snapshot;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use group::Group;
 pub(crate) use log_record::{LogRecord, Vote};
+pub(crate) use mark::Mark;
 pub(crate) use raft_log::RaftLog;
 pub(crate) use rejoin::RejoinAnswer;
 pub(crate) use snapshot::{SnapshotChunk, Snapshots};

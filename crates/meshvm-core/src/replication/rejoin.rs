@@ -11,7 +11,8 @@
 //! `meshvm cluster init` starts a shard.
 //!
 //! That is safe if one disk has lost entries. Two that are blank, or that lack an entry which all voters are known to
-//! have had, stop the shard until the operator overrides it (`shard_override`).
+//! have had, stop the shard until the operator overrides it (`shard_override`). Any other two restarts that overlap
+//! could hide such a loss, so they mark the shard as unconfirmed (`mark`).
 //!
 //! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
 //! one, so the answers name the next configuration, and the replica asks its members as well, until nothing new turns
@@ -24,7 +25,7 @@ use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId};
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, Group};
+use super::{EntryId, Group, Mark};
 use crate::context::Context;
 use crate::message::GroupMessage;
 
@@ -39,6 +40,11 @@ pub(crate) struct RejoinAnswer {
     reported_position: EntryId,
     /// The disk holds nothing of this shard.
     is_blank: bool,
+    /// The sender is rejoining too.
+    has_restarted: bool,
+    /// The disk is blank, and `meshvm cluster init` has said that the cluster is new.
+    is_founder: bool,
+    mark: Mark,
     replicated_index: u64,
     committed: Configuration,
     /// The later configurations in the log.
@@ -55,6 +61,9 @@ impl RejoinAnswer {
             position,
             reported_position,
             is_blank: true,
+            has_restarted: true,
+            is_founder: false,
+            mark: Mark::default(),
             replicated_index: 0,
             committed: published,
             pending,
@@ -131,10 +140,10 @@ impl Group {
         let Some(rejoin) = &self.rejoin else { return };
         // A repeated answer may name a configuration without the node that is still missing.
         let is_repeated = self.has_moved() || context.map.get_replica_set(self.shard).is_moving();
-        let is_voter = self.is_voter(context.node);
+
         for node in self.list_witnesses(context) {
             if is_repeated || !rejoin.answers.contains_key(&node) {
-                context.send_to_group(node, self.shard, GroupMessage::RejoinQuery { nonce: rejoin.nonce, is_voter });
+                context.send_to_group(node, self.shard, GroupMessage::RejoinQuery { nonce: rejoin.nonce });
             }
         }
     }
@@ -144,7 +153,7 @@ impl Group {
         if let Some(Rejoin { nonce, .. }) = self.rejoin
             && get_override_entry(epoch).index > self.configurations.committed.version
         {
-            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce, is_voter: false });
+            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce });
         }
     }
 
@@ -159,6 +168,9 @@ impl Group {
             position: self.get_last_entry().max(self.get_floor()),
             reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
             is_blank: self.saved_vote.is_none(),
+            has_restarted: self.is_rejoining(),
+            is_founder: self.saved_vote.is_none() && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.may_initialize),
+            mark: self.mark,
             replicated_index: self.replicated_index,
             committed: self.configurations.committed,
             pending: self.configurations.pending.clone(),
@@ -198,9 +210,25 @@ impl Group {
         // A voter that is joining or leaving may lack that entry without having lost it.
         let is_old =
             |node, disk: &RejoinAnswer| lasting_voters.contains(node) && disk.position.index < replicated_index;
-        let lost_count = voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(*node, disk)).count();
+        let lost_disks = || voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(*node, disk));
+        let lost_count = lost_disks().count();
         if lost_count < 2 || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
-            return self.finish_rejoin(context);
+            // A blank learner is new. If it had been promoted, a voter that has not restarted would know.
+            let has_restarted = |node: &NodeId| {
+                let disk = rejoin.answers.get(node).unwrap_or(&own_disk);
+                disk.has_restarted && (voters.contains(node) || !disk.is_blank) && (has_entries || !disk.is_founder)
+            };
+            let has_overlap = has_restarted(&context.node)
+                && witnesses.iter().any(has_restarted)
+                && !disks().any(RejoinAnswer::shows_override);
+            let has_lost_disk =
+                lost_disks().any(|(_, disk)| disk.has_restarted && !disk.is_founder) && (has_entries || lost_count < 2);
+            self.finish_rejoin(context);
+            if has_overlap {
+                tracing::info!(shard = %self.shard, has_lost_disk, "another replica has restarted too; marking the shard");
+                self.mark.raise_generation(has_lost_disk);
+            }
+            return;
         }
         // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
         // different times, so the next ones may differ.
@@ -225,6 +253,7 @@ impl Group {
     /// Gives up the log and all promises for the snapshot at `applied`, whose epoch is later than any that was used.
     pub(crate) fn restart_from_snapshot(&mut self, applied: EntryId, configuration: &Configuration, context: &Context) {
         (self.rejoin, self.floor) = (None, None);
+        self.confirm_mark();
         self.reset_to_snapshot(applied, context);
         self.learn_configuration(configuration);
     }
@@ -244,6 +273,7 @@ impl Group {
         let epoch = disks().map(|disk| disk.epoch).fold(epoch, Epoch::max);
         self.replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
         self.floor = (floor.index > 0).then_some(floor);
+        disks().for_each(|disk| self.mark.merge(disk.mark));
         self.observe_epoch(epoch);
         if self.raw.raft.vote == INVALID_ID && epoch > Epoch(0) {
             self.raw.raft.vote = context.node.0.into();

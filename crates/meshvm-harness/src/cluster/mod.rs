@@ -151,7 +151,7 @@ impl LocalCluster {
         Ok(started_nodes)
     }
 
-    /// Waits until every node answers, every shard has a serving leader and every replica has recovered.
+    /// Waits until every node answers, every shard has a serving leader and every replica has caught up.
     pub fn wait_until_healthy(&self, timeout: Duration) -> Result<()> {
         self.poll_health(timeout, |node| bail!(describe_exit(node)))
     }
@@ -183,11 +183,14 @@ impl LocalCluster {
 
     fn poll_health(&self, timeout: Duration, mut handle_stopped: impl FnMut(&LocalNode) -> Result<()>) -> Result<()> {
         let (mut last_problem, mut initializer) = (None, Initializer::default());
+        let mut tracker = crate::CatchUpTracker::default();
         let result = wait_until("the cluster is healthy", timeout, || {
             last_problem = None;
             self.visit_stopped_nodes(&mut handle_stopped)?;
             last_problem = self.initialize_once(&mut initializer)?.or_else(|| {
-                Some(self.get_health()).filter(|health| !health.is_healthy).map(|health| health.to_string())
+                Some(self.get_health())
+                    .filter(|health| !tracker.observe_health(health))
+                    .map(|health| health.to_string())
             });
             Ok(last_problem.is_none())
         });

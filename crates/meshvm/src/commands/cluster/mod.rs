@@ -1,5 +1,6 @@
 //! `meshvm cluster`.
 
+mod accept_disks;
 mod recover;
 mod status_report;
 mod up;
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use meshvm_harness::{Initializer, InitializerProgress, LocalCluster, Monitor};
+use meshvm_harness::{CatchUpTracker, Initializer, InitializerProgress, LocalCluster, Monitor};
 use serde::Serialize;
 
 use self::status_report::StatusReport;
@@ -54,11 +55,13 @@ enum Command {
         #[arg(long = "data-dir", value_name = "DIR")]
         directory: Option<PathBuf>,
     },
-    /// Waits until the cluster at --address is healthy and no replica is moving; exits with 1 after the timeout
+    /// Waits until the cluster at --address is healthy and no replica is behind or moving; exits with 1 after the timeout
     Wait {
         #[arg(long, value_name = "SECONDS", default_value_t = 600)]
         timeout: u32,
     },
+    /// Lets unconfirmed shards serve, and keeps all programs; use it only if no data directory is an old copy
+    AcceptDisks(accept_disks::Arguments),
     /// Restarts the shards that have lost two or three disks, and abandons all unfinished programs
     Recover(recover::Arguments),
     /// Stops the nodes of DIR and keeps their data
@@ -92,6 +95,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             let deadline = Instant::now() + Duration::from_secs(timeout.into());
             return wait_until_settled(&options.create_monitor()?, deadline, options);
         }
+        Command::AcceptDisks(arguments) => accept_disks::execute(arguments, options)?,
         Command::Recover(arguments) => recover::execute(arguments, options)?,
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;
@@ -124,9 +128,10 @@ fn initialize_cluster(monitor: &Monitor, deadline: Instant) -> Result<()> {
 }
 
 fn wait_until_settled(monitor: &Monitor, deadline: Instant, options: &GlobalOptions) -> Result<ExitCode> {
+    let mut tracker = CatchUpTracker::default();
     loop {
         let health = monitor.get_health();
-        let is_settled = health.as_ref().is_ok_and(|health| health.is_healthy && health.move_count == 0);
+        let is_settled = health.as_ref().is_ok_and(|health| health.move_count == 0 && tracker.observe_health(health));
         if is_settled || Instant::now() >= deadline {
             options.print_report(&StatusReport::new(options.address.join(","), health?))?;
             return Ok(exit_code::from_success(is_settled));

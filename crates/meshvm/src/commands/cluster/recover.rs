@@ -1,5 +1,6 @@
 //! `meshvm cluster recover`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,8 @@ struct JobReport {
 #[derive(Serialize)]
 struct Report {
     shards: Vec<ShardReport>,
+    /// They keep their logs, which may lack the last writes.
+    unconfirmed_shards: BTreeSet<ShardId>,
     /// The jobs that have programs without a result.
     jobs: Vec<JobReport>,
     has_forgotten_jobs: bool,
@@ -68,6 +71,7 @@ impl fmt::Display for ShardReport {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.shards.iter().try_for_each(|shard| writeln!(formatter, "{shard}"))?;
+        self.unconfirmed_shards.iter().try_for_each(|&shard| writeln!(formatter, "{}", describe_unconfirmed(shard)))?;
         for JobReport { id, finished_count, unknown_count, is_launch_complete } in &self.jobs {
             let (id, bound) = (id.escape_debug(), if *is_launch_complete { "" } else { "at least " });
             writeln!(
@@ -82,6 +86,10 @@ impl fmt::Display for Report {
     }
 }
 
+fn describe_unconfirmed(shard: ShardId) -> String {
+    format!("shard {shard} is unconfirmed, and lacks its last writes if a disk is an old copy")
+}
+
 pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
     block_on(async {
         let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
@@ -92,13 +100,17 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
             source_node: (survivor.state.last_entry.1 > 0).then_some(survivor.node),
         });
         let shards: Vec<_> = shards.collect();
+        let unconfirmed_shards: BTreeSet<_> = plan.unconfirmed_leaders.iter().map(|leader| leader.shard).collect();
+        let lines =
+            shards.iter().map(ToString::to_string).chain(unconfirmed_shards.iter().copied().map(describe_unconfirmed));
         ensure!(
             arguments.accept_data_loss,
             "nothing was changed; with --accept-data-loss, every unfinished program of the cluster is abandoned{}",
-            shards.iter().map(|shard| format!("\n  {shard}")).collect::<String>()
+            lines.map(|line| format!("\n  {line}")).collect::<String>()
         );
         let has_forgotten_jobs = plan.execute(&transport, arguments.forget_jobs).await?;
-        options.print_report(&Report { shards, jobs: list_affected_jobs(&transport.client).await?, has_forgotten_jobs })
+        let jobs = list_affected_jobs(&transport.client).await?;
+        options.print_report(&Report { shards, unconfirmed_shards, jobs, has_forgotten_jobs })
     })
 }
 

@@ -1,13 +1,15 @@
-//! `meshvm cluster recover` with real processes.
+//! `meshvm cluster recover`, `accept-disks` and `wait` with real processes.
 
+mod old_disks;
+#[path = "../support/mod.rs"]
 mod support;
 
 use std::collections::BTreeMap;
 
-use meshvm_harness::{ClusterOptions, LocalNode, wait_until};
+use meshvm_harness::{ClusterOptions, LocalNode, ShardHealth, wait_until};
 use meshvm_protocol::NodeId;
 
-use self::support::{Finished, TIMEOUT, TestCluster};
+use self::support::{Finished, TIMEOUT, TestCluster, wait_for_exit};
 
 const PROGRAM_COUNT: usize = 100;
 const STOP_COUNT: usize = 20;
@@ -23,10 +25,14 @@ fn start_cluster(node_count: usize) -> TestCluster {
     test
 }
 
-/// Each program increments one record of its own in every partition.
-fn run_job(test: &TestCluster, job_id: &str) -> Finished {
+fn write_inputs(test: &TestCluster, job_id: &str) {
     let inputs = (0..PROGRAM_COUNT).map(|index| format!(r#"{{"id": "{index}", "input": "{job_id}/{index}"}}"#));
     test.sandbox.write_file("inputs.jsonl", inputs.collect::<Vec<_>>().join("\n"));
+}
+
+/// Each program increments one record of its own in every partition.
+fn run_job(test: &TestCluster, job_id: &str) -> Finished {
+    write_inputs(test, job_id);
     test.run_client(&["run", "count.py", "--inputs=inputs.jsonl", "--job-id", job_id])
 }
 
@@ -41,13 +47,17 @@ fn count_records(test: &TestCluster) -> BTreeMap<String, usize> {
     counts
 }
 
+fn has_problem(shard: &ShardHealth, text: &str) -> bool {
+    shard.problems.iter().any(|problem| problem.contains(text))
+}
+
 fn start_nodes(test: &TestCluster) {
     for node in test.cluster.nodes() {
         test.cluster.start_node(node.id).unwrap();
     }
 }
 
-/// Waits until `shard_count` shards name the command, and all others are healthy.
+/// Waits until `shard_count` shards name the command, and all others are healthy or wait for those.
 fn wait_for_lost_shards(test: &TestCluster, shard_count: usize) {
     let result = wait_until("the lost shards are known", TIMEOUT, || {
         let shards = test.cluster.get_health().shards;
@@ -55,7 +65,9 @@ fn wait_for_lost_shards(test: &TestCluster, shard_count: usize) {
             |problems: &[String]| problems.iter().filter(|text| text.contains("cluster recover")).count();
         let lost_count = shards.iter().filter(|shard| count_reports(&shard.problems) >= 2).count();
         Ok(lost_count == shard_count
-            && shards.iter().filter(|shard| shard.is_healthy()).count() + lost_count == shards.len())
+            && shards.iter().filter(|shard| shard.is_healthy() || has_problem(shard, "it waits for shard")).count()
+                + lost_count
+                == shards.len())
     });
     result.unwrap_or_else(|error| panic!("{error}: {}", test.cluster.get_health()));
 }
@@ -118,6 +130,27 @@ fn lost_nodes_can_join_while_the_metadata_shard_is_stalled() {
     test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
     run_job(test, "after").assert_success();
     assert_eq!(count_records(test)["after"], PROGRAM_COUNT * STOP_COUNT);
+}
+
+#[test]
+fn wait_returns_only_once_a_resumed_node_has_every_entry() {
+    let test = &start_cluster(3);
+    let node = test.cluster.get_node(NodeId(3));
+    node.pause().unwrap();
+    (0..4).for_each(|index| drop(run_job(test, &format!("job-{index}")).assert_success()));
+    let list_indexes = |node: &LocalNode| {
+        let status = test.cluster.monitor().get_node_status(&node.address, TIMEOUT).unwrap();
+        status.replicas.iter().map(|replica| replica.applied_index).collect::<Vec<_>>()
+    };
+    let expected_indexes = list_indexes(test.cluster.get_node(NodeId(1)));
+    let wait = test.spawn_client(&["cluster", "wait"]);
+    node.resume().unwrap();
+    wait_for_exit(wait).assert_success();
+    let indexes = list_indexes(node);
+    assert!(
+        indexes.iter().zip(&expected_indexes).all(|(index, expected)| index >= expected),
+        "{indexes:?} < {expected_indexes:?}"
+    );
 }
 
 #[test]

@@ -1,0 +1,165 @@
+//! Asks all other shards whether a marked shard (see `replication::mark`) has lost committed entries.
+//!
+//! They may know: they have consumed transfers that it no longer remembers sending, or have acknowledgements for
+//! transfers that it no longer remembers consuming. A timeout is never evidence, so a marked shard serves only once
+//!
+//! 1. the current leader of every shard has answered, and no answer contradicts it;
+//! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
+//!    them may be contradicted;
+//! 3. if it has lost a disk, a data shard that has not is among those that answered.
+//!
+//! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
+//! node leads, and one answer covers all replicas of a node, so the traffic follows the node count.
+
+mod evidence;
+mod round;
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::{AuditState, DiskAcceptance, Epoch, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use self::evidence::Evidence;
+use self::round::Round;
+use crate::context::Context;
+use crate::error::Result;
+use crate::message::Body;
+use crate::replica::Replica;
+
+type Replicas = BTreeMap<ShardId, Replica>;
+
+/// A leader's part in its node's round.
+#[derive(Clone, Copy)]
+pub(crate) struct Audit {
+    epoch: Epoch,
+    generation: u32,
+    /// Step 1 is complete.
+    is_compared: bool,
+    state: AuditState,
+}
+
+impl Replica {
+    pub(crate) fn needs_audit(&self) -> bool {
+        self.group.get_mark().is_unconfirmed() && self.can_report_regression()
+    }
+
+    /// Returns `None` unless the replica has been waiting, in one epoch and generation, since the round began.
+    fn get_audit(&self) -> Option<Audit> {
+        let key = (self.group.epoch(), self.group.get_mark().generation);
+        self.audit.filter(|audit| self.needs_audit() && (audit.epoch, audit.generation) == key)
+    }
+
+    pub(crate) fn get_audit_state(&self) -> Option<AuditState> {
+        if self.shard.ledger.has_regressed {
+            return Some(AuditState::Contradicted);
+        }
+        let state = self.get_audit().map_or(AuditState::AwaitingLeader, |audit| audit.state);
+        self.group.get_mark().is_unconfirmed().then_some(state)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    round: Option<Round>,
+}
+
+impl Auditor {
+    pub(crate) fn tick(&mut self, replicas: &mut Replicas, context: &mut Context) {
+        if let Some(replica) = replicas.get_mut(&ShardId::METADATA) {
+            replica.compare_map_version(context.map.version, context);
+        }
+        let mut shards = Vec::new();
+        for (&shard, replica) in replicas.iter_mut() {
+            replica.audit = replica.get_audit();
+            if replica.needs_audit() && replica.audit.is_none() {
+                let (epoch, generation) = (replica.group.epoch(), replica.group.get_mark().generation);
+                replica.audit =
+                    Some(Audit { epoch, generation, is_compared: false, state: AuditState::AwaitingLeader });
+                // The answers so far say nothing about this shard.
+                self.round = None;
+            }
+            shards.extend(replica.audit.map(|_| shard));
+        }
+        if shards.is_empty() {
+            self.round = None;
+            return;
+        }
+        let round = self.round.get_or_insert_with(|| Round::new(context));
+        for node in round.poll_recipients(context) {
+            context.send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone() });
+        }
+        replicas.values_mut().for_each(|replica| advance_audit(replica, round, context));
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        sender: NodeId,
+        AuditResponse { nonce, map_version, evidence }: AuditResponse,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) -> Result<()> {
+        let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
+        for replica in replicas.values_mut() {
+            if replica.get_audit().is_some() {
+                replica.compare_evidence(&evidence, map_version, context)?;
+            }
+            // A replica that is contradicted, or that misses an answer, leaves the round.
+            replica.audit = replica.get_audit();
+        }
+        evidence.iter().for_each(|evidence| round.add_evidence(sender, evidence));
+        Ok(())
+    }
+}
+
+fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
+    let (Some(audit), awaited) = (&mut replica.audit, round.get_awaited_shards()) else { return };
+    audit.is_compared |= round.is_compared();
+    if round.last_incarnation > replica.shard.ledger.incarnation {
+        // A recovery discards evidence.
+        audit.state = AuditState::AwaitingRecovery;
+    } else if let Some(&first_shard) = awaited.first() {
+        audit.state = AuditState::AwaitingShards { first_shard, shard_count: awaited.len() };
+    } else if replica.group.get_mark().has_unconfirmed_loss() && !round.has_intact_witness {
+        audit.state = AuditState::AwaitingOperator;
+    } else {
+        tracing::info!(shard = %replica.shard.id, "the other shards have confirmed the disks");
+        context.counters.shards_confirmed += 1;
+        replica.group.confirm_mark();
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AuditResponse {
+    /// From the request.
+    nonce: u64,
+    map_version: u64,
+    /// One item for each replica of the sender.
+    evidence: Vec<Evidence>,
+}
+
+impl AuditResponse {
+    pub(crate) fn new(nonce: u64, audited_shards: &[ShardId], replicas: &Replicas, context: &Context) -> Self {
+        let evidence = replicas.values().map(|replica| {
+            replica.collect_evidence(audited_shards, replica.get_audit().is_some_and(|audit| audit.is_compared))
+        });
+        Self { nonce, map_version: context.map.version, evidence: evidence.collect() }
+    }
+
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        size_of_val(&self.evidence[..])
+    }
+}
+
+/// A delayed request changes nothing, because a later restart has another `boot_id` or raises the generation.
+pub(crate) fn accept_disks(request: DiskAcceptance, replicas: &mut Replicas, context: &mut Context) {
+    for (shard, generation) in request.shards {
+        if let Some(replica) = replicas.get_mut(&shard)
+            && request.boot_id == context.boot_id
+            && replica.get_audit().is_some_and(|audit| audit.generation == generation)
+        {
+            tracing::warn!(%shard, "the operator has accepted the disks");
+            context.counters.shards_accepted += 1;
+            replica.group.confirm_mark();
+        }
+    }
+}

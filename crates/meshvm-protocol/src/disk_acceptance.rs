@@ -1,0 +1,114 @@
+//! Unconfirmed shards, and the client's side of `meshvm cluster accept-disks`.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::recovery_procedure::fetch_states;
+use crate::{ClusterMap, NodeRecoveryState, RecoveryTransport, Request, ShardId};
+
+/// Why a shard does not serve after two of its replicas have restarted together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AuditState {
+    /// Only the shard's leader knows more.
+    AwaitingLeader,
+    AwaitingShards {
+        first_shard: ShardId,
+        shard_count: usize,
+    },
+    /// The shard has lost a disk, and so has every data shard.
+    AwaitingOperator,
+    /// Another shard is in a later incarnation.
+    AwaitingRecovery,
+    /// Another shard has proved that this one has lost committed entries.
+    Contradicted,
+}
+
+impl fmt::Display for AuditState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = match self {
+            Self::AwaitingLeader => "unconfirmed: two replicas restarted together",
+            Self::AwaitingShards { first_shard, shard_count } => {
+                write!(formatter, "{}, and it waits for shard {first_shard}", Self::AwaitingLeader)?;
+                if *shard_count > 1 {
+                    write!(formatter, " and {} more", shard_count - 1)?;
+                }
+                " to confirm that their disks are current"
+            }
+            Self::AwaitingOperator => {
+                "unconfirmed: one disk is empty or old, another replica has restarted, and no shard on other disks \
+                 can confirm that its disk is current; if it is, run `meshvm cluster accept-disks`, which keeps all \
+                 programs; if it is an old copy, accept the loss with `meshvm cluster recover`"
+            }
+            Self::AwaitingRecovery => "unconfirmed: it has missed a recovery, so run `meshvm cluster recover` again",
+            Self::Contradicted => {
+                "other shards prove that it has lost committed writes, because two of its disks are empty or old \
+                 copies; `meshvm cluster recover` accepts the loss"
+            }
+        };
+        formatter.write_str(text)
+    }
+}
+
+/// Lets unconfirmed shards that the recipient leads serve.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskAcceptance {
+    /// The process that has described the shards.
+    pub boot_id: u64,
+    /// Each shard with its `mark_generation`.
+    pub shards: Vec<(ShardId, u32)>,
+}
+
+impl DiskAcceptance {
+    /// Selects the shards that only the operator can confirm and, with `is_forced`, those that wait for other shards.
+    pub fn select_shards(state: &NodeRecoveryState, is_forced: bool) -> Option<Self> {
+        let replicas = state.replicas.iter().filter(|replica| match replica.audit {
+            Some(AuditState::AwaitingShards { .. }) => is_forced,
+            audit => audit == Some(AuditState::AwaitingOperator),
+        });
+        let shards: Vec<_> = replicas.map(|replica| (replica.shard, replica.mark_generation)).collect();
+        (!shards.is_empty()).then_some(Self { boot_id: state.boot_id, shards })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AcceptanceError {
+    #[error("the disks of shard {0} cannot be accepted: {state}", state = AuditState::Contradicted)]
+    Contradicted(ShardId),
+    #[error("shard {shard} does not serve, and {cause}; `meshvm cluster status` says why")]
+    Unfinished { shard: ShardId, cause: String },
+}
+
+/// Returns the accepted shards once every shard serves or, with `is_forced`, once no shard is unconfirmed.
+pub async fn accept_disks(
+    transport: &impl RecoveryTransport,
+    map: &ClusterMap,
+    is_forced: bool,
+) -> Result<BTreeSet<ShardId>, AcceptanceError> {
+    let mut accepted_shards = BTreeSet::new();
+    loop {
+        let (map, states) = fetch_states(transport, map.clone()).await;
+        let replicas = || states.values().flat_map(|state| &state.replicas);
+        if let Some(replica) = replicas().find(|replica| replica.audit == Some(AuditState::Contradicted)) {
+            return Err(AcceptanceError::Contradicted(replica.shard));
+        }
+        let serving_shards: BTreeSet<_> =
+            replicas().filter(|replica| replica.is_leader).map(|replica| replica.shard).collect();
+        let awaited_shard = if is_forced && !serving_shards.is_empty() {
+            replicas().find(|replica| replica.audit.is_some()).map(|replica| replica.shard)
+        } else {
+            map.all_shards().find(|shard| !serving_shards.contains(shard))
+        };
+        let Some(shard) = awaited_shard else { return Ok(accepted_shards) };
+        let mut requests = Vec::new();
+        for (&node, state) in &states {
+            if let Some(acceptance) = DiskAcceptance::select_shards(state, is_forced) {
+                accepted_shards.extend(acceptance.shards.iter().map(|&(shard, _)| shard));
+                requests.push((node, Request::AcceptDisks(acceptance)));
+            }
+        }
+        transport.call_nodes(&map, requests).await;
+        transport.wait_before_retry().await.map_err(|cause| AcceptanceError::Unfinished { shard, cause })?;
+    }
+}

@@ -1,0 +1,50 @@
+//! `meshvm cluster accept-disks`.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Args;
+use meshvm_client::RecoveryClient;
+use meshvm_protocol::{ShardId, accept_disks};
+use serde::Serialize;
+
+use crate::commands::block_on;
+use crate::options::GlobalOptions;
+use crate::text::format_count;
+
+#[derive(Args)]
+pub(super) struct Arguments {
+    /// Also accept the shards that wait for a stalled shard, although its nodes may have proof of an old disk
+    #[arg(long)]
+    force: bool,
+    /// How long to wait for the shards
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout: u32,
+}
+
+#[derive(Serialize)]
+struct Report {
+    accepted_shards: BTreeSet<ShardId>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.accepted_shards.len() {
+            0 => write!(formatter, "No shard is unconfirmed, so nothing was changed."),
+            count => {
+                write!(formatter, "Accepted the disks of {}. All programs continue.", format_count(count, "shard"))
+            }
+        }
+    }
+}
+
+pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
+    block_on(async {
+        let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
+        let transport = RecoveryClient { client: options.connect().await?, deadline };
+        let map = transport.client.map().clone();
+        options.print_report(&Report { accepted_shards: accept_disks(&transport, &map, arguments.force).await? })
+    })
+}
