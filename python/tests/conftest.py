@@ -1,16 +1,33 @@
 """Fixtures that need the `meshvm` executable on PATH or in MESHVM_EXECUTABLE."""
 
 import json
+import os
+import shutil
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import Any
 
 import pytest
 
-from meshvm._command import find_executable
+from meshvm import Client
 
 StartCluster = Callable[..., list[dict[str, Any]]]
+TIMEOUT_SECONDS = 180
+
+
+def find_executable() -> str:
+    path = os.environ.get("MESHVM_EXECUTABLE") or shutil.which("meshvm")
+    assert path, "the meshvm executable was not found: add it to PATH or set MESHVM_EXECUTABLE"
+    return path
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT_SECONDS} s"
+        time.sleep(0.02)
 
 
 @pytest.fixture(scope="module")
@@ -36,3 +53,8 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartClu
 @pytest.fixture(scope="module")
 def address(start_cluster: StartCluster) -> str:
     return str(start_cluster()[0]["address"])
+
+
+@pytest.fixture
+def client(address: str) -> Client:
+    return Client(address)

@@ -70,11 +70,6 @@ def main(request):
 """
 
 
-@pytest.fixture
-def client(address: str) -> Client:
-    return Client(address)
-
-
 def write_program(directory: Path, source: str) -> Path:
     path = directory / "program.py"
     path.write_text(source)
@@ -140,7 +135,7 @@ def test_run_is_resumed_after_a_crash_during_its_last_result(client: Client, tmp
     program = write_program(tmp_path, COUNTER_SOURCE)
     results = client.run(program, build_inputs("last", [1]))
     assert next(results).status == "completed"
-    # The command has time to exit meanwhile, if it does not wait for the reader.
+    # The job would be released meanwhile, if the call did not wait for the reader.
     assert client.get("last", "counter") == {"count": 1}
     del results
     assert [result.status for result in client.run(program, build_inputs("last", [1]))] == ["completed"]

@@ -8,11 +8,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import StartCluster
+from conftest import StartCluster, find_executable
 from playwright.sync_api import Page, expect, sync_playwright
 
 from meshvm import Client
-from meshvm._command import find_executable
 
 MARKUP = "<img src=x onerror=alert(1)>&/#?"
 SOURCE = """

@@ -11,9 +11,9 @@ import sys
 from pathlib import Path
 
 import pytest
+from conftest import find_executable
 
 from meshvm import Client
-from meshvm._command import find_executable
 
 REPOSITORY = Path(__file__).parents[2]
 CODE_BLOCK = re.compile(r"^```(\w+) ?(\S*)\n(.*?)^```$", re.DOTALL | re.MULTILINE)

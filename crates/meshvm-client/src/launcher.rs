@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -28,6 +28,7 @@ pub(crate) struct RunState {
     pub(crate) acknowledged_count: watch::Sender<u64>,
     pub(crate) new_count: AtomicU64,
     pub(crate) received_count: AtomicU64,
+    pub(crate) is_submission_closed: AtomicBool,
 }
 
 impl Client {

@@ -24,8 +24,10 @@
 //! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `recovery` |
+//! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
 //! | Shared | `files`, `batching`, `task_stream`, `json`, `error` |
 
+mod arguments;
 mod batching;
 mod catalog;
 mod code_hash;
@@ -41,6 +43,7 @@ mod json;
 mod launcher;
 mod membership;
 mod partitions;
+mod program_file;
 mod records;
 mod recovery;
 mod results;
@@ -53,6 +56,7 @@ mod task_stream;
 mod trace;
 mod window;
 
+pub use arguments::{ExportArguments, ResultsArguments, RunCommandArguments, ScanArguments, add_url_checks};
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};
 pub use files::{
@@ -64,6 +68,7 @@ pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_results::JobResults;
 pub use meshvm_transport::Credentials;
+pub use program_file::compile_file;
 pub use records::write_record_line;
 pub use recovery::RecoveryClient;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};

@@ -133,6 +133,7 @@ impl Client {
             acknowledged_count: Default::default(),
             new_count: Default::default(),
             received_count: Default::default(),
+            is_submission_closed: Default::default(),
         });
         let type_causes = inputs.get_type_causes();
         let launches = match inputs.partition_prefix() {
@@ -191,6 +192,11 @@ impl JobRun {
             acknowledged_count: *self.state.acknowledged_count.borrow(),
             result_count: self.counts.result_count,
         }
+    }
+
+    /// Whether every launch is acknowledged, and the cluster has recorded that.
+    pub fn is_launch_complete(&self) -> bool {
+        self.state.is_submission_closed.load(Relaxed)
     }
 
     /// Says what was launched before `error` and how to continue, unless the error does. `None` is an error of the caller.
@@ -274,7 +280,7 @@ async fn close_when_launched(
     program_count: u64,
 ) -> Result<()> {
     let _ = state.acknowledged_count.subscribe().wait_for(|&count| count == program_count).await;
-    state.client.close_submission(&job, key).await
+    state.client.close_submission(&job, key).await.map(|()| state.is_submission_closed.store(true, Relaxed))
 }
 
 async fn launch_inputs(

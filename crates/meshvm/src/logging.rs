@@ -39,7 +39,7 @@ impl LoggingOptions {
     }
 }
 
-/// `warning: MESSAGE`. The Python client recognizes this prefix.
+/// `warning: MESSAGE`.
 struct MessageFormat;
 
 impl<S, N> FormatEvent<S, N> for MessageFormat

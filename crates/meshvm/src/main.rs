@@ -7,7 +7,6 @@ mod data_output;
 mod exit_code;
 mod logging;
 mod options;
-mod path_arguments;
 mod text;
 
 use std::process::ExitCode;
@@ -38,7 +37,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    let matches = path_arguments::add_url_checks(CommandLine::command()).get_matches();
+    let matches = meshvm_client::add_url_checks(CommandLine::command()).get_matches();
     let CommandLine { command, options, logging } =
         CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     logging.install_subscriber(matches!(command, commands::Command::Node(_)));
@@ -51,5 +50,5 @@ fn main() -> ExitCode {
 
 #[test]
 fn command_line_definition_is_consistent() {
-    path_arguments::add_url_checks(CommandLine::command()).debug_assert();
+    meshvm_client::add_url_checks(CommandLine::command()).debug_assert();
 }

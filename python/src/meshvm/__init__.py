@@ -4,11 +4,12 @@ A program imports `hop` and the data functions from this package. `meshvm.testin
 runs it on a cluster.
 """
 
-from meshvm._client import Client, Job, Partitions, Record
-from meshvm._command import MeshvmError
+from meshvm._client import Client, Job, Partitions, Record, Run
+from meshvm._error import MeshvmError
 from meshvm._origin import ConflictError
 from meshvm._program import add, atomic, delete, get, get_many, hop, put, put_many, scan, update
 from meshvm._result import Result
+from meshvm._stream import Stream
 
 __all__ = [
     "Client",
@@ -18,6 +19,8 @@ __all__ = [
     "Partitions",
     "Record",
     "Result",
+    "Run",
+    "Stream",
     "add",
     "atomic",
     "delete",

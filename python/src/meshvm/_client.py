@@ -1,22 +1,28 @@
 """The client of a cluster."""
 
-import json
+import dis
+import logging
 import os
-import tempfile
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+import sys
+import weakref
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any, Literal, TypedDict, Unpack
+from types import FrameType
+from typing import Any, TypedDict, Unpack, cast
 
-from meshvm._command import MeshvmError, format_options, stream_lines
+from meshvm._error import MeshvmError
+from meshvm._options import (
+    DryRunOptions,
+    ExportOptions,
+    ImportOptions,
+    LaunchOptions,
+    ResultsOptions,
+    RunOptions,
+    format_options,
+)
 from meshvm._result import Result
-
-FilePath = str | os.PathLike[str]
-Rows = FilePath | Iterable[Mapping[str, Any]]
-Placement = Literal["auto", "move", "fetch"]
-ColumnTypes = Mapping[str, Literal["str", "int", "float", "decimal", "bool", "json"]]
-# Exit code 1 means that some programs did not complete, which their results report.
-RESULT_EXIT_CODES = (0, 1)
+from meshvm._rows import FilePath, Rows
+from meshvm._stream import CallReader, Stream
 
 
 class Record(TypedDict):
@@ -27,26 +33,6 @@ class Record(TypedDict):
     value: Any
 
 
-class DryRunOptions(TypedDict, total=False):
-    """The keyword arguments of `Client.dry_run`: the options of `meshvm run` with these names. `None` omits one."""
-
-    gas: int | None
-    max_hops: int | None
-    id_column: str | None
-    column_types: ColumnTypes | None
-
-
-class RunOptions(DryRunOptions, total=False):
-    """The keyword arguments of `Client.run` and `Client.launch`."""
-
-    job_id: str | None
-    max_attempts: int | None
-    rate: int | None
-    placement: Placement | None
-    retry_failed: str | None
-    repeat_writes: bool
-
-
 @dataclass(frozen=True)
 class Partitions:
     """The inputs of a pass over stored data: `{"partition": name}`, with the id `name`, for each name with `prefix`."""
@@ -54,70 +40,45 @@ class Partitions:
     prefix: str = ""
 
 
-@contextmanager
-def _open_as_file(rows: Rows) -> Iterator[str]:
-    """Yield the path of `rows`, after writing an iterable to a temporary JSON Lines file."""
-    if isinstance(rows, str | os.PathLike):
-        yield os.path.abspath(rows)
-        return
-    with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
-        file.writelines(json.dumps(dict(row)) + "\n" for row in rows)
-        file.flush()
-        yield file.name
-
-
-@contextmanager
-def _open_inputs(inputs: Rows | Partitions) -> Iterator[str]:
-    """Yield the option of `meshvm run` that names `inputs`."""
-    if isinstance(inputs, Partitions):
-        yield f"--partitions={inputs.prefix}"
-        return
-    with _open_as_file(inputs) as path:
-        yield f"--inputs={path}"
-
-
-def _format_types(column_types: ColumnTypes | None) -> list[str]:
-    return [f"--column-type={column}={type_name}" for column, type_name in (column_types or {}).items()]
-
-
-def _format_run_options(options: Mapping[str, Any], accepted: type[DryRunOptions]) -> list[str]:
-    if unknown_names := options.keys() - accepted.__annotations__.keys():
-        raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
-    return format_options(**{**options, "column_types": None}) + _format_types(options.get("column_types"))
+Inputs = Rows | Partitions | None
 
 
 class Client:
-    """A cluster, reached at `address` (`HOST:PORT[,...]`, by default `MESHVM_ADDRESS`).
+    """A cluster, reached at `address` (`HOST:PORT[,...]`). Threads and forked processes may share a client.
 
-    `environment` adds variables for the `meshvm` executable, such as its credentials. Every method raises
-    `MeshvmError` for a compile error, a refused request or an unreachable cluster.
+    The defaults of the arguments are `MESHVM_ADDRESS`, `MESHVM_CREDENTIALS` and `MESHVM_REQUEST_TIMEOUT` (seconds),
+    from `environment` or else from that of the process. Every method raises `MeshvmError` for a compile error, a
+    refused request or an unreachable cluster. `options` are those of the corresponding command.
     """
 
-    def __init__(self, address: str | None = None, *, environment: Mapping[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        address: str | None = None,
+        *,
+        credentials: FilePath | None = None,
+        request_timeout: int | None = None,
+        environment: Mapping[str, str] | None = None,
+    ) -> None:
+        # Programs and `meshvm.testing` also work from a source tree in which the extension module is not built.
+        from meshvm._native import ConnectionCache
+
+        arguments = {"ADDRESS": address, "CREDENTIALS": credentials, "REQUEST_TIMEOUT": request_timeout}
         self._environment = dict(environment or {})
-        if address is not None:
-            self._environment["MESHVM_ADDRESS"] = address
+        self._environment |= {f"MESHVM_{name}": str(value) for name, value in arguments.items() if value is not None}
+        self._connections = ConnectionCache()
 
     def check(self, program: FilePath) -> None:
         """Compile the file `program` without contacting the cluster."""
-        self._execute("check", os.path.abspath(program))
+        self._start_call("check", program).read_summary()
 
-    def import_records(
-        self,
-        records: Rows,
-        *,
-        partition_column: str | None = None,
-        key_column: str | None = None,
-        column_types: ColumnTypes | None = None,
-    ) -> None:
-        """Store `records`: `Record` dicts, a JSON Lines file, or a CSV file with the two named columns."""
-        options = format_options(partition_column=partition_column, key_column=key_column) + _format_types(column_types)
-        with _open_as_file(records) as path:
-            self._execute("import", *options, path)
+    def import_records(self, records: Rows, **options: Unpack[ImportOptions]) -> dict[str, Any]:
+        """Store `records`, and return the counts of `meshvm import --json`, such as `record_count`."""
+        path, rows = _split_path_and_rows(records)
+        return self._start_call("import", path, options=options, rows=rows).read_summary()
 
-    def export_records(self) -> Iterator[Record]:
-        """Stream every record of the cluster."""
-        return self._stream_json("export")
+    def export_records(self, **options: Unpack[ExportOptions]) -> Stream[Record]:
+        """Stream the records of the cluster as of one instant."""
+        return Stream(self._start_call("export", options=options), lambda row: cast(Record, row))
 
     def get(self, partition: str, key: str) -> Any:
         """Return the value of a record, or `None` if there is none."""
@@ -126,34 +87,34 @@ class Client:
 
     def scan(
         self, partition: str, prefix: str = "", *, start_after: str | None = None, limit: int | None = None
-    ) -> Iterator[tuple[str, Any]]:
+    ) -> Stream[tuple[str, Any]]:
         """Stream `(key, value)` for the keys of `partition` that start with `prefix`, in key order."""
-        options = format_options(prefix=prefix, start_after=start_after, limit=limit)
-        return ((record["key"], record["value"]) for record in self._stream_json("scan", *options, "--", partition))
+        options = {"prefix": prefix, "start_after": start_after, "limit": limit}
+        return Stream(self._start_call("scan", partition, options=options), lambda row: (row["key"], row["value"]))
 
-    def run(self, program: FilePath, inputs: Rows | Partitions, **options: Unpack[RunOptions]) -> Iterator[Result]:
+    def run(self, program: FilePath, inputs: Inputs = None, **options: Unpack[RunOptions]) -> "Run":
         """Launch one program per `{"id", "input"}` row of `inputs`, and stream the results as they arrive.
 
-        Nothing is launched until the iteration starts. After a crash, the same call launches only what is missing
-        and yields every result. Without `job_id` it resumes an identical job that was interrupted, if there is one.
+        After a crash, the same call launches only what is missing and yields every result. Without `job_id`, that
+        holds until the iteration has ended. A call that is a statement by itself waits for every result, and raises
+        `MeshvmError` unless all programs have completed.
         """
-        return self._stream_run(program, inputs, "--await-reader", *_format_run_options(options, RunOptions))
+        run = Run(self, self._start_run("run", program, inputs, options))
+        # Nothing could end such a run later, so the next identical call would resume it and execute nothing.
+        if _is_return_value_discarded(sys._getframe().f_back):
+            _check_success(run.wait())
+        return run
 
-    def dry_run(
-        self, program: FilePath, inputs: Rows | Partitions, **options: Unpack[DryRunOptions]
-    ) -> Iterator[Result]:
+    def dry_run(self, program: FilePath, inputs: Inputs = None, **options: Unpack[DryRunOptions]) -> Stream[Result]:
         """Run each program against the current records, and stream its result with `writes`. No write is applied."""
-        return self._stream_run(program, inputs, "--dry-run", *_format_run_options(options, DryRunOptions))
+        return Stream(self._start_run("dry-run", program, inputs, options), Result.from_json)
 
-    def launch(self, program: FilePath, inputs: Rows | Partitions, **options: Unpack[RunOptions]) -> "Job":
+    def launch(self, program: FilePath, inputs: Inputs = None, **options: Unpack[LaunchOptions]) -> "Job":
         """Launch one program per `{"id", "input"}` row of `inputs`, and return once every launch is durable.
 
         A call with the same `job_id` launches only what is missing. Without `job_id`, the job is chosen as by `run`.
         """
-        arguments = _format_run_options(options, RunOptions)
-        with _open_inputs(inputs) as source:
-            summary = self._execute("run", os.path.abspath(program), source, "--detach", "--json", *arguments)
-        return Job(self, json.loads(summary)["job_id"])
+        return Job(self, self._start_run("launch", program, inputs, options).read_summary()["job_id"])
 
     def get_job(self, job_id: str) -> "Job":
         """Return a handle for the job `job_id`, without checking that it exists."""
@@ -161,22 +122,48 @@ class Client:
 
     def list_jobs(self) -> list[dict[str, Any]]:
         """Return the jobs that are not deleted, as `meshvm job list --json` describes them."""
-        jobs: list[dict[str, Any]] = json.loads(self._execute("job", "list", "--json"))["jobs"]
-        return jobs
+        return list(self._start_call("list-jobs").read_summary()["jobs"])
 
-    def _execute(self, *arguments: str) -> bytes:
-        return b"".join(stream_lines(arguments, self._environment))
+    def _start_run(self, mode: str, program: FilePath, inputs: Inputs, options: Mapping[str, Any]) -> CallReader:
+        modes, rows = {"detach": mode == "launch", "dry_run": mode == "dry-run"}, None
+        if names := options.keys() & modes:
+            raise TypeError(f"unexpected keyword argument {min(names)!r}")
+        if isinstance(inputs, Partitions):
+            options = dict(**options, partitions=inputs.prefix)
+        elif inputs is not None:
+            path, rows = _split_path_and_rows(inputs)
+            options = dict(**options, inputs=path)
+        return self._start_call("run", program, options={**modes, **options}, rows=rows)
 
-    def _stream_json(self, *arguments: str) -> Iterator[Any]:
-        return (json.loads(line) for line in stream_lines(arguments, self._environment))
+    def _start_call(
+        self, command: str, *operands: FilePath, options: Mapping[str, Any] = {}, rows: object = None
+    ) -> CallReader:
+        def get_variable(name: str) -> str:
+            return self._environment.get(name, os.environ.get(name, ""))
 
-    def _stream_run(self, program: FilePath, inputs: Rows | Partitions, *arguments: str) -> Iterator[Result]:
-        with _open_inputs(inputs) as source:
-            yield from self._stream_results("run", os.path.abspath(program), source, *arguments)
+        settings = {
+            "addresses": [address for address in get_variable("MESHVM_ADDRESS").split(",") if address],
+            "credentials": get_variable("MESHVM_CREDENTIALS") or None,
+            "request_timeout": int(seconds) if (seconds := get_variable("MESHVM_REQUEST_TIMEOUT")) else None,
+        }
+        arguments = [command, *format_options(options), "--", *(os.fspath(operand) for operand in operands)]
+        reader = CallReader(self._connections.start_call(settings, arguments, rows))
+        if options.get("output") is not None:
+            reader.read_summary()
+        return reader
 
-    def _stream_results(self, *arguments: str) -> Iterator[Result]:
-        lines = stream_lines(arguments, self._environment, RESULT_EXIT_CODES)
-        return (Result.from_json(json.loads(line)) for line in lines)
+
+class Run(Stream[Result]):
+    """The results of `Client.run`. The programs are launched in the background, whether or not it is iterated."""
+
+    def __init__(self, client: Client, reader: CallReader) -> None:
+        super().__init__(reader, Result.from_json)
+        self.job = Job(client, reader.read_summary("job_id")["job_id"])
+        self._finalizer = weakref.finalize(self, _complete_launch, reader, os.getpid())
+
+    def _begin_reading(self) -> CallReader:
+        self._finalizer.detach()
+        return self._reader
 
 
 @dataclass(frozen=True)
@@ -186,35 +173,51 @@ class Job:
     client: Client
     id: str
 
-    def stream_results(self) -> Iterator[Result]:
+    def stream_results(self, **options: Unpack[ResultsOptions]) -> Stream[Result]:
         """Wait for the job's results and yield each once, in no particular order. Every call starts from the first.
 
-        If the launch was interrupted, this raises `MeshvmError` after the results of the launched programs.
+        If the launch was interrupted or a recovery has abandoned programs, this raises `MeshvmError` after the results.
         """
-        result_count = 0
-        for result in self.client._stream_results("job", "results", "--", self.id):
-            result_count += 1
-            yield result
-        status = self.get_status()
-        if not status["is_launch_complete"] or status["launched_count"] != result_count:
-            raise MeshvmError(f"the launch of job {self.id!r} was interrupted: repeat it to run every program")
+        return Stream(self.client._start_call("read-results", self.id, options=options), Result.from_json)
 
     def get_status(self) -> dict[str, Any]:
         """Return the output of `meshvm job status --json`."""
-        status: dict[str, Any] = json.loads(self.client._execute("job", "status", "--json", "--", self.id))
-        return status
+        return self.client._start_call("get-status", self.id).read_summary()
 
     def trace_program(self, program_id: str) -> dict[str, Any]:
         """Return the output of `meshvm program trace --json`."""
-        trace: dict[str, Any] = json.loads(
-            self.client._execute("program", "trace", "--json", "--", self.id, program_id)
-        )
-        return trace
+        return self.client._start_call("trace-program", self.id, program_id).read_summary()
 
     def cancel(self) -> None:
         """End each unfinished program at its next stop, with the status `cancelled`. Its earlier writes remain."""
-        self.client._execute("job", "cancel", "--", self.id)
+        self.client._start_call("cancel-job", self.id).read_summary()
 
     def delete(self) -> None:
         """Cancel the job and remove its results. Its id cannot be used again."""
-        self.client._execute("job", "delete", "--", self.id)
+        self.client._start_call("delete-job", self.id).read_summary()
+
+
+def _split_path_and_rows(rows: Rows) -> tuple[FilePath, object]:
+    """Rows in memory take the role of the command line's standard input."""
+    return (rows, None) if isinstance(rows, str | os.PathLike) else ("-", rows)
+
+
+def _is_return_value_discarded(caller: FrameType | None) -> bool:
+    if caller is None:
+        return False
+    following = (item.opname for item in dis.get_instructions(caller.f_code) if item.offset > caller.f_lasti)
+    return next(following, None) == "POP_TOP"
+
+
+def _check_success(summary: dict[str, Any]) -> None:
+    counts = {"unknown": summary["unknown_count"], **summary["status_counts"], "completed": 0}
+    if failures := ", ".join(f"{count} {status}" for status, count in counts.items() if count):
+        raise MeshvmError(f"programs of job {summary['job_id']!r} did not complete: {failures}")
+
+
+def _complete_launch(reader: CallReader, process_id: int) -> None:
+    """Runs when an unread `Run` is dropped, or when the interpreter exits."""
+    if os.getpid() == process_id and "result_count" not in reader.summary:
+        job_id = reader.read_summary("is_launch_complete")["job_id"]
+        message = "job %s is launched, but its results were not read: the same call resumes it and executes nothing"
+        logging.getLogger("meshvm").warning(message, job_id)

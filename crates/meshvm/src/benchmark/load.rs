@@ -19,7 +19,6 @@ use super::client_process::measure_own_usage;
 use super::meter::{Meter, NodeUsage, measure_nodes};
 use super::report::{Figures, WorkSummary, compute_percentile_ms};
 use super::session::Session;
-use crate::commands::compile_file;
 
 /// A closed loop holds between 95% and 100% of its programs in flight.
 const JOBS_IN_CLOSED_LOOP: usize = 20;
@@ -67,7 +66,7 @@ impl<'a> Load<'a> {
         ensure!(!parts.is_empty(), "{} is empty", inputs_path.display());
         let definition = JobDefinition {
             max_attempts: None,
-            module: compile_file(&session.program_path)?.into(),
+            module: meshvm_client::compile_file(&session.program_path)?.into(),
             budget: Budget::default(),
             placement: session.settings.placement,
         };

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use meshvm_client::{Client, JobListing, JobStatus};
+use meshvm_client::{Client, JobListing, JobStatus, ResultsArguments};
 use meshvm_protocol::Status;
 use serde::Serialize;
 
@@ -38,16 +38,7 @@ enum Command {
     /// Counts the programs of a job by state
     Status { id: String },
     /// Waits for the results of a job and writes each once; exits with 1 if a program did not complete
-    Results {
-        id: String,
-        /// [default: standard output]
-        #[arg(long, short, value_name = "FILE")]
-        output: Option<PathBuf>,
-        /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled,
-        /// conflict
-        #[arg(long, value_delimiter = ',', value_parser = meshvm_client::parse_variant::<Status>)]
-        status: Vec<Status>,
-    },
+    Results(ResultsArguments),
     /// Ends each unfinished program of a job at its next stop; plain programs keep the writes already made
     Cancel { id: String },
     /// Cancels a job and removes its inputs and results; its id cannot be used again
@@ -65,7 +56,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         match arguments.command {
             Command::List => options.print_report(&ListReport { jobs: client.list_jobs().await? })?,
             Command::Status { id } => options.print_report(&StatusReport(client.get_job_status(&id).await?))?,
-            Command::Results { id, output, status } => {
+            Command::Results(ResultsArguments { id, output, status }) => {
                 return write_results(&client, &id, output, &status, options).await;
             }
             Command::Cancel { id } => options.print_report(&StatusReport(client.cancel_job(&id).await?))?,

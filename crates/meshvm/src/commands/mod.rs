@@ -23,7 +23,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::check::compile_file;
 use crate::options::GlobalOptions;
 
 #[derive(Subcommand)]

@@ -1,21 +1,17 @@
 //! `meshvm run`.
 
-use std::io::{Read, Write};
-use std::path::PathBuf;
+use std::io::Write;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
-use clap::{ArgGroup, Args};
+use anyhow::{Result, anyhow};
+use clap::Args;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
-use meshvm_client::{
-    Client, CsvOptions, FileArguments, Inputs, JobRun, ResultCounts, RunArguments, RunSummary, Source,
-};
+use meshvm_client::{Client, Inputs, JobRun, ResultCounts, RunCommandArguments, RunSummary, compile_file};
 use meshvm_protocol::JobDefinition;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::block_on;
-use super::check::compile_file;
 use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
 use crate::options::GlobalOptions;
@@ -32,38 +28,18 @@ Exit status: 0 if every program completed, 1 if some did not, 2 for any other er
 
 /// Launches one program for each input and writes one result for each program
 #[derive(Args)]
-#[command(after_help = EXAMPLES, group = ArgGroup::new("source").args(["inputs", "input", "partitions"]).required(true))]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    #[arg(value_name = "PROGRAM.py")]
-    program: PathBuf,
-    /// The inputs as JSON Lines or CSV; - is standard input
-    #[arg(long, conflicts_with = "id", value_name = "FILE")]
-    inputs: Option<PathBuf>,
-    /// CSV: the column with the program id [default: id]
-    #[arg(long, value_name = "COLUMN")]
-    id_column: Option<String>,
     #[command(flatten)]
-    run: RunArguments,
-    /// Where to write the results [default: standard output]
-    #[arg(long, short, value_name = "FILE", conflicts_with = "detach")]
-    output: Option<PathBuf>,
-    /// After the last result, close stdout, and count the job as interrupted unless a byte then arrives on stdin. Off
-    /// by default, because other callers send none; the Python client turns it on (journal/client-failover.md)
-    #[arg(long, hide = true, conflicts_with_all = ["detach", "dry_run"])]
-    await_reader: bool,
-    #[command(flatten)]
-    file_arguments: FileArguments,
+    arguments: RunCommandArguments,
 }
 
-pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+pub(crate) fn execute(Arguments { arguments }: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     let definition = arguments.run.create_definition(compile_file(&arguments.program)?);
     let run_options = arguments.run.create_options(Some(&arguments.program));
-    let columns = CsvOptions { id_column: arguments.id_column, ..Default::default() };
-    let file_options = arguments.file_arguments.into_options(columns);
     block_on(async {
         let read_inputs = async {
-            let source = arguments.inputs.as_deref().map(Source::open).transpose()?;
-            let inputs = arguments.run.read_inputs(source, &file_options).await;
+            let inputs = arguments.read_inputs(None).await;
             inputs.map_err(|error| anyhow!("{error}\nNo program was launched."))
         };
         let (mut inputs, client) = tokio::try_join!(read_inputs, options.connect())?;
@@ -80,9 +56,6 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         let mut run = client.start_run(definition, inputs, run_options).await?;
         if let Err(error) = write_results(&mut run, output, arguments.run.detach).await {
             return Err(explain_interruption(error, &run));
-        }
-        if arguments.await_reader {
-            tokio::task::spawn_blocking(wait_for_reader).await??;
         }
         complete_run(run, arguments.run.detach, options).await
     })
@@ -144,13 +117,6 @@ async fn write_results(run: &mut JobRun, mut output: DataOutput, is_detached: bo
             progress_bar.set_message(format!(", {} launched", progress.acknowledged_count));
         }
     }
-}
-
-/// Results in a pipe are lost if their reader, such as the Python client, crashes. The job must then stay resumable,
-/// or the repeated call would run every program again.
-fn wait_for_reader() -> Result<()> {
-    rustix::stdio::dup2_stdout(std::fs::File::options().write(true).open("/dev/null")?)?;
-    std::io::stdin().read_exact(&mut [0]).context("the reader did not confirm the results")
 }
 
 /// Adds what was launched and how to continue.

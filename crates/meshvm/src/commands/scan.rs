@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
+use meshvm_client::ScanArguments;
 
 use super::block_on;
 use crate::data_output::DataOutput;
@@ -13,22 +14,13 @@ use crate::options::GlobalOptions;
 #[derive(Args)]
 #[command(after_help = "Example:\n  meshvm scan manifest/17 --prefix parcel/ --limit 10")]
 pub(crate) struct Arguments {
-    partition: String,
-    /// Only keys that start with this text
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
-    /// Only keys after this one
-    #[arg(long, value_name = "KEY")]
-    start_after: Option<String>,
-    /// At most this many records
-    #[arg(long, value_name = "N")]
-    limit: Option<u64>,
+    #[command(flatten)]
+    arguments: ScanArguments,
 }
 
-pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let Arguments { partition, prefix, start_after, limit } = arguments;
+pub(crate) fn execute(Arguments { arguments }: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     block_on(async {
-        let records = options.connect().await?.scan_records(&partition, &prefix, start_after.as_deref(), limit);
+        let records = arguments.start_scan(&options.connect().await?);
         DataOutput::open(None)?.write_records(records).await?;
         Ok(ExitCode::SUCCESS)
     })

@@ -17,7 +17,6 @@ use crate::benchmark::meter::measure_nodes;
 use crate::benchmark::report::{Figures, WorkSummary, compute_percentile_ms};
 use crate::benchmark::session::Session;
 use crate::benchmark::{Report, Settings};
-use crate::commands::compile_file;
 
 const ROUND_COUNT: usize = 3;
 const CONFLICT_ACCOUNT_COUNT: usize = 16;
@@ -73,7 +72,7 @@ pub(super) fn measure_conflict(settings: &Settings, seed: u64, in_flight_count: 
     let options = TransferOptions { seed, program_count: 0, shared_account_count, is_counted: false };
     let (session, runtime) = (start_session(settings, options)?, Runtime::new()?);
     let definition = JobDefinition {
-        module: compile_file(&session.program_path)?.into(),
+        module: meshvm_client::compile_file(&session.program_path)?.into(),
         budget: Budget::default(),
         placement: settings.placement,
         max_attempts: None,

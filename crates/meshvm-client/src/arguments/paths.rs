@@ -7,7 +7,7 @@ use clap::Command;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 
 /// Adds the check to every `PathBuf` argument of `command` and of its subcommands.
-pub(crate) fn add_url_checks(command: Command) -> Command {
+pub fn add_url_checks(command: Command) -> Command {
     command.mut_subcommands(add_url_checks).mut_args(|argument| {
         if argument.get_value_parser().type_id() == TypeId::of::<PathBuf>() {
             argument.value_parser(PathBufValueParser::new().try_map(refuse_url))

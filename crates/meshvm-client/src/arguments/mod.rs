@@ -1,0 +1,92 @@
+//! The arguments of the commands that both the command line and the Python package have.
+
+mod paths;
+
+use std::path::PathBuf;
+
+use clap::{ArgGroup, Args};
+use meshvm_protocol::Status;
+
+pub use self::paths::add_url_checks;
+use crate::{Client, CsvOptions, FileArguments, Inputs, Result, RunArguments, Source, TaskStream, parse_variant};
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("source").args(["inputs", "input", "partitions"]).required(true))]
+pub struct RunCommandArguments {
+    #[arg(value_name = "PROGRAM.py")]
+    pub program: PathBuf,
+    /// The inputs as JSON Lines or CSV; - is standard input
+    #[arg(long, conflicts_with = "id", value_name = "FILE")]
+    pub inputs: Option<PathBuf>,
+    /// CSV: the column with the program id [default: id]
+    #[arg(long, value_name = "COLUMN")]
+    pub id_column: Option<String>,
+    #[command(flatten)]
+    pub run: RunArguments,
+    /// Where to write the results [default: standard output]
+    #[arg(long, short, value_name = "FILE", conflicts_with = "detach")]
+    pub output: Option<PathBuf>,
+    #[command(flatten)]
+    pub file_arguments: FileArguments,
+}
+
+impl RunCommandArguments {
+    /// `source` replaces the file that `--inputs` names.
+    pub async fn read_inputs(&self, source: Option<Source>) -> Result<Inputs> {
+        let source = source.map(Ok).or_else(|| self.inputs.as_deref().map(Source::open)).transpose()?;
+        let columns = CsvOptions { id_column: self.id_column.clone(), ..Default::default() };
+        self.run.read_inputs(source, &self.file_arguments.clone().into_options(columns)).await
+    }
+}
+
+#[derive(Args)]
+pub struct ResultsArguments {
+    pub id: String,
+    /// [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+    /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled,
+    /// conflict
+    #[arg(long, value_delimiter = ',', value_parser = parse_variant::<Status>)]
+    pub status: Vec<Status>,
+}
+
+#[derive(Args)]
+pub struct ExportArguments {
+    /// [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+    /// Only the partitions that start with PREFIX
+    #[arg(long, value_name = "PREFIX")]
+    pub partitions: Option<String>,
+    /// Read each page as it is then, so programs may be half visible; starts even if some shards are unavailable
+    #[arg(long)]
+    pub allow_inconsistent: bool,
+}
+
+impl ExportArguments {
+    pub fn start_export(&self, client: &Client) -> TaskStream<Vec<u8>> {
+        let prefix = self.partitions.as_deref().unwrap_or_default();
+        if self.allow_inconsistent { client.export_current_records(prefix) } else { client.export_records(prefix) }
+    }
+}
+
+#[derive(Args)]
+pub struct ScanArguments {
+    partition: String,
+    /// Only keys that start with this text
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Only keys after this one
+    #[arg(long, value_name = "KEY")]
+    start_after: Option<String>,
+    /// At most this many records
+    #[arg(long, value_name = "N")]
+    limit: Option<u64>,
+}
+
+impl ScanArguments {
+    pub fn start_scan(&self, client: &Client) -> TaskStream<Vec<u8>> {
+        client.scan_records(&self.partition, &self.prefix, self.start_after.as_deref(), self.limit)
+    }
+}

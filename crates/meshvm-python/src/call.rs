@@ -1,0 +1,155 @@
+//! A command that runs in the background, and hands its output to Python one event at a time.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use pyo3::prelude::*;
+use serde::Serialize;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use crate::process::{Process, ProcessLocal, wait_for};
+
+pyo3::import_exception!(meshvm, MeshvmError);
+
+pub(crate) fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
+    MeshvmError::new_err(format!("{:#}", error.into()))
+}
+
+#[derive(IntoPyObject)]
+enum Event {
+    /// JSON Lines, as `bytes`.
+    Rows(Vec<u8>),
+    /// A JSON object with members of the call's summary, as `str`.
+    Summary(String),
+}
+
+/// An event, and the channel that confirms that Python has handled it.
+type Delivery = (Event, oneshot::Sender<()>);
+
+/// The command's end of a call. A send returns only when Python asks for the next event, so a command never takes rows
+/// for delivered that a crash of the caller could still lose.
+pub(crate) struct Output(mpsc::Sender<Delivery>);
+
+impl Output {
+    pub(crate) fn open_sink(&self, path: Option<&Path>) -> Result<RowSink<'_>> {
+        anyhow::ensure!(path.is_none(), "output is not supported");
+        Ok(RowSink::Python(self))
+    }
+
+    pub(crate) async fn send_summary(&self, members: impl Serialize) -> Result<()> {
+        self.send_event(Event::Summary(serde_json::to_string(&members)?)).await
+    }
+
+    /// Returns when Python has closed or dropped the call.
+    pub(crate) async fn wait_until_closed(&self) {
+        self.0.closed().await;
+    }
+
+    async fn send_event(&self, event: Event) -> Result<()> {
+        let (sender, confirmation) = oneshot::channel();
+        let _ = self.0.send((event, sender)).await;
+        confirmation.await.context("the call was closed")
+    }
+}
+
+/// The destination of a command's rows.
+pub(crate) enum RowSink<'a> {
+    Python(&'a Output),
+}
+
+impl RowSink<'_> {
+    pub(crate) async fn send_rows(&mut self, json_lines: Vec<u8>) -> Result<()> {
+        match self {
+            Self::Python(output) => output.send_event(Event::Rows(json_lines)).await,
+        }
+    }
+
+    pub(crate) fn finish(self) -> Result<()> {
+        match self {
+            Self::Python(_) => Ok(()),
+        }
+    }
+}
+
+#[pyclass(module = "meshvm._native")]
+pub(crate) struct Call(ProcessLocal<State>);
+
+enum State {
+    Running(Running),
+    Succeeded,
+    /// Reading on is an error, so that truncated output cannot pass for complete.
+    Closed,
+}
+
+struct Running {
+    task: JoinHandle<Result<()>>,
+    deliveries: mpsc::Receiver<Delivery>,
+    confirmation: Option<oneshot::Sender<()>>,
+}
+
+impl Running {
+    async fn read_event(&mut self) -> Result<Option<Event>> {
+        if let Some(confirmation) = self.confirmation.take() {
+            let _ = confirmation.send(());
+        }
+        let Some((event, confirmation)) = self.deliveries.recv().await else {
+            return (&mut self.task).await?.map(|()| None);
+        };
+        self.confirmation = Some(confirmation);
+        Ok(Some(event))
+    }
+}
+
+impl Call {
+    /// The command runs only on the runtime's threads. The caller's thread would share its random number generator, and
+    /// so its job ids, with every forked child.
+    pub(crate) fn start<F>(py: Python<'_>, command: impl FnOnce(Output) -> F) -> PyResult<Self>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let (sender, deliveries) = mpsc::channel(1);
+        let task = Process::get_current(py)?.runtime.spawn(command(Output(sender)));
+        Ok(Self(ProcessLocal::new(State::Running(Running { task, deliveries, confirmation: None }))))
+    }
+}
+
+#[pymethods]
+impl Call {
+    /// Confirms the previous event and waits for the next; `None` once the command has succeeded.
+    fn read_event(&mut self, py: Python<'_>) -> PyResult<Option<Event>> {
+        let state = self.0.get_mut().ok_or_else(|| {
+            MeshvmError::new_err("this iterator was created before a fork, and only the parent process can read it")
+        })?;
+        let running = match state {
+            State::Running(running) => running,
+            State::Succeeded => return Ok(None),
+            State::Closed => {
+                return Err(MeshvmError::new_err("this iterator was closed before its end; repeat the call"));
+            }
+        };
+        let outcome = match wait_for(py, running.read_event()) {
+            Ok(outcome) => outcome,
+            Err(interruption) => return self.close(py).and(Err(interruption)),
+        };
+        match outcome {
+            Ok(Some(_)) => {}
+            Ok(None) => *state = State::Succeeded,
+            Err(_) => *state = State::Closed,
+        }
+        outcome.map_err(convert_error)
+    }
+
+    /// Stops the command and waits for its end. Dropping the call stops it without waiting.
+    fn close(&mut self, py: Python<'_>) -> PyResult<()> {
+        if let Some(state @ State::Running(_)) = self.0.get_mut()
+            && let State::Running(Running { task, deliveries, confirmation }) = std::mem::replace(state, State::Closed)
+        {
+            drop((deliveries, confirmation));
+            if !task.is_finished() {
+                let _ = wait_for(py, task)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! The commands behind the methods of the Python client.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::{Result, ensure};
+use clap::error::{ContextKind, ErrorKind};
+use clap::{CommandFactory, FromArgMatches, Parser};
+use meshvm_client::{
+    Client, ExportArguments, ImportArguments, ImportProgress, ResultsArguments, RunCommandArguments, ScanArguments,
+    Source, TaskStream, add_url_checks, compile_file,
+};
+use pyo3::exceptions::PyTypeError;
+use pyo3::{PyErr, PyResult};
+use serde_json::json;
+
+use crate::call::{MeshvmError, Output, RowSink};
+use crate::connection::Connection;
+
+#[derive(Parser)]
+#[command(no_binary_name = true, disable_help_flag = true)]
+pub(crate) enum Command {
+    Check {
+        program: PathBuf,
+    },
+    Import {
+        file: PathBuf,
+        #[command(flatten)]
+        arguments: Box<ImportArguments>,
+    },
+    Export(ExportArguments),
+    Scan(ScanArguments),
+    Run(Box<RunCommandArguments>),
+    ListJobs,
+    GetStatus {
+        job_id: String,
+    },
+    ReadResults(ResultsArguments),
+    TraceProgram {
+        job_id: String,
+        program_id: String,
+    },
+    CancelJob {
+        job_id: String,
+    },
+    DeleteJob {
+        job_id: String,
+    },
+}
+
+impl Command {
+    pub(crate) fn parse_arguments(arguments: Vec<OsString>) -> PyResult<Self> {
+        let matches = add_url_checks(Self::command()).try_get_matches_from(arguments).map_err(convert_usage_error)?;
+        Self::from_arg_matches(&matches).map_err(convert_usage_error)
+    }
+
+    /// Runs the command to its end, or until Python closes the call. `rows` replaces its input file.
+    pub(crate) async fn execute(self, connection: &Connection, rows: Option<Source>, output: &Output) -> Result<()> {
+        let (progress, is_import) = (ImportProgress::default(), matches!(self, Self::Import { .. }));
+        let mut execution = pin!(self.dispatch(connection, rows, output, &progress));
+        tokio::select! {
+            biased;
+            () = output.wait_until_closed() => {}
+            outcome = &mut execution => return outcome,
+        }
+        if is_import {
+            // An import fences its unacknowledged batches, which could otherwise overwrite later writes.
+            progress.request_stop();
+            execution.await?;
+        }
+        Ok(())
+    }
+
+    async fn dispatch(
+        self,
+        connection: &Connection,
+        rows: Option<Source>,
+        output: &Output,
+        progress: &ImportProgress,
+    ) -> Result<()> {
+        let client = connection.get_client();
+        match self {
+            Self::Check { program } => Ok(tokio::task::block_in_place(|| compile_file(&program)).map(drop)?),
+            Self::Import { file, arguments } => {
+                let source = rows.map_or_else(|| Source::open(&file), Ok)?;
+                output
+                    .send_summary(client.await?.import_records(source, &arguments.into_options(), progress).await?)
+                    .await
+            }
+            Self::Export(arguments) => {
+                let blocks = arguments.start_export(&client.await?);
+                send_records(blocks, output.open_sink(arguments.output.as_deref())?).await
+            }
+            Self::Scan(arguments) => send_records(arguments.start_scan(&client.await?), output.open_sink(None)?).await,
+            Self::Run(arguments) => crate::run::execute(&arguments, connection, rows, output).await,
+            Self::ListJobs => output.send_summary(json!({"jobs": client.await?.list_jobs().await?})).await,
+            Self::GetStatus { job_id } => output.send_summary(client.await?.get_job_status(&job_id).await?).await,
+            Self::ReadResults(arguments) => send_results(&client.await?, arguments, output).await,
+            Self::TraceProgram { job_id, program_id } => {
+                output.send_summary(client.await?.trace_program(&job_id, &program_id).await?).await
+            }
+            Self::CancelJob { job_id } => output.send_summary(client.await?.cancel_job(&job_id).await?).await,
+            Self::DeleteJob { job_id } => Ok(client.await?.delete_job(&job_id).await?),
+        }
+    }
+}
+
+async fn send_records(mut blocks: TaskStream<Vec<u8>>, mut sink: RowSink<'_>) -> Result<()> {
+    while let Some(block) = blocks.next().await? {
+        sink.send_rows(block).await?;
+    }
+    sink.finish()
+}
+
+async fn send_results(client: &Client, arguments: ResultsArguments, output: &Output) -> Result<()> {
+    let job_id = &arguments.id;
+    let mut results = client.open_results(job_id).await?;
+    let mut sink = output.open_sink(arguments.output.as_deref())?;
+    while let Some(batch) = results.next_batch().await? {
+        sink.send_rows(batch.select_lines(&arguments.status)).await?;
+    }
+    sink.finish()?;
+    ensure!(results.is_launch_complete, "the launch of job {job_id:?} was interrupted: repeat it to run every program");
+    let unknown_count = results.unknown_count;
+    ensure!(unknown_count == 0, "a recovery has abandoned {unknown_count} programs of job {job_id:?} without a result");
+    output.send_summary(results.counts).await
+}
+
+/// A wrong set of keyword arguments is a `TypeError` that uses their Python names.
+fn convert_usage_error(error: clap::Error) -> PyErr {
+    let get_keyword = |kind| {
+        let option = error.get(kind).map(ToString::to_string).unwrap_or_default();
+        option.trim_start_matches('-').split([' ', '=']).next().unwrap_or_default().replace('-', "_")
+    };
+    let keyword = get_keyword(ContextKind::InvalidArg);
+    let rendered = error.to_string();
+    let message = rendered.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default().trim().to_owned();
+    match error.kind() {
+        ErrorKind::UnknownArgument => PyTypeError::new_err(format!("unexpected keyword argument '{keyword}'")),
+        ErrorKind::ArgumentConflict => {
+            PyTypeError::new_err(format!("'{keyword}' cannot be used with '{}'", get_keyword(ContextKind::PriorArg)))
+        }
+        ErrorKind::MissingRequiredArgument => PyTypeError::new_err(message),
+        _ => MeshvmError::new_err(message),
+    }
+}

@@ -1,0 +1,117 @@
+//! An iterable of Python rows as JSON Lines.
+
+use std::fs::File;
+use std::io::{Seek, Write};
+
+use meshvm_document::NESTING_DEPTH_MAX;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use serde::Serialize;
+
+const BLOCK_BYTES: usize = 256 << 10;
+
+/// Writes `rows` to an unnamed temporary file, so that nothing is sent if the iterable raises an exception. It runs on
+/// the caller's thread, to which a database cursor may be bound.
+pub(crate) fn spool_rows(rows: &Bound<'_, PyAny>) -> PyResult<File> {
+    let py = rows.py();
+    let mut file = tempfile::tempfile()?;
+    let mut encoder = Encoder { output: Vec::new(), fallback: py.import("meshvm._rows")? };
+    for row in rows.try_iter()? {
+        encoder.write_value(&row?, 0)?;
+        encoder.output.push(b'\n');
+        if encoder.output.len() >= BLOCK_BYTES {
+            let block = &encoder.output;
+            py.detach(|| file.write_all(block))?;
+            encoder.output.clear();
+            py.check_signals()?;
+        }
+    }
+    file.write_all(&encoder.output)?;
+    file.rewind()?;
+    Ok(file)
+}
+
+/// Encodes the built-in types itself, and leaves all else to `json.dumps`.
+struct Encoder<'py> {
+    output: Vec<u8>,
+    fallback: Bound<'py, PyModule>,
+}
+
+impl<'py> Encoder<'py> {
+    fn write_value(&mut self, value: &Bound<'py, PyAny>, depth: usize) -> PyResult<()> {
+        // The row itself is not a level of its values.
+        if depth > NESTING_DEPTH_MAX + 1 {
+            let message = format!("a value contains itself or is nested more than {NESTING_DEPTH_MAX} levels deep");
+            return Err(PyValueError::new_err(message));
+        }
+        if let Ok(text) = value.cast_exact::<PyString>() {
+            self.write_scalar(text.to_str()?);
+        } else if value.is_exact_instance_of::<PyInt>()
+            && let Ok(number) = value.extract::<i64>()
+        {
+            self.write_scalar(number);
+        } else if let Ok(dict) = value.cast_exact::<PyDict>() {
+            self.write_dict(dict, depth + 1)?;
+        } else if let Ok(list) = value.cast_exact::<PyList>() {
+            self.write_array(list.iter(), depth + 1)?;
+        } else if let Ok(number) = value.cast_exact::<PyFloat>()
+            && number.value().is_finite()
+        {
+            self.write_scalar(number.value());
+        } else if let Ok(flag) = value.cast_exact::<PyBool>() {
+            self.write_scalar(flag.is_true());
+        } else if value.is_none() {
+            self.write_scalar(());
+        } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+            self.write_array(tuple.iter(), depth + 1)?;
+        } else {
+            self.write_with_fallback("encode_value", value)?;
+        }
+        Ok(())
+    }
+
+    fn write_dict(&mut self, dict: &Bound<'py, PyDict>, depth: usize) -> PyResult<()> {
+        let length = dict.len();
+        self.output.push(b'{');
+        for (index, (key, value)) in dict.iter().take(length).enumerate() {
+            if index > 0 {
+                self.output.push(b',');
+            }
+            match key.cast::<PyString>() {
+                Ok(text) => self.write_scalar(text.to_str()?),
+                Err(_) => self.write_with_fallback("encode_key", &key)?,
+            }
+            self.output.push(b':');
+            self.write_value(&value, depth)?;
+            // The fallback runs Python code, and PyO3's iterator would panic.
+            if dict.len() != length {
+                return Err(PyValueError::new_err("a dict changed size while it was being encoded"));
+            }
+        }
+        self.output.push(b'}');
+        Ok(())
+    }
+
+    fn write_array(&mut self, items: impl Iterator<Item = Bound<'py, PyAny>>, depth: usize) -> PyResult<()> {
+        self.output.push(b'[');
+        for (index, item) in items.enumerate() {
+            if index > 0 {
+                self.output.push(b',');
+            }
+            self.write_value(&item, depth)?;
+        }
+        self.output.push(b']');
+        Ok(())
+    }
+
+    fn write_scalar(&mut self, value: impl Serialize) {
+        serde_json::to_writer(&mut self.output, &value).expect("writing a scalar to a Vec cannot fail");
+    }
+
+    fn write_with_fallback(&mut self, function_name: &str, value: &Bound<'py, PyAny>) -> PyResult<()> {
+        let json = self.fallback.call_method1(function_name, (value,))?;
+        self.output.extend_from_slice(json.extract::<&str>()?.as_bytes());
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! `meshvm._native`, the extension module behind the Python client.
+//!
+//! Python turns each method call into the arguments of a command, which are parsed with the definitions that the
+//! command line uses. So a new option needs no code here, and a new command needs a variant in `commands`.
+//!
+//! | Module | Responsibility |
+//! |---|---|
+//! | `commands`, `run` | What each call does |
+//! | `call` | Its background task, and the events that Python reads |
+//! | `connection` | The cluster connections of one Python client |
+//! | `process` | The runtime, the GIL, signals, warnings and forks |
+//! | `iterable` | Rows from Python objects |
+
+mod call;
+mod commands;
+mod connection;
+mod iterable;
+mod process;
+mod run;
+
+use std::ffi::OsString;
+use std::sync::Arc;
+
+use meshvm_client::Source;
+use pyo3::prelude::*;
+use pyo3::types::{PyTuple, PyType};
+
+use crate::call::{Call, convert_error};
+use crate::commands::Command;
+use crate::connection::{Connection, Settings};
+use crate::process::ProcessLocal;
+
+#[pyclass(module = "meshvm._native")]
+struct ConnectionCache(Option<ProcessLocal<Arc<Connection>>>);
+
+#[pymethods]
+impl ConnectionCache {
+    #[new]
+    fn new() -> Self {
+        Self(None)
+    }
+
+    /// A pickled client connects again.
+    fn __reduce__<'py>(&self, py: Python<'py>) -> (Bound<'py, PyType>, Bound<'py, PyTuple>) {
+        (py.get_type::<Self>(), PyTuple::empty(py))
+    }
+
+    /// `rows` replaces the file that the command would read.
+    fn start_call(
+        cache: &Bound<'_, Self>,
+        settings: Settings,
+        arguments: Vec<OsString>,
+        rows: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Call> {
+        let command = Command::parse_arguments(arguments)?;
+        let source = rows.map(open_rows).transpose()?;
+        let connection = cache.try_borrow_mut()?.get_connection(settings);
+        Call::start(cache.py(), |output| async move {
+            command.execute(&connection, source, &output).await.inspect_err(|_| connection.reset())
+        })
+    }
+}
+
+impl ConnectionCache {
+    /// Replaces the cached connection after a fork or a change of `settings`.
+    fn get_connection(&mut self, settings: Settings) -> Arc<Connection> {
+        match self.0.as_mut().and_then(ProcessLocal::get_mut) {
+            Some(connection) if connection.settings == settings => connection.clone(),
+            _ => {
+                let connection = Arc::new(Connection::new(settings));
+                self.0 = Some(ProcessLocal::new(connection.clone()));
+                connection
+            }
+        }
+    }
+}
+
+fn open_rows(rows: &Bound<'_, PyAny>) -> PyResult<Source> {
+    Source::from_file("the iterable", iterable::spool_rows(rows)?).map_err(convert_error)
+}
+
+#[pymodule(name = "_native", gil_used = true)]
+fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    process::install_subscriber();
+    module.add_class::<ConnectionCache>()?;
+    module.add_class::<Call>()
+}

@@ -1,0 +1,96 @@
+"""Keyword arguments, which the extension module parses with the definitions of the command line.
+
+The classes serve only type checkers and editors. A test compares them with the options of `meshvm --help`.
+"""
+
+import json
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, TypedDict
+
+from meshvm._result import Status
+from meshvm._rows import FilePath
+
+JSON_OPTIONS = {"input", "parameters"}
+RENAMED_OPTIONS = {"column_types": "column_type"}
+
+
+class FileOptions(TypedDict, total=False):
+    format: str | None
+    encoding: str | None
+    column_types: Mapping[str, Literal["str", "int", "float", "decimal", "bool", "json"]] | None
+    decimal_separator: Literal[".", ","] | None
+    null: str | Sequence[str] | None
+    columns: Sequence[str] | None
+    quote: Literal["double", "none"] | None
+    allow_short_rows: bool
+
+
+class ImportOptions(FileOptions, total=False):
+    partition_column: str | None
+    key_column: str | None
+    partition_template: str | None
+    key_template: str | None
+    keep_key_columns: bool
+
+
+class OutputOptions(TypedDict, total=False):
+    output: FilePath | None
+
+
+class ExportOptions(OutputOptions, total=False):
+    partitions: str | None
+    allow_inconsistent: bool
+
+
+class ResultsOptions(OutputOptions, total=False):
+    status: Status | Sequence[Status] | None
+
+
+class ProgramOptions(FileOptions, total=False):
+    input: Any
+    id: str | None
+    partitions: str | None
+    id_column: str | None
+    gas: int | None
+    max_hops: int | None
+    max_attempts: int | None
+    placement: Literal["auto", "move", "fetch"] | None
+    retry_failed: str | None
+    repeat_writes: bool
+
+
+class LaunchOptions(ProgramOptions, total=False):
+    job_id: str | None
+    new_job: bool
+    rate: int | None
+
+
+class DryRunOptions(ProgramOptions, OutputOptions):
+    pass
+
+
+class RunOptions(LaunchOptions, OutputOptions):
+    pass
+
+
+def format_options(options: Mapping[str, Any]) -> list[str]:
+    """Return `--name` for `True`, nothing for `False` or `None`, and else `--name=value` for each value."""
+    arguments = []
+    for name, value in options.items():
+        option = "--" + RENAMED_OPTIONS.get(name, name).replace("_", "-")
+        if name in JSON_OPTIONS:
+            arguments.append(f"{option}={json.dumps(value)}")
+        elif value is True:
+            arguments.append(option)
+        elif value is not None and value is not False:
+            arguments += [f"{option}={item}" for item in _list_values(value)]
+    return arguments
+
+
+def _list_values(value: object) -> list[object]:
+    if isinstance(value, str | os.PathLike):
+        return [os.fspath(value)]
+    if isinstance(value, Mapping):
+        return [f"{key}={item}" for key, item in value.items()]
+    return list(value) if isinstance(value, Iterable) else [value]

@@ -1,0 +1,69 @@
+"""The output of a call."""
+
+import json
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any, TypeVar
+
+if TYPE_CHECKING:
+    from meshvm import _native
+
+Item = TypeVar("Item")
+
+
+class CallReader:
+    """Separates the events of a call into blocks of JSON Lines and a summary."""
+
+    def __init__(self, call: "_native.Call") -> None:
+        self.call = call
+        self.summary: dict[str, Any] = {}
+        self.lines: deque[bytes] = deque()
+
+    def read_event(self) -> bool:
+        """Add the next event to `lines` or `summary`. Return `False` if the call has succeeded instead."""
+        try:
+            event = self.call.read_event()
+            if isinstance(event, bytes):
+                self.lines += event.splitlines()
+            elif event is not None:
+                self.summary |= json.loads(event)
+        except BaseException:
+            # Reading on after a KeyboardInterrupt could skip this event.
+            self.call.close()
+            raise
+        return event is not None
+
+    def read_summary(self, last_member: str | None = None) -> dict[str, Any]:
+        """Discard rows until the call has succeeded or its summary has `last_member`."""
+        self.lines.clear()
+        while last_member not in self.summary and self.read_event():
+            self.lines.clear()
+        return self.summary
+
+
+class Stream(Iterator[Item]):
+    """An iterator over records or results. Closing or dropping it stops the call, and so does Ctrl-C while it waits."""
+
+    def __init__(self, reader: CallReader, convert_row: Callable[[Any], Item]) -> None:
+        self._reader = reader
+        self._convert_row = convert_row
+
+    def __next__(self) -> Item:
+        reader = self._begin_reading()
+        while not reader.lines:
+            if not reader.read_event():
+                raise StopIteration
+        return self._convert_row(json.loads(reader.lines.popleft().decode()))
+
+    def wait(self) -> dict[str, Any]:
+        """Discard the unread items, wait for the end of the call, and return its summary."""
+        return self._begin_reading().read_summary()
+
+    def close(self) -> None:
+        """Stop the call. Programs that are launched continue, and their job can be resumed."""
+        reader = self._begin_reading()
+        reader.lines.clear()
+        reader.call.close()
+
+    def _begin_reading(self) -> CallReader:
+        return self._reader
