@@ -11,9 +11,13 @@ const BUSY_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub enum FatalError {
     #[error("storage failed: {0}")]
     Io(#[from] std::io::Error),
-    /// The data directory cannot be trusted.
-    #[error("stored data is corrupt: {0}")]
+    /// Data with a valid checksum cannot be decoded, or violates an invariant. The other replicas may have the same
+    /// data, so the node leaves its files alone.
+    #[error("an invariant is violated: {0}")]
     Corrupt(String),
+    /// The disk has changed or lost bytes that were synced. The node sets its files aside and rebuilds from its peers.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
 }
 
 pub(crate) type Result<T, E = FatalError> = std::result::Result<T, E>;

@@ -116,7 +116,7 @@ impl Startup {
     pub fn finish(self, log: Box<dyn Log>, now: Timestamp) -> Result<Node, FatalError> {
         if log.end() < self.replay_position {
             let message = format!("the log ends at {}, before its checkpoint at {}", log.end(), self.replay_position);
-            return Err(FatalError::Corrupt(message));
+            return Err(FatalError::Damaged(message));
         }
         let mut context =
             Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
@@ -148,7 +148,6 @@ fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
     }
     match decode(&bytes)? {
         version @ 1..=DISK_FORMAT_VERSION => decode_as_version(version, || decode(&bytes)),
-        // Not `Corrupt`: another release can read the data, so it must stay where it is.
         version => Err(std::io::Error::other(format!(
             "the checkpoint has format version {version}, but this release reads versions up to {DISK_FORMAT_VERSION}"
         ))

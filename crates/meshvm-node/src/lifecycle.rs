@@ -32,16 +32,35 @@ pub enum NodeError {
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
     #[error(transparent)]
-    DataDirectory(#[from] DataDirectoryError),
+    DataDirectory(DataDirectoryError),
     #[error("the node stopped after an I/O error: {0}")]
     Io(io::Error),
+    #[error(
+        "the node stopped because its disk is full: {0}; its data is intact, so free some space and start it again"
+    )]
+    DiskFull(io::Error),
+    #[error("the node stopped and left its files unchanged, because an invariant is violated: {0}")]
+    InvariantViolated(String),
     #[error("the node stopped because its data is damaged: {0}")]
-    Corrupt(String),
+    Damaged(String),
+}
+
+impl From<DataDirectoryError> for NodeError {
+    fn from(error: DataDirectoryError) -> Self {
+        match error {
+            DataDirectoryError::Io(error) => error.into(),
+            error => Self::DataDirectory(error),
+        }
+    }
 }
 
 impl From<io::Error> for NodeError {
     fn from(error: io::Error) -> Self {
-        if is_corruption(&error) { Self::Corrupt(error.to_string()) } else { Self::Io(error) }
+        match error.kind() {
+            _ if is_corruption(&error) => Self::Damaged(error.to_string()),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull(error),
+            _ => Self::Io(error),
+        }
     }
 }
 
@@ -49,7 +68,8 @@ impl From<FatalError> for NodeError {
     fn from(error: FatalError) -> Self {
         match error {
             FatalError::Io(error) => error.into(),
-            FatalError::Corrupt(cause) => Self::Corrupt(cause),
+            FatalError::Corrupt(cause) => Self::InvariantViolated(cause),
+            FatalError::Damaged(cause) => Self::Damaged(cause),
         }
     }
 }
@@ -101,11 +121,12 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     let serve = || serve(options, &directory, address, own_address, stop_request);
     match serve() {
         // Only once: a disk that damages fresh data too needs an operator.
-        Err(NodeError::Corrupt(cause)) => {
+        Err(NodeError::Damaged(cause)) => {
             if stop_request.is_none() {
                 handle_store_faults(FaultAction::Exit);
             }
-            directory.quarantine(&cause).map_err(NodeError::Io).and_then(|()| serve())
+            directory.quarantine(&cause)?;
+            serve()
         }
         result => result,
     }

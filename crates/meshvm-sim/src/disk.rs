@@ -13,6 +13,7 @@ use rand::Rng;
 
 const FRAME_HEADER_BYTES: u64 = 8;
 const KEY_BYTES_MAX: usize = 1600;
+const TABLE_PREFIX_BYTES: usize = 5;
 
 type StoreEntries = BTreeMap<Bytes, Bytes>;
 
@@ -121,7 +122,19 @@ impl Disk {
 
     pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
         let mut entries = StoreEntries::clone(&self.0.borrow().image.store);
+        let mut last_keys = BTreeMap::<Vec<u8>, Vec<u8>>::new();
         checkpoint.write_to(self, &mut |write| {
+            // The real store fails a large transaction that passes over a key range twice.
+            if let StoreWrite::Put { key, .. } | StoreWrite::Delete { key } = write {
+                let table = key[..key.len().min(TABLE_PREFIX_BYTES)].to_vec();
+                if let Some(previous_key) = last_keys.insert(table, key.to_vec()).filter(|previous| **previous >= *key)
+                {
+                    return Err(self
+                        .0
+                        .borrow_mut()
+                        .report_misuse(format!("store key {key:?} follows {previous_key:?}")));
+                }
+            }
             match write {
                 StoreWrite::Put { key, .. } if !(1..=KEY_BYTES_MAX).contains(&key.len()) => {
                     return Err(self.0.borrow_mut().report_misuse(format!("store key of {} bytes", key.len())));

@@ -6,8 +6,13 @@ use std::path::{Path, PathBuf};
 
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
-use crate::files::{IoContext, create_directory, is_corruption, report_corruption, sync_directory};
+use crate::Store;
+use crate::files::{
+    IoContext, build_write_options, create_directory, is_corruption, report_corruption, restrict_to_owner,
+    sync_directory,
+};
 
 const LOCK_FILE: &str = "lock";
 const METADATA_FILE: &str = "node.json";
@@ -64,11 +69,46 @@ impl DataDirectory {
     pub fn open(path: &Path, metadata: NodeMetadata) -> Result<Self, DataDirectoryError> {
         create_directory(path)?;
         let directory = Self { path: path.to_owned(), metadata, _lock: acquire_lock(path)? };
-        match directory.check_metadata() {
+        match directory.check_metadata().and_then(|()| Ok(directory.check_store_exists()?)) {
             Err(DataDirectoryError::Io(error)) if is_corruption(&error) => directory.quarantine(&error.to_string())?,
             result => result?,
         }
+        directory.restrict_permissions()?;
         Ok(directory)
+    }
+
+    /// The store is durable before the first log segment is created.
+    fn check_store_exists(&self) -> io::Result<()> {
+        let has_log = self
+            .log_path()
+            .read_dir()
+            .is_ok_and(|mut entries| entries.any(|entry| entry.is_ok_and(|entry| entry.path().is_file())));
+        if has_log && !Store::exists(&self.store_path())? {
+            return Err(report_corruption(format!(
+                "{} has a log, but its store is missing or empty",
+                self.path.display()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Format version 1 created its files with the default permissions, and a copy may have them too.
+    fn restrict_permissions(&self) -> io::Result<()> {
+        let is_own_entry = |name: &str| {
+            [LOCK_FILE, METADATA_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
+                || name.starts_with(QUARANTINE_PREFIX)
+        };
+        let entries = WalkDir::new(&self.path).into_iter();
+        for entry in
+            entries.filter_entry(|entry| entry.depth() != 1 || entry.file_name().to_str().is_some_and(is_own_entry))
+        {
+            let entry = entry?;
+            // `wal` or `store` may be a symbolic link to a directory on another disk.
+            if entry.depth() <= 1 || !entry.path_is_symlink() {
+                restrict_to_owner(entry.path())?;
+            }
+        }
+        Ok(())
     }
 
     pub fn log_path(&self) -> PathBuf {
@@ -132,7 +172,7 @@ impl DataDirectory {
         let path = self.path.join(METADATA_FILE);
         let temporary_path = path.with_extension("tmp");
         let replace_file = || {
-            let mut file = File::create(&temporary_path)?;
+            let mut file = build_write_options().truncate(true).open(&temporary_path)?;
             file.write_all(&serde_json::to_vec(&self.metadata)?)?;
             file.sync_all()?;
             fs::rename(&temporary_path, &path)
@@ -151,9 +191,13 @@ fn parse_metadata<T: serde::de::DeserializeOwned>(directory: &Path) -> io::Resul
     let path = directory.join(METADATA_FILE);
     match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        content => serde_json::from_slice(&content.add_context("read", &path)?)
-            .map(Some)
-            .map_err(|error| report_corruption(format!("{} is damaged: {error}", path.display()))),
+        content => serde_json::from_slice(&content.add_context("read", &path)?).map(Some).map_err(|error| match error
+            .classify()
+        {
+            // Valid JSON with other fields may come from another release.
+            serde_json::error::Category::Data => io::Error::other(format!("cannot decode {}: {error}", path.display())),
+            _ => report_corruption(format!("{} is damaged: {error}", path.display())),
+        }),
     }
 }
 
@@ -165,7 +209,7 @@ pub fn is_locked(directory: &Path) -> bool {
 
 fn acquire_lock(directory: &Path) -> Result<File, DataDirectoryError> {
     let path = directory.join(LOCK_FILE);
-    let file = File::options().create(true).append(true).open(&path).add_context("open", &path)?;
+    let file = build_write_options().open(&path).add_context("open", &path)?;
     for _ in 0..LOCK_ATTEMPT_COUNT {
         match file.try_lock() {
             Ok(()) => return Ok(file),

@@ -1,16 +1,24 @@
 //! File system operations and errors that the log, the store and the data directory share.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-/// Whether `error` means that stored data is damaged, as opposed to a failure of the device or the system.
+const GROUP_AND_OTHER_PERMISSIONS: u32 = 0o077;
+
+/// Proof that stored bytes differ from those that were written.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Corruption(String);
+
+/// Whether `error` proves that stored data is damaged, as opposed to a failure of the device, the system or the program.
 pub fn is_corruption(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::InvalidData
+    error.get_ref().is_some_and(|cause| cause.is::<Corruption>())
 }
 
 pub(crate) fn report_corruption(description: String) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, description)
+    io::Error::new(io::ErrorKind::InvalidData, Corruption(description))
 }
 
 pub(crate) trait IoContext<T> {
@@ -20,7 +28,10 @@ pub(crate) trait IoContext<T> {
 
 impl<T> IoContext<T> for io::Result<T> {
     fn add_context(self, action: &str, path: &Path) -> io::Result<T> {
-        self.map_err(|error| io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display())))
+        self.map_err(|error| {
+            let message = format!("cannot {action} {}: {error}", path.display());
+            if is_corruption(&error) { report_corruption(message) } else { io::Error::new(error.kind(), message) }
+        })
     }
 }
 
@@ -29,10 +40,32 @@ pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory).and_then(|file| file.sync_all()).add_context("sync", directory)
 }
 
-/// Creates `directory` and its missing ancestors durably.
-pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
+/// Creates `directory` and its missing ancestors durably, for their owner only.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(&directory).add_context("create", &directory)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&directory).add_context("create", &directory)?;
     directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+}
+
+/// Returns options that open a file for writing, and create it for its owner only.
+pub(crate) fn build_write_options() -> OpenOptions {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(false).mode(0o600);
+    options
+}
+
+/// Removes the permissions of the group and of other users from `path`. Only the owner can, so a path of another user
+/// keeps them, as does a directory with the sticky bit, which is shared by design.
+pub(crate) fn restrict_to_owner(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path).add_context("inspect", path)?.mode();
+    if mode & GROUP_AND_OTHER_PERMISSIONS == 0 || mode & 0o1000 != 0 {
+        return Ok(());
+    }
+    let result = fs::set_permissions(path, Permissions::from_mode(mode & !GROUP_AND_OTHER_PERMISSIONS));
+    match result.add_context("restrict the permissions of", path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => tracing::warn!("{error}"),
+        result => result?,
+    }
+    Ok(())
 }

@@ -1,7 +1,6 @@
 //! The write-ahead log, the key-value store and the data directory of a meshvm node.
 //!
-//! The crate stores opaque bytes. Every error names its file, and damaged data is reported with the kind
-//! [`std::io::ErrorKind::InvalidData`]; see [`is_corruption`].
+//! The crate stores opaque bytes. Every error names its file, and [`is_corruption`] tells whether it proves damage.
 
 mod data_directory;
 mod files;
@@ -9,6 +8,6 @@ mod log;
 mod store;
 
 pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, is_locked, read_metadata};
-pub use files::is_corruption;
+pub use files::{create_directory, is_corruption};
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
 pub use store::{FaultAction, Store, StoreSnapshot, StoreTransaction, handle_store_faults};

@@ -51,3 +51,13 @@ fn data_without_readable_metadata_is_moved_aside() {
     assert!(!open().log_path().exists());
     assert!(["damaged-1/wal", "damaged-2/wal", "node.json"].iter().all(|name| directory.path().join(name).exists()));
 }
+
+#[test]
+fn metadata_with_other_fields_is_refused_and_the_data_stays() {
+    let directory = TempDir::new().unwrap();
+    let open = || DataDirectory::open(directory.path(), build_metadata(5, "a", 4));
+    fs::create_dir(open().unwrap().log_path()).unwrap();
+    fs::write(directory.path().join("node.json"), r#"{"format_version": 1}"#).unwrap();
+    assert!(open().err().unwrap().to_string().contains("missing field `node`"));
+    assert!(directory.path().join("wal").exists());
+}

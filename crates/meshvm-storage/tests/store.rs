@@ -82,3 +82,37 @@ fn keys_outside_the_permitted_range_are_absent_and_cannot_be_put() {
         assert_eq!(snapshot.scan(key).unwrap().count(), model.range(key.clone()..).count());
     }
 }
+
+/// The checks of the tree's structure must accept every shape that LMDB produces.
+#[test]
+fn a_deep_tree_grows_and_shrinks_in_large_transactions() {
+    let directory = TempDir::new().unwrap();
+    let (mut random, mut model) = (StdRng::seed_from_u64(1), Model::new());
+    for put_percent in [100, 50, 1, 100, 0, 10, 0] {
+        let store = Store::open(directory.path()).unwrap();
+        let mut transaction = store.begin_transaction().unwrap();
+        for index in 0..10_000u32 {
+            let key = index.to_be_bytes().repeat(1 + index.pow(2) as usize % 467);
+            if random.random_ratio(put_percent, 100) {
+                transaction.put(&key, b"value").unwrap();
+                model.insert(key, b"value".to_vec());
+            } else {
+                transaction.delete(&key).unwrap();
+                model.remove(&key);
+            }
+        }
+        transaction.commit().unwrap();
+        assert_matches(&store.take_snapshot().unwrap(), &model);
+    }
+}
+
+/// A write through a map raises `SIGBUS` on a full disk.
+#[test]
+#[cfg(target_os = "linux")]
+fn no_file_is_mapped_for_writing() {
+    let directory = TempDir::new().unwrap();
+    let _store = Store::open(directory.path()).unwrap();
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    let own_maps = maps.lines().filter(|line| line.contains(directory.path().to_str().unwrap()));
+    assert_eq!(Vec::from_iter(own_maps.filter_map(|line| line.split(' ').nth(1))), ["r--s"]);
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::{env, fs, io};
 
 use meshvm_storage::{FaultAction, Store, StoreSnapshot, handle_store_faults, is_corruption};
@@ -67,6 +67,7 @@ fn compare_with_model(snapshot: &StoreSnapshot, model: &Model) -> io::Result<()>
 fn use_store(directory: &Path) -> io::Result<()> {
     let (store, mut model) = (Store::open(directory)?, Model::new());
     if let Ok(content) = fs::read(directory.join(LATE_DAMAGE_FILE)) {
+        fs::remove_file(directory.join(LATE_DAMAGE_FILE))?;
         fs::write(directory.join("data.mdb"), content)?;
     }
     (0..INITIAL_ROUND_COUNT).try_for_each(|round| write_round(round, &mut model, None))?;
@@ -104,6 +105,33 @@ fn create_store(directory: &Path) -> Vec<u8> {
     fs::read(directory.join("data.mdb")).unwrap()
 }
 
+/// Runs the test `test_name` on the store in `directory`, and returns its status and output.
+fn run_child(test_name: &str, directory: &Path) -> (ExitStatus, String) {
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", test_name, "--nocapture"]);
+    let output = command.env(DIRECTORY_VARIABLE, directory).current_dir(directory).output().unwrap();
+    (output.status, String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned())
+}
+
+#[test]
+fn a_crash_with_intact_data_restarts_the_process_once_and_is_no_damage() {
+    if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
+        handle_store_faults(FaultAction::Restart);
+        let (store, path) = (Store::open(directory.as_ref()).unwrap(), Path::new(&directory).join("data.mdb"));
+        // The mapped file is truncated after an intact copy has taken its name.
+        let (content, mapped_file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        fs::remove_file(&path).and_then(|()| fs::write(&path, content)).unwrap();
+        mapped_file.set_len(0).unwrap();
+        return drop(store.take_snapshot());
+    }
+    let directory = TempDir::new().unwrap();
+    create_store(directory.path());
+    let (status, text) =
+        run_child("a_crash_with_intact_data_restarts_the_process_once_and_is_no_damage", directory.path());
+    assert_eq!((status.code(), text.matches("the node crashed").count()), (None, 2), "{text}");
+    use_store(directory.path()).unwrap();
+}
+
 #[test]
 fn random_damage_never_changes_an_answer() {
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
@@ -122,15 +150,14 @@ fn random_damage_never_changes_an_answer() {
         damage_file(&mut content, &mut StdRng::seed_from_u64(seed));
         fs::write(directory.path().join("data.mdb"), &original).unwrap();
         fs::write(directory.path().join(if is_late { LATE_DAMAGE_FILE } else { "data.mdb" }), content).unwrap();
-        let mut command = Command::new(env::current_exe().unwrap());
-        command.args(["--exact", "random_damage_never_changes_an_answer", "--nocapture"]);
-        let output = command.env(DIRECTORY_VARIABLE, directory.path()).output().unwrap();
-        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        assert!(output.status.success(), "seed {seed}: {}\n{text}", output.status);
+        let (status, text) = run_child("random_damage_never_changes_an_answer", directory.path());
+        assert!(status.success(), "seed {seed}: {status}\n{text}");
         // A failure that follows a start would recur after every restart.
         assert!(is_late || !text.contains("failed: "), "seed {seed}: {text}");
-        crash_count += u32::from(text.contains("detected: a damaged page"));
-        error_count += u32::from(text.contains("detected: cannot use the store"));
+        let (has_crashed, is_detected) = (text.contains("the node crashed"), text.contains("detected: "));
+        assert!(!has_crashed || (is_late && is_detected), "seed {seed}: the start missed the damage: {text}");
+        crash_count += u32::from(has_crashed);
+        error_count += u32::from(is_detected && !has_crashed);
     }
     println!("{error_count} cases ended in an error, and {crash_count} in a crash and a restart");
     assert!(error_count > 0 && crash_count > 0);

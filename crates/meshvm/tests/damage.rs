@@ -1,13 +1,14 @@
-//! A store that is damaged while its node runs.
+//! A node sets its data aside if it is damaged, and only then.
 
 mod support;
 
 use std::fs::File;
 
 use meshvm_harness::{ClusterOptions, NodeHealth};
+use meshvm_storage::{LogReplay, SEGMENT_BYTES};
 use serde_json::json;
 
-use self::support::TestCluster;
+use self::support::{TestCluster, assert_private};
 
 #[test]
 fn node_whose_store_is_truncated_restarts_itself_and_rebuilds() {
@@ -34,5 +35,22 @@ fn node_whose_store_is_truncated_restarts_itself_and_rebuilds() {
         test.wait_for_health("the node has rebuilt its replicas", |health| health.is_healthy);
         assert_eq!(node.get_pid().unwrap(), pid);
         assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines(), records);
+        assert_private(&node.data_directory);
     }
+}
+
+#[test]
+fn undecodable_record_with_a_valid_checksum_stops_the_node_and_leaves_its_files() {
+    let test = TestCluster::start(ClusterOptions::new(3));
+    test.cluster.stop().unwrap();
+    let directory = &test.cluster.nodes()[0].data_directory;
+    let mut log = LogReplay::open(&directory.join("wal"), 0).unwrap().finish(SEGMENT_BYTES, drop).unwrap();
+    log.append(&[0x7f], Default::default());
+    log.submit();
+    drop(log);
+    let read_segment = || std::fs::read(directory.join(format!("wal/{:020}.log", 0))).unwrap();
+    let segment = read_segment();
+    let arguments = format!("node start --data-dir {}", directory.display());
+    test.sandbox.run_meshvm(&arguments).assert_error("an invariant is violated: cannot decode");
+    assert!(!directory.join("damaged-1").exists() && read_segment() == segment);
 }

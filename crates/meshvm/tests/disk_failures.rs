@@ -3,7 +3,7 @@
 
 mod support;
 
-use std::process::{Child, Command};
+use std::process::Child;
 
 use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::NodeId;
@@ -22,14 +22,12 @@ def main(request):
 ";
 const PROGRAM_COUNT: usize = 50;
 /// The failing calls, and the error that a node must report.
-const FAULTS: [(&str, &str); 2] = [("sync", "Input/output error"), ("write", "No space left on device")];
+const FAULTS: [(&str, &str); 2] = [("sync", "Input/output error"), ("write", "its disk is full")];
 
 fn start_cluster() -> TestCluster {
     let node_arguments = vec!["--checkpoint-log-size=1MiB".to_owned()];
     let test = TestCluster::start(ClusterOptions { node_arguments, ..ClusterOptions::new(3) });
-    test.sandbox.write_file("failing_disk.c", include_str!("support/failing_disk.c"));
-    let arguments = ["-shared", "-fPIC", "-o", "failing_disk.so", "failing_disk.c", "-ldl"];
-    wait_for_exit(test.sandbox.spawn_command(Command::new("cc").args(arguments))).assert_success();
+    test.sandbox.compile_library("failing_disk", include_str!("support/failing_disk.c"));
     test
 }
 

@@ -4,6 +4,7 @@ use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use itertools::{EitherOrBoth, Itertools};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -38,9 +39,10 @@ pub(crate) struct FrozenTable {
 }
 
 impl FrozenTable {
-    /// Returns the writes as two sorted runs, of which the later one wins.
+    /// Returns the last write of each key, in key order.
     pub(crate) fn iter_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
-        Ok(self.memtable.iter_from(&[]).chain(sort_writes(&self.deferred_writes)?))
+        let (older, newer) = (self.memtable.iter_from(&[]), sort_writes(&self.deferred_writes)?);
+        Ok(older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right))
     }
 }
 

@@ -1,6 +1,5 @@
 //! Values of a table, which are in memory or still in the write-ahead log.
 
-use std::io::ErrorKind;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
@@ -33,13 +32,10 @@ impl LogSlice {
     }
 
     pub(crate) fn read(self, log: &dyn LogReader) -> Result<Bytes> {
-        let data = log.read(self.position, self.len()).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => FatalError::Corrupt(error.to_string()),
-            _ => error.into(),
-        })?;
+        let data = log.read(self.position, self.len())?;
         if XxHash3_64::oneshot(&data) as u32 != self.checksum {
             let Self { position, length, .. } = self;
-            return Err(FatalError::Corrupt(format!(
+            return Err(FatalError::Damaged(format!(
                 "the {length} bytes at log position {position} fail their checksum"
             )));
         }

@@ -5,6 +5,7 @@
 
 use std::fs::TryLockError;
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -107,6 +108,8 @@ impl LocalNode {
         })?;
         pid_file.set_len(0)?;
         let log_file = OpenOptions::new().create(true).append(true).open(&self.log_path)?;
+        // Messages may quote keys.
+        log_file.set_permissions(PermissionsExt::from_mode(0o600))?;
         command.stdin(pid_file.file().try_clone()?).stdout(Stdio::null()).stderr(log_file.into_file());
         let new_child = match scope {
             Some(scope) => scope.spawn_process(&mut command)?,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::segments::{LogReader, Segment};
 use super::writer::Writer;
 use super::{LogAppender, PREFIX_BYTES, RECORD_BYTES_MAX, compute_prefix};
-use crate::files::{IoContext, report_corruption, sync_directory};
+use crate::files::{IoContext, sync_directory};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -71,12 +71,7 @@ impl LogReplay {
         let segment = match reader.find_segment(position) {
             Some(segment) => segment,
             None if position == 0 && reader.find_segment(u64::MAX).is_none() => reader.create_segment(0)?,
-            None => {
-                let directory = directory.display();
-                return Err(report_corruption(format!(
-                    "the log segment with position {position} is not in {directory}"
-                )));
-            }
+            None => return Err(reader.report_missing_segment(position)),
         };
         Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, is_exhausted: false })
     }

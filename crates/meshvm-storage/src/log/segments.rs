@@ -9,7 +9,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 
-use crate::files::{IoContext, create_directory, report_corruption, sync_directory};
+use crate::files::{IoContext, build_write_options, create_directory, report_corruption, sync_directory};
 
 const EXTENSION: &str = ".log";
 
@@ -22,7 +22,7 @@ pub(super) struct Segment {
 impl Segment {
     fn open(directory: &Path, start: u64) -> io::Result<Arc<Self>> {
         let path = directory.join(format!("{start:020}{EXTENSION}"));
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        let file = build_write_options().read(true).open(&path);
         Ok(Arc::new(Self { start, file: file.add_context("open", &path)?, path }))
     }
 
@@ -47,6 +47,8 @@ impl Segment {
 pub struct LogReader {
     pub(super) directory: Arc<Path>,
     segments: Arc<RwLock<BTreeMap<u64, Arc<Segment>>>>,
+    /// The start of the first segment that existed when the log was opened.
+    initial_start: u64,
 }
 
 impl LogReader {
@@ -59,12 +61,17 @@ impl LogReader {
                 segments.insert(start, Segment::open(directory, start)?);
             }
         }
-        Ok(Self { directory: directory.into(), segments: Arc::new(RwLock::new(segments)) })
+        let initial_start = segments.keys().next().copied().unwrap_or(0);
+        Ok(Self { directory: directory.into(), segments: Arc::new(RwLock::new(segments)), initial_start })
     }
 
     /// Reads a byte range within one synced record. The record's checksum is not verified.
     pub fn read(&self, position: u64, length: usize) -> io::Result<Bytes> {
         let segment = self.find_segment(position).ok_or_else(|| {
+            if position < self.initial_start {
+                return self.report_missing_segment(position);
+            }
+            // A segment that this process has discarded is no evidence against the disk.
             io::Error::new(io::ErrorKind::NotFound, format!("log position {position} was already discarded"))
         })?;
         let mut content = Vec::with_capacity(length);
@@ -77,6 +84,10 @@ impl LogReader {
         }
         content.truncate(length);
         Ok(content.into())
+    }
+
+    pub(super) fn report_missing_segment(&self, position: u64) -> io::Error {
+        report_corruption(format!("the log segment with position {position} is not in {}", self.directory.display()))
     }
 
     /// Returns the last segment that starts at or before `position`.

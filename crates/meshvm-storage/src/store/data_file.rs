@@ -11,14 +11,18 @@ use crate::files::report_corruption;
 
 const META_BYTES: usize = 152;
 const META_PAGE_SIZE: usize = 40;
-const META_FREE_ROOT: usize = 80;
-const META_DATA_ROOT: usize = 128;
+const META_FREE_TREE: usize = 40;
+const META_DATA_TREE: usize = 88;
 const META_LAST_PAGE: usize = 136;
 const META_TRANSACTION_ID: usize = 144;
 const META_PAGE_COUNT: u64 = 2;
 const NO_PAGE: u64 = u64::MAX;
 /// The last pages are not in the file if their transaction has freed them again. They are far fewer than this.
 const UNWRITTEN_PAGE_COUNT_MAX: u64 = 1 << 18;
+
+const TREE_FLAGS: usize = 4;
+const TREE_DEPTH: usize = 6;
+const TREE_ROOT: usize = 40;
 
 const HEADER_BYTES: usize = 16;
 const HEADER_FLAGS: usize = 10;
@@ -52,14 +56,18 @@ pub(super) fn report_page(number: u64, problem: &str) -> io::Error {
     report_corruption(format!("page {number} {problem}"))
 }
 
-/// Like the map, this reports a truncated file or an unreadable block as damage.
+/// A truncated file is damaged. An I/O error proves nothing about the data, because the device may recover.
 fn read_bytes(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-    file.read_exact_at(buffer, offset).map_err(|error| match (error.kind(), error.raw_os_error()) {
-        (io::ErrorKind::UnexpectedEof, _) | (_, Some(libc::EIO)) => {
-            report_corruption(format!("offset {offset} cannot be read: {error}"))
-        }
+    file.read_exact_at(buffer, offset).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => report_corruption(format!("offset {offset} cannot be read: {error}")),
         _ => error,
     })
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Tree {
+    root: u64,
+    depth: u16,
 }
 
 /// What the newer of the two meta pages says.
@@ -67,8 +75,8 @@ fn read_bytes(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
 pub(super) struct Commit {
     pub(super) page_bytes: usize,
     pub(super) page_count: u64,
-    pub(super) data_root: u64,
-    free_root: u64,
+    pub(super) data_tree: Tree,
+    free_tree: Tree,
 }
 
 impl Commit {
@@ -78,8 +86,14 @@ impl Commit {
         let page_bytes = read_u32(&first, META_PAGE_SIZE).unwrap_or(0);
         read_bytes(file, page_bytes.into(), &mut second)?;
         let meta = [second, first].into_iter().max_by_key(|meta| read_u64(meta, META_TRANSACTION_ID)).unwrap_or(first);
-        let [last_page, data_root, free_root] =
-            [META_LAST_PAGE, META_DATA_ROOT, META_FREE_ROOT].map(|offset| read_u64(&meta, offset).unwrap_or(NO_PAGE));
+        let last_page = read_u64(&meta, META_LAST_PAGE).unwrap_or(NO_PAGE);
+        let [data_tree, free_tree] = [META_DATA_TREE, META_FREE_TREE].map(|offset| Tree {
+            root: read_u64(&meta, offset + TREE_ROOT).unwrap_or(NO_PAGE),
+            depth: read_u16(&meta, offset + TREE_DEPTH).unwrap_or(0),
+        });
+        if let Some(flags @ 1..) = read_u16(&meta, META_DATA_TREE + TREE_FLAGS) {
+            return Err(report_corruption(format!("the tree has the flags {flags:#x}, but was created with none")));
+        }
         if !(512..=1 << 16).contains(&page_bytes)
             || read_u32(&second, META_PAGE_SIZE) != Some(page_bytes)
             || last_page > file.metadata()?.len() / u64::from(page_bytes) + UNWRITTEN_PAGE_COUNT_MAX
@@ -87,7 +101,7 @@ impl Commit {
             let problem = format!("the page size {page_bytes} or the last page {last_page} does not fit the file");
             return Err(report_corruption(problem));
         }
-        Ok(Self { page_bytes: page_bytes as usize, page_count: last_page + 1, data_root, free_root })
+        Ok(Self { page_bytes: page_bytes as usize, page_count: last_page + 1, data_tree, free_tree })
     }
 
     fn has_page(&self, number: u64) -> bool {
@@ -119,17 +133,20 @@ pub(super) struct TreeWalk<'a> {
     file: &'a File,
     commit: Commit,
     next_level: Vec<Reference>,
+    /// The number of levels from the current one down to the leaves, inclusive.
+    height: u16,
     /// The position in the file of [`SUMMARY_KEY`], once the walk has met it.
     summary_position: Option<u64>,
 }
 
 impl<'a> TreeWalk<'a> {
     pub(super) fn new(file: &'a File, commit: Commit) -> Self {
-        Self { file, commit, next_level: Vec::new(), summary_position: None }
+        Self { file, commit, next_level: Vec::new(), height: 0, summary_position: None }
     }
 
     /// Reads each level in file order, and returns the position of [`SUMMARY_KEY`] if it was among the keys.
-    pub(super) fn run(mut self, root: u64, visitor: &mut impl Visitor) -> io::Result<Option<u64>> {
+    pub(super) fn run(mut self, Tree { root, depth }: Tree, visitor: &mut impl Visitor) -> io::Result<Option<u64>> {
+        self.height = depth;
         self.next_level.extend((root != NO_PAGE).then_some(Reference { number: root, value_length: None }));
         let mut page = vec![0; self.commit.page_bytes];
         while !self.next_level.is_empty() {
@@ -143,6 +160,7 @@ impl<'a> TreeWalk<'a> {
                     None => {}
                 }
             }
+            self.height = self.height.saturating_sub(1);
         }
         Ok(self.summary_position)
     }
@@ -162,12 +180,22 @@ impl<'a> TreeWalk<'a> {
         let (page_flags, nodes_start) = (read_u16(page, HEADER_FLAGS)?, read_u16(page, HEADER_NODES_START)?);
         let offsets = page.get(..nodes_start.into())?.get(HEADER_BYTES..read_u16(page, HEADER_EXTENT)?.into())?;
         (read_u64(page, 0)? == number && offsets.len().is_multiple_of(2)).then_some(())?;
+        matches!((page_flags, self.height, offsets.len() / 2), (BRANCH_FLAGS, 2.., 2..) | (LEAF_FLAGS, 1, 1..))
+            .then_some(())?;
+        let mut unassigned_bytes = page.len() - usize::from(nodes_start);
         for &offset in offsets.as_chunks().0 {
             let offset = usize::from(Some(u16::from_ne_bytes(offset)).filter(|&offset| offset >= nodes_start)?);
             let (size, node_flags) = (read_u32(page, offset)?, read_u16(page, offset + 4)?);
             let key_start = offset + NODE_HEADER_BYTES;
             let key_end = key_start + usize::from(read_u16(page, offset + 6)?);
             let key = page.get(key_start..key_end)?;
+            let value_bytes = match (page_flags, node_flags) {
+                (BRANCH_FLAGS, _) => 0,
+                (_, LARGE_NODE_FLAGS) => size_of::<u64>(),
+                _ => size as usize,
+            };
+            // Nodes that need more space than the page gives them overlap.
+            unassigned_bytes = unassigned_bytes.checked_sub((key_end - offset + value_bytes).next_multiple_of(2))?;
             match (page_flags, node_flags) {
                 (BRANCH_FLAGS, high_bits) => {
                     let number = u64::from(size) | u64::from(high_bits) << 32;
@@ -250,5 +278,5 @@ pub(super) fn verify_free_pages(file: &File, commit: Commit) -> io::Result<()> {
     }
 
     let mut check = FreeListCheck { file, commit, seen_pages: Default::default() };
-    TreeWalk::new(file, commit).run(commit.free_root, &mut check).map(drop)
+    TreeWalk::new(file, commit).run(commit.free_tree, &mut check).map(drop)
 }

@@ -1,20 +1,20 @@
 //! The key-value store: LMDB, with the integrity checks that LMDB lacks (journal/storage.md).
 //!
 //! A damaged page can make LMDB return wrong bytes, skip keys, or crash. `entry` detects the first two on every
-//! read, and `fault_handler` the third. `page_hashes` detects a page that is intact but outdated.
+//! read. After a crash, `fault_handler` restarts the process, and `data_file` finds the page. `page_hashes` detects a
+//! page that is intact but outdated.
 
 mod data_file;
 mod entry;
 mod fault_handler;
 mod page_hashes;
+mod reader_table;
 mod snapshot;
 mod transaction;
 mod writeback;
 
-use std::ffi::{CStr, CString};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -26,13 +26,14 @@ use self::entry::Summary;
 use self::fault_handler::FaultScope;
 pub use self::fault_handler::{FaultAction, handle_store_faults};
 use self::page_hashes::PageHashes;
+use self::reader_table::open_with_table_in_memory;
 pub use self::snapshot::StoreSnapshot;
 pub use self::transaction::StoreTransaction;
 use crate::files::{IoContext, create_directory, report_corruption, sync_directory};
 
 const DATA_FILE: &str = "data.mdb";
-/// Exists if a process has crashed inside LMDB.
-const FAULT_MARKER_FILE: &str = "crashed";
+/// A file system that has less space available counts as full.
+const AVAILABLE_BYTES_MIN: u64 = 16 << 20;
 /// The map reserves address space only; the file grows with the data.
 const MAP_BYTES: usize = 1 << 42;
 /// Where the address space is limited, the map is halved down to this size.
@@ -40,8 +41,6 @@ const MAP_BYTES_MIN: usize = 1 << 28;
 /// The values of a store up to this size are verified when it is opened, so that damage does not wait for its first
 /// use.
 const VERIFIED_FILE_BYTES_MAX: u64 = 256 << 20;
-/// The capacity of LMDB's cursors. A deletion trusts a greater depth, and overwrites the thread's stack.
-const TREE_DEPTH_MAX: u32 = 32;
 
 type Database = heed::Database<'static, Bytes, Bytes>;
 
@@ -58,7 +57,6 @@ pub struct Store {
 
 struct StorePaths {
     directory: Box<Path>,
-    fault_marker: Box<CStr>,
 }
 
 impl Store {
@@ -66,27 +64,27 @@ impl Store {
     /// directory's lock.
     pub fn open(directory: &Path) -> io::Result<Self> {
         create_directory(directory)?;
-        let fault_marker = directory.join(FAULT_MARKER_FILE);
-        if fault_marker.try_exists().add_context("inspect", &fault_marker)? {
-            let directory = directory.display();
-            return Err(report_corruption(format!("a damaged page of the store in {directory} crashed the node")));
-        }
-        let fault_marker = CString::new(fault_marker.as_os_str().as_bytes())?.into();
-        let paths = Arc::new(StorePaths { directory: directory.into(), fault_marker });
+        let paths = Arc::new(StorePaths { directory: directory.into() });
         let data_path = directory.join(DATA_FILE);
+        let mut page_hashes = PageHashes::default();
         let (environment, database) = paths.call_lmdb(|| {
-            // LMDB reports a wrong page size or page count as a failure of the system.
-            if data_path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
-                Commit::read(&File::open(&data_path)?)?;
+            if !Self::exists(directory)? {
+                // A header that a full disk has cut short would look like damage at the next start.
+                return open_database(directory).inspect_err(|_| _ = fs::remove_file(&data_path));
             }
+            // LMDB may crash on a malformed page, so it gets the file only after these walks.
+            let file = File::open(&data_path)?;
+            verify_free_pages(&file, Commit::read(&file)?)?;
+            page_hashes = page_hashes.advance(&file)?;
             open_database(directory)
         })?;
         let file = Arc::new(File::open(&data_path).add_context("open", &data_path)?);
         // A commit may be visible without being durable, if the process crashed during it.
         file.sync_all().add_context("sync", &data_path)?;
         sync_directory(directory)?;
-        let store = Self { environment, database, paths, file, page_hashes: Arc::default() };
-        store.paths.call_lmdb(|| store.verify_pages())?;
+        let store =
+            Self { environment, database, paths, file, page_hashes: Arc::new(Mutex::new(Arc::new(page_hashes))) };
+        store.paths.call_lmdb(|| store.verify_summary())?;
         // From here on only the pages that a commit has changed are read, and their neighbors would evict others.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&*store.file, 0, None, rustix::fs::Advice::Random);
@@ -96,12 +94,22 @@ impl Store {
         Ok(store)
     }
 
-    fn verify_pages(&self) -> heed::Result<()> {
-        verify_free_pages(&self.file, Commit::read(&self.file)?)?;
+    pub(crate) fn exists(directory: &Path) -> io::Result<bool> {
+        let data_path = directory.join(DATA_FILE);
+        match data_path.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            metadata => Ok(metadata.add_context("inspect", &data_path)?.len() > 0),
+        }
+    }
+
+    fn verify_summary(&self) -> heed::Result<()> {
         let transaction = self.environment.read_txn()?;
         if transaction.id() > 0 {
-            let summary = Summary::read(transaction.id() as u64, self.database, &transaction)?;
-            *self.lock_page_hashes() = Arc::new(PageHashes::default().advance(&self.file, summary)?);
+            self.lock_page_hashes().check_summary(Summary::read(
+                transaction.id() as u64,
+                self.database,
+                &transaction,
+            )?)?;
         }
         Ok(())
     }
@@ -124,35 +132,39 @@ impl Store {
 impl StorePaths {
     /// Everything that may touch an unverified page must run in `operation`.
     fn call_lmdb<T>(&self, operation: impl FnOnce() -> heed::Result<T>) -> io::Result<T> {
-        let _scope = FaultScope::enter(&self.fault_marker);
-        operation().map_err(convert_error).add_context("use the store in", &self.directory)
+        let _scope = FaultScope::enter();
+        operation().map_err(|error| self.convert_error(error)).add_context("use the store in", &self.directory)
     }
-}
 
-fn convert_error(error: heed::Error) -> io::Error {
-    match error {
-        heed::Error::Io(error) => error,
-        heed::Error::Mdb(MdbError::MapFull | MdbError::ReadersFull | MdbError::TxnFull) => {
-            io::Error::other(error.to_string())
+    #[cold]
+    fn convert_error(&self, error: heed::Error) -> io::Error {
+        use MdbError::{Corrupted, CursorFull, Invalid, PageNotFound, VersionMismatch};
+        match error {
+            // LMDB reports a short write as `EIO`.
+            heed::Error::Io(error) if error.raw_os_error() == Some(libc::EIO) && self.is_disk_full() => {
+                io::Error::from_raw_os_error(libc::ENOSPC)
+            }
+            heed::Error::Io(error) => error,
+            // Only these describe the content of the file.
+            heed::Error::Mdb(Corrupted | CursorFull | Invalid | PageNotFound | VersionMismatch) => {
+                report_corruption(error.to_string())
+            }
+            _ => io::Error::other(error.to_string()),
         }
-        // The others mean damage or invalid arguments, and the arguments are checked before.
-        heed::Error::Mdb(_) => report_corruption(error.to_string()),
-        _ => io::Error::other(error.to_string()),
+    }
+
+    fn is_disk_full(&self) -> bool {
+        rustix::fs::statvfs(&*self.directory)
+            .is_ok_and(|statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize) < AVAILABLE_BYTES_MIN)
     }
 }
 
 fn open_database(directory: &Path) -> heed::Result<(Env<WithoutTls>, Database)> {
-    let environment = open_environment(directory)?;
+    let environment = open_with_table_in_memory(directory, || open_environment(directory))?;
     let opened = environment.open_databases_and_commit(environment.read_txn()?, |opener, transaction| {
         opener.open_database::<Bytes, Bytes>(transaction, None).map(CommitOrAbort::<_, ()>::Commit)
     })?;
     let database = opened.unwrap_commit().expect("the unnamed database always exists");
-    let depth = environment.unnamed_database_stat().depth;
-    if depth > TREE_DEPTH_MAX {
-        return Err(
-            report_corruption(format!("the tree has {depth} levels, but at most {TREE_DEPTH_MAX} exist")).into()
-        );
-    }
     Ok((environment, database))
 }
 

@@ -51,7 +51,7 @@ pub(super) struct PageHashes {
     commit: Option<Commit>,
     checksum_sum: u64,
     /// The position in the file of the summary's key.
-    summary_position: u64,
+    summary_position: Option<u64>,
 }
 
 /// Walks first the pages that a commit has added, and then those that it has freed.
@@ -90,9 +90,9 @@ impl Visitor for Update<'_> {
 }
 
 impl PageHashes {
-    /// Returns the hashes of the last commit of `file`, which has `summary`. `self` is that of the commit before it, or
-    /// the default.
-    pub(super) fn advance(&self, file: &File, summary: Summary) -> io::Result<Self> {
+    /// Returns the hashes of the last commit of `file`, which `check_summary` must confirm. `self` is that of the
+    /// commit before it, or the default.
+    pub(super) fn advance(&self, file: &File) -> io::Result<Self> {
         let commit = Commit::read(file)?;
         let mut update = Update {
             previous: &self.table,
@@ -101,16 +101,20 @@ impl PageHashes {
             shared_pages: HashSet::new(),
             is_adding: true,
         };
-        let summary_position = TreeWalk::new(file, commit).run(commit.data_root, &mut update)?;
+        let summary_position = TreeWalk::new(file, commit).run(commit.data_tree, &mut update)?;
         if let Some(previous) = self.commit {
             update.is_adding = false;
-            TreeWalk::new(file, previous).run(previous.data_root, &mut update)?;
+            TreeWalk::new(file, previous).run(previous.data_tree, &mut update)?;
         }
         let Update { table, checksum_sum, .. } = update;
-        let Some(summary_position) = summary_position.filter(|_| checksum_sum == summary.checksum_sum) else {
-            return Err(report_corruption(format!("the entries add up to {checksum_sum}, not to {summary:?}")));
-        };
         Ok(Self { table, commit: Some(commit), checksum_sum, summary_position })
+    }
+
+    pub(super) fn check_summary(&self, summary: Summary) -> io::Result<()> {
+        if self.summary_position.is_none() || self.checksum_sum != summary.checksum_sum {
+            return Err(report_corruption(format!("the entries add up to {}, not to {summary:?}", self.checksum_sum)));
+        }
+        Ok(())
     }
 }
 
@@ -125,7 +129,7 @@ impl PageVerifier {
     /// `transaction` sees the commit of `hashes`, and has written nothing.
     pub(super) fn new(hashes: Arc<PageHashes>, database: Database, transaction: &RoTxn) -> heed::Result<Self> {
         let summary_address = database.last(transaction)?.map_or(0, |(key, _)| key.as_ptr().addr());
-        let map_address = summary_address.wrapping_sub(hashes.summary_position as usize);
+        let map_address = summary_address.wrapping_sub(hashes.summary_position.unwrap_or(0) as usize);
         Ok(Self { map_address, page_bytes: hashes.commit.map_or(1, |commit| commit.page_bytes), hashes })
     }
 

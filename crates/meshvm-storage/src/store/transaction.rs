@@ -45,6 +45,9 @@ impl Gap {
 
 /// Changes that become visible and durable together. Dropping the transaction discards them, which is all that may
 /// follow an error.
+///
+/// A large transaction must pass over each key range once. LMDB cannot spill a page that the transaction has changed
+/// and later emptied, and fails once it has 1,024 of them.
 pub struct StoreTransaction<'a> {
     store: &'a Store,
     transaction: RwTxn<'a>,
@@ -123,7 +126,9 @@ impl<'a> StoreTransaction<'a> {
             }
             let mut page_hashes = self.store.lock_page_hashes();
             self.transaction.commit()?;
-            *page_hashes = Arc::new(page_hashes.advance(&self.store.file, self.summary)?);
+            let next_hashes = page_hashes.advance(&self.store.file)?;
+            next_hashes.check_summary(self.summary)?;
+            *page_hashes = Arc::new(next_hashes);
             Ok(self.written_bytes)
         })
     }

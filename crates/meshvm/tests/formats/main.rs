@@ -137,6 +137,13 @@ fn check_fixture(fixture_path: &Path) {
     let records = cluster.run_client("export").assert_success().parse_json_lines();
     assert_eq!(sort_records(records), sort_records(expected.records));
     cluster.check_nodes().unwrap();
+    for node in 1..=NODE_COUNT {
+        let directory = cluster.sandbox.get_path(&format!("node-{node}"));
+        assert_eq!(meshvm_storage::read_metadata(&directory).unwrap().unwrap().format_version, DISK_FORMAT_VERSION);
+        // The archive has lost the mode of this file, which every release creates for its owner only.
+        fs::remove_file(directory.join("settings.json")).unwrap();
+        support::assert_private(&directory);
+    }
 }
 
 #[test]

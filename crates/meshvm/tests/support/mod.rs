@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 use std::ffi::OsStr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
@@ -22,6 +23,15 @@ pub(crate) fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr
     let mut command = Command::new(get_executable());
     command.args(arguments).env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS");
     command
+}
+
+/// Asserts that only the owner has access to `path` and to everything in it.
+pub(crate) fn assert_private(path: &Path) {
+    let mode = path.metadata().unwrap().mode();
+    assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
+    if path.is_dir() {
+        path.read_dir().unwrap().for_each(|entry| assert_private(&entry.unwrap().path()));
+    }
 }
 
 /// The end of a command.
@@ -84,6 +94,13 @@ impl Sandbox {
     pub(crate) fn spawn_command(&self, command: &mut Command) -> Child {
         command.current_dir(self.scope.directory()).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         self.scope.spawn_process(command).unwrap()
+    }
+
+    /// Compiles the C `source` into `NAME.so`, for `LD_PRELOAD`.
+    pub(crate) fn compile_library(&self, name: &str, source: &str) {
+        self.write_file(&format!("{name}.c"), source);
+        let arguments = ["-shared", "-fPIC", "-o", &format!("{name}.so"), &format!("{name}.c"), "-ldl"];
+        wait_for_exit(self.spawn_command(Command::new("cc").args(arguments))).assert_success();
     }
 
     /// Runs `meshvm` with the space-separated `arguments`.

@@ -31,7 +31,7 @@ pub(super) struct Arguments {
 
 pub(super) fn start_cluster(arguments: Arguments, options: &GlobalOptions) -> Result<LocalCluster> {
     let Arguments { directory, nodes, shards, timeout, node_arguments } = arguments;
-    fs_err::create_dir_all(&directory)?;
+    meshvm_storage::create_directory(&directory)?;
     // Two concurrent commands must not both create the cluster.
     let directory_lock = fs_err::File::open(&directory)?;
     directory_lock.file().lock().with_context(|| format!("cannot lock {}", directory.display()))?;

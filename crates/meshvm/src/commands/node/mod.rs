@@ -101,7 +101,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     };
     let given_map = match (&arguments.advertise, &stored_identity) {
         (Some(address), None) if is_joining => {
-            fs_err::create_dir_all(directory)?;
+            meshvm_storage::create_directory(directory)?;
             Some(arguments.join.join_cluster(address, &arguments.settings, options)?)
         }
         _ => given_map,
