@@ -25,7 +25,7 @@
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `recovery` |
 //! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
-//! | Shared | `files`, `batching`, `task_stream`, `json`, `error` |
+//! | Shared | `files`, `output`, `batching`, `task_stream`, `json`, `error` |
 
 mod arguments;
 mod batching;
@@ -42,6 +42,7 @@ mod job_results;
 mod json;
 mod launcher;
 mod membership;
+mod output;
 mod partitions;
 mod program_file;
 mod records;
@@ -61,13 +62,14 @@ pub use catalog::JobListing;
 pub use error::{ClientError, Result};
 pub use files::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
-    Source, Template, parse_column_type,
+    RecordBatches, Source, Template, parse_column_type,
 };
 pub use import::{ImportProgress, ImportSummary};
 pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_results::JobResults;
 pub use meshvm_transport::Credentials;
+pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind};
 pub use program_file::compile_file;
 pub use records::write_record_line;
 pub use recovery::RecoveryClient;

@@ -8,14 +8,15 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use meshvm_client::{Inputs, JobStatus, ProgramTrace, RunOptions, parse_variant};
+use meshvm_client::{Inputs, JobStatus, OutputFormat, ProgramTrace, RunOptions, TableKind, parse_variant};
 use meshvm_protocol::{Budget, JobDefinition, Placement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::download::stream_rows;
 use crate::error::ApiError;
-use crate::{Api, ApiState, stream_json_lines};
+use crate::{Api, ApiState};
 
 type JobId = Result<Path<String>, PathRejection>;
 
@@ -53,6 +54,8 @@ struct InputRow<'a> {
 pub(crate) struct ResultsQuery {
     #[serde(default)]
     status: String,
+    #[serde(default)]
+    format: OutputFormat,
 }
 
 #[derive(Deserialize)]
@@ -132,7 +135,8 @@ pub(crate) async fn read_results(
     id: JobId,
     query: Result<Query<ResultsQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let statuses = query?.status.split_terminator(',').map(parse_variant).collect::<Result<Vec<_>, _>>()?;
+    let Query(ResultsQuery { status, format }) = query?;
+    let statuses = status.split_terminator(',').map(parse_variant).collect::<Result<Vec<_>, _>>()?;
     let results = api.get_client().await?.open_results(&id?).await?;
     let headers = [
         ("meshvm-program-count", results.program_count.to_string()),
@@ -142,5 +146,5 @@ pub(crate) async fn read_results(
     let blocks = stream::try_unfold((results, statuses), async |(mut results, statuses)| {
         Ok(results.next_batch().await?.map(|batch| (batch.select_lines(&statuses), (results, statuses))))
     });
-    Ok((headers, stream_json_lines(blocks)).into_response())
+    Ok((headers, stream_rows(format, TableKind::Results, blocks)).into_response())
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod dashboard;
+mod download;
 mod error;
 mod jobs;
 mod metrics;

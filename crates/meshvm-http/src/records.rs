@@ -7,13 +7,14 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use meshvm_client::{FileFormat, ImportArguments, ImportProgress, ImportSummary, Source};
+use meshvm_client::{FileFormat, ImportArguments, ImportProgress, ImportSummary, OutputFormat, Source, TableKind};
 use serde::Deserialize;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
+use crate::ApiState;
+use crate::download::stream_rows;
 use crate::error::ApiError;
 use crate::upload::{PermitSlot, admit_body};
-use crate::{ApiState, stream_json_lines};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +31,8 @@ pub(crate) struct ScanQuery {
     prefix: Option<String>,
     start_after: Option<String>,
     limit: Option<u64>,
+    #[serde(default)]
+    format: OutputFormat,
 }
 
 pub(crate) async fn get_record(
@@ -48,11 +51,12 @@ pub(crate) async fn read_records(
     query: Result<Query<ScanQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let client = api.get_client().await?;
-    let mut blocks = match query?.0 {
+    let Query(query @ ScanQuery { format, .. }) = query?;
+    let mut blocks = match query {
         ScanQuery { partition: Some(_), partitions: Some(_), .. } => {
             return Err(ApiError::invalid("the parameters partition and partitions exclude each other"));
         }
-        ScanQuery { partition: Some(partition), partitions: None, prefix, start_after, limit } => {
+        ScanQuery { partition: Some(partition), partitions: None, prefix, start_after, limit, .. } => {
             client.scan_records(&partition, &prefix.unwrap_or_default(), start_after.as_deref(), limit)
         }
         ScanQuery { partitions, prefix: None, start_after: None, limit: None, .. } => {
@@ -63,7 +67,7 @@ pub(crate) async fn read_records(
     // Waiting for the first block lets an early failure set the status code.
     let first_block = stream::iter(blocks.next().await?.map(Ok));
     let rest = stream::try_unfold(blocks, async |mut blocks| Ok(blocks.next().await?.map(|block| (block, blocks))));
-    Ok(stream_json_lines(first_block.chain(rest)))
+    Ok(stream_rows(format, TableKind::Records, first_block.chain(rest)))
 }
 
 pub(crate) async fn import_records(

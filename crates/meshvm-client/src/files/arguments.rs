@@ -9,13 +9,13 @@ use super::{
 #[derive(Args, Clone, Debug, Default)]
 #[command(next_help_heading = "File options")]
 pub struct FileArguments {
-    /// jsonl or csv [default: by the extension; else csv if a column option is given and the text is not JSON]
+    /// jsonl, csv or parquet [default: by the extension; else csv if a column option is given and the text is not JSON]
     #[arg(long)]
     format: Option<FileFormat>,
     /// Text encoding, such as windows-1252 [default: UTF-8, or what a byte order mark says]
     #[arg(long, value_name = "NAME")]
     encoding: Option<String>,
-    /// CSV: replaces the inferred type of a column by str, int, float, decimal (exact, for money), bool or json;
+    /// Replaces the type of a column by str, int, float, decimal (exact, for money), bool or json;
     /// repeatable
     #[arg(long, value_name = "COLUMN=TYPE", value_parser = parse_column_type)]
     column_type: Vec<(String, ColumnType)>,

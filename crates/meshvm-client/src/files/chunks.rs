@@ -10,6 +10,7 @@ use memchr::{memchr, memrchr};
 use tokio::sync::{mpsc, oneshot};
 use twox_hash::XxHash3_128;
 
+use super::rows::RowLayout;
 use super::text::TextReader;
 use super::{BYTE_ORDER_MARK, LINE_BYTES_MAX, RowShape, convert_read_error, convert_spool_error};
 use crate::task_stream::run_blocking;
@@ -34,18 +35,20 @@ pub(crate) struct JsonLinesFile {
     pub(crate) name: String,
     /// The cells that decided the types of CSV columns whose other cells alone would have another type.
     pub(crate) type_causes: Vec<String>,
+    flat_layout: Option<Arc<RowLayout>>,
     file: Arc<File>,
     length: u64,
 }
 
 impl JsonLinesFile {
     pub(super) fn new(name: String, file: File, length: u64) -> Self {
-        Self { name, type_causes: Vec::new(), file: Arc::new(file), length }
+        Self { name, type_causes: Vec::new(), flat_layout: None, file: Arc::new(file), length }
     }
 
     pub(crate) fn to_lines(&self) -> JsonLines {
         JsonLines {
             name: self.name.clone(),
+            flat_layout: self.flat_layout.clone(),
             type_causes: Vec::new(),
             cursor: Cursor::File { file: self.clone(), offset: 0 },
         }
@@ -79,6 +82,8 @@ impl JsonLinesFile {
 pub(crate) struct JsonLines {
     name: String,
     pub(super) type_causes: Vec<String>,
+    /// Present if the fields of each line are columns.
+    flat_layout: Option<Arc<RowLayout>>,
     cursor: Cursor,
 }
 
@@ -121,14 +126,18 @@ pub(super) fn split_text(reader: TextReader) -> impl Iterator<Item = Block> + Se
 
 impl JsonLines {
     pub(super) fn from_blocks(name: String, blocks: impl Iterator<Item = Block> + Send + 'static) -> Self {
-        Self { name, type_causes: Vec::new(), cursor: Cursor::Blocks(Box::new(blocks.fuse())) }
+        Self { name, type_causes: Vec::new(), flat_layout: None, cursor: Cursor::Blocks(Box::new(blocks.fuse())) }
+    }
+
+    pub(super) fn with_flat_layout(self, flat_layout: Option<RowLayout>) -> Self {
+        Self { flat_layout: flat_layout.map(Arc::new), ..self }
     }
 
     /// Copies a stream into an unnamed temporary file.
     pub(crate) async fn into_file(self) -> Result<JsonLinesFile> {
-        let Self { name, type_causes, cursor } = self;
+        let Self { name, type_causes, flat_layout, cursor } = self;
         let blocks = match cursor {
-            Cursor::File { file, .. } => return Ok(file),
+            Cursor::File { file, .. } => return Ok(JsonLinesFile { flat_layout, ..file }),
             Cursor::Blocks(blocks) => blocks,
         };
         run_blocking(move || {
@@ -140,7 +149,7 @@ impl JsonLines {
                 file.write_all(&buffer).map_err(convert_error)?;
                 length += buffer.len() as u64;
             }
-            Ok(JsonLinesFile { type_causes, ..JsonLinesFile::new(name, file, length) })
+            Ok(JsonLinesFile { type_causes, flat_layout, ..JsonLinesFile::new(name, file, length) })
         })
         .await
     }
@@ -165,6 +174,7 @@ impl JsonLines {
         let cursor = Arc::new(Mutex::new(self.cursor));
         for _ in 0..thread_count {
             let (cursor, order_sender, convert_row) = (cursor.clone(), order_sender.clone(), convert_row.clone());
+            let flat_layout = self.flat_layout.clone();
             thread::spawn(move || {
                 let (mut buffer, mut document) = (Vec::new(), Vec::new());
                 while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender) {
@@ -184,7 +194,7 @@ impl JsonLines {
                     };
                     let mut rows = Vec::new();
                     let (line_count, line_outcome) = visit_lines(text, |line_index, line| {
-                        let (names, payload) = shape.parse_row(line, &mut document)?;
+                        let (names, payload) = shape.parse_row(line, flat_layout.as_deref(), &mut document)?;
                         rows.push((line_index, convert_row(names, payload)));
                         Ok(())
                     });

@@ -32,6 +32,12 @@ const TYPE_NAMES: [(ColumnType, &str); 6] = [
     (ColumnType::Decimal, "decimal"),
 ];
 
+impl ColumnType {
+    pub(super) fn is_numeric(self) -> bool {
+        matches!(self, Self::Int | Self::Float | Self::Decimal)
+    }
+}
+
 impl FromStr for ColumnType {
     type Err = String;
 
@@ -100,8 +106,8 @@ impl CellFormat {
         currency: None,
     };
 
-    pub(super) fn declare(column_type: ColumnType, options: &CsvOptions) -> Self {
-        let decimal_separator = options.decimal_separator.unwrap_or(DecimalSeparator::Point);
+    pub(super) fn declare(column_type: ColumnType, decimal_separator: Option<DecimalSeparator>) -> Self {
+        let decimal_separator = decimal_separator.unwrap_or(DecimalSeparator::Point);
         Self { column_type, decimal_separator, notation: Notation::Declared, currency: None }
     }
 
@@ -115,10 +121,10 @@ impl CellFormat {
     ) -> Result<Self, usize> {
         let (is_declared, declared_separator) = (declared_type.is_some(), options.decimal_separator);
         let notation = match declared_type {
-            Some(ColumnType::Int | ColumnType::Float | ColumnType::Decimal) => Notation::Declared,
-            Some(column_type) => return Ok(Self::declare(column_type, options)),
+            Some(column_type) if column_type.is_numeric() => Notation::Declared,
+            Some(column_type) => return Ok(Self::declare(column_type, declared_separator)),
             None if cells.iter().all(|cell| parse_bool(cell).is_some()) => {
-                return Ok(Self::declare(ColumnType::Bool, options));
+                return Ok(Self::declare(ColumnType::Bool, None));
             }
             None if cells.iter().any(|cell| is_negative(cell)) => Notation::Signed,
             None => Notation::Plain,
@@ -177,10 +183,12 @@ impl CellFormat {
                 meshvm_document::encode_json(cell.as_bytes(), &mut document).ok()?;
                 meshvm_document::write_json(&document, output).ok()?;
             }
-            ColumnType::Int => match parse_number(cell, decimal_separator, notation)? {
-                Number::Int(value) => write_member(b"", &value, output),
-                Number::Float(_) => return None,
-            },
+            ColumnType::Int => {
+                let literal = normalize_number(cell, decimal_separator, notation)?;
+                // pandas writes `12.0` in a column of integers that has a missing value.
+                let whole_part = literal.split_once('.').filter(|(_, zeros)| zeros.bytes().all(|digit| digit == b'0'));
+                write_member(b"", &whole_part.map_or(&*literal, |(digits, _)| digits).parse::<i64>().ok()?, output);
+            }
             ColumnType::Float => {
                 write_member(b"", &parse_number(cell, decimal_separator, notation)?.to_float(notation)?, output);
             }

@@ -11,11 +11,11 @@ const SIGNED_DECIMAL_COUNT_MAX: usize = 6;
 /// Which spellings count as numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Notation {
-    /// Excludes text that a number would not preserve or that is typical of a code: `007`, `+4912`, `12E3`.
+    /// Excludes text that a number would not preserve or that is typical of a code: `007`, `+4912`, `12E3`, `(1)`.
     Plain,
     /// Also `+4912`, in a column that has negative numbers.
     Signed,
-    /// All of those, and amounts: `$15.00`, `(4.25)`, `7.50-`.
+    /// All of those, and amounts with a currency.
     Declared,
 }
 
@@ -102,9 +102,11 @@ pub(super) fn split_amount(cell: &str) -> Option<(bool, &str, &str)> {
 pub(super) fn normalize_number(cell: &str, separator: DecimalSeparator, notation: Notation) -> Option<Cow<'_, str>> {
     let (decimal_mark, group_mark) = if separator == DecimalSeparator::Point { ('.', ',') } else { (',', '.') };
     let is_declared = notation == Notation::Declared;
-    let (is_negative, unsigned) = match is_declared {
-        true => split_amount(cell).map(|(is_negative, _, unsigned)| (is_negative, unsigned))?,
-        false => (is_negative(cell), cell.strip_prefix(MINUS_SIGNS).or(cell.strip_prefix('+')).unwrap_or(cell)),
+    let accounting_negative = cell.strip_suffix('-').or_else(|| cell.strip_prefix('(')?.strip_suffix(')'));
+    let (is_negative, unsigned) = match accounting_negative {
+        _ if is_declared => split_amount(cell).map(|(is_negative, _, unsigned)| (is_negative, unsigned))?,
+        Some(unsigned) => (true, unsigned),
+        None => (is_negative(cell), cell.strip_prefix(MINUS_SIGNS).or(cell.strip_prefix('+')).unwrap_or(cell)),
     };
     let (mantissa, exponent) =
         unsigned.split_once(['e', 'E']).map_or((unsigned, None), |(left, right)| (left, Some(right)));
@@ -124,7 +126,9 @@ pub(super) fn normalize_number(cell: &str, separator: DecimalSeparator, notation
     let is_telephone_number = notation == Notation::Plain
         && cell.starts_with('+')
         && fraction.is_none_or(|fraction| fraction.len() > SIGNED_DECIMAL_COUNT_MAX);
-    let is_code = has_leading_zero || is_telephone_number || exponent.is_some_and(is_digits) && fraction.is_none();
+    let is_code = has_leading_zero
+        || is_telephone_number
+        || (exponent.is_some_and(is_digits) || accounting_negative.is_some()) && fraction.is_none();
     if !is_valid || is_code && !is_declared {
         return None;
     }

@@ -172,7 +172,8 @@ impl Schema {
                 write_member(b"", &name, &mut json_prefix);
                 json_prefix.push(b':');
                 let sample = (!is_name_column || declared_types[index].is_some()).then(Vec::new);
-                let format = declared_types[index].map(|declared| CellFormat::declare(declared, &options));
+                let format =
+                    declared_types[index].map(|declared| CellFormat::declare(declared, options.decimal_separator));
                 payload_columns.push(Column { index, name, json_prefix, format, sample });
             }
         }

@@ -2,12 +2,15 @@
 //! then parsed in parallel.
 
 mod arguments;
+mod arrow_to_json;
+mod arrow_values;
 mod chunks;
 mod csv_columns;
 mod csv_header;
 mod csv_numbers;
 mod csv_rows;
 mod csv_to_json;
+mod flat_rows;
 mod options;
 mod rows;
 mod template;
@@ -15,12 +18,13 @@ mod text;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use encoding_rs::{Encoding, UTF_8};
 
 pub use self::arguments::{FileArguments, ImportArguments};
+pub use self::arrow_to_json::RecordBatches;
+use self::arrow_to_json::{convert_batches, open_parquet};
 pub(crate) use self::chunks::{ChunkStream, JsonLinesFile, THREAD_COUNT_MAX};
 use self::chunks::{JsonLines, split_text};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
@@ -29,13 +33,18 @@ pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::rows::RowLayout;
 pub(crate) use self::rows::{RowShape, check_length};
 pub use self::template::Template;
-use self::text::{StopSignal, TextReader};
+use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
 use crate::task_stream::run_blocking;
 use crate::{ClientError, Result};
 
 /// The maximum length of a line of JSON or a row of CSV.
 const LINE_BYTES_MAX: usize = 64 << 20;
-const BINARY_EXTENSIONS: [&str; 7] = [".xlsx", ".xls", ".ods", ".parquet", ".gz", ".zst", ".zip"];
+const UNSUPPORTED_EXTENSIONS: [&str; 10] = ["xlsx", "xls", "ods", "zip", "bz2", "xz", "tar", "tgz", "avro", "orc"];
+const PARQUET_SIGNATURE: &[u8] = b"PAR1";
+const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
+const ZSTD_SIGNATURE: &[u8] = b"\x28\xb5\x2f\xfd";
+/// `pzstd` starts its files with a skippable frame.
+const ZSTD_SKIPPABLE_SIGNATURE: &[u8] = b"\x50\x2a\x4d\x18";
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 type Stream = Box<dyn Read + Send>;
@@ -51,6 +60,7 @@ enum Content {
     /// A regular file and its length. Several threads can read it at once.
     File(File, u64),
     Stream(Stream),
+    Batches(RecordBatches),
 }
 
 impl Source {
@@ -77,6 +87,11 @@ impl Source {
         Self { name: name.to_owned(), content: Content::Stream(Box::new(reader)), stop_signal: None }
     }
 
+    /// Reads a table like a Parquet file.
+    pub fn from_arrow(name: &str, batches: RecordBatches) -> Self {
+        Self { name: name.to_owned(), content: Content::Batches(batches), stop_signal: None }
+    }
+
     /// Makes a stream pass its lines on as they arrive, until `stop_signal` ends it. Returns whether it is a stream.
     pub(crate) fn enable_feed(&mut self, stop_signal: StopSignal) -> bool {
         self.stop_signal = matches!(self.content, Content::Stream(_)).then_some(stop_signal);
@@ -95,24 +110,50 @@ impl Source {
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
         let Self { name, content, stop_signal } = self;
-        if options.format.is_none() && BINARY_EXTENSIONS.iter().any(|end| name.to_lowercase().ends_with(end)) {
-            let message = "only JSON Lines and CSV can be read; save the file as CSV, or decompress it".to_owned();
-            return Err(ClientError::InvalidFile { file_name: name, message });
-        }
-        let format = options.format.or_else(|| name.rsplit_once('.')?.1.parse().ok());
-        let format = format.or((options.csv == CsvOptions::default()).then_some(FileFormat::JsonLines));
-        let encoding = options.encoding.as_deref().map(find_encoding).transpose()?.filter(|&found| found != UTF_8);
-        let is_plain_json = format == Some(FileFormat::JsonLines) && encoding.is_none();
-        let stream = match content {
-            Content::File(file, length) if is_plain_json && !has_byte_order_mark(&file) => {
-                return Ok(JsonLinesFile::new(name, file, length).to_lines());
-            }
-            Content::File(file, _) => Box::new(file),
-            Content::Stream(stream) => stream,
+        let convert_error = |error| convert_read_error(&name, error);
+        let refuse = |message| ClientError::InvalidFile { file_name: name.clone(), message };
+        let (stream, file): (Stream, _) = match content {
+            Content::Batches(batches) => return convert_batches(name, batches, layout),
+            Content::File(file, length) => (Box::new(file.try_clone().map_err(convert_error)?), Some((file, length))),
+            Content::Stream(stream) => (stream, None),
         };
+        let format = if options.format.is_some() { options.format } else { infer_format(&name).map_err(refuse)? };
+        let encoding = options.encoding.as_deref().map(find_encoding).transpose()?.filter(|&found| found != UTF_8);
+        let signatures = [PARQUET_SIGNATURE, GZIP_SIGNATURE, ZSTD_SIGNATURE, ZSTD_SKIPPABLE_SIGNATURE];
+        let (prefix, stream) =
+            peek_prefix(stream, &[&signatures[..], &BYTE_ORDER_MARKS].concat()).map_err(convert_error)?;
+        let (mut stream, file): (Stream, _) = match &prefix[..] {
+            GZIP_SIGNATURE => (Box::new(flate2::read::MultiGzDecoder::new(stream)), None),
+            ZSTD_SIGNATURE | ZSTD_SKIPPABLE_SIGNATURE => {
+                (Box::new(zstd::Decoder::new(stream).map_err(convert_error)?), None)
+            }
+            prefix => (stream, file.filter(|_| !BYTE_ORDER_MARKS.contains(&prefix))),
+        };
+        let format = match format {
+            None if prefix == PARQUET_SIGNATURE && options.csv.columns.is_empty() => Some(FileFormat::Parquet),
+            None if options.csv == CsvOptions::default() => Some(FileFormat::JsonLines),
+            format => format,
+        };
+        match (format, file) {
+            (Some(FileFormat::Parquet), file) => {
+                // The index of a Parquet file is at its end.
+                let spool = || tempfile::tempfile().and_then(|mut file| io::copy(&mut stream, &mut file).map(|_| file));
+                let file = file.map_or_else(spool, |(file, _)| Ok(file));
+                let batches = open_parquet(file.map_err(|error| convert_spool_error(&name, error))?);
+                return convert_batches(name.clone(), batches.map_err(|error| refuse(error.to_string()))?, layout);
+            }
+            (Some(FileFormat::JsonLines), Some((file, length))) if encoding.is_none() => {
+                return Ok(JsonLinesFile::new(name, file, length)
+                    .to_lines()
+                    .with_flat_layout(layout.into_flat_layout().map_err(ClientError::InvalidArgument)?));
+            }
+            _ => {}
+        }
         let mut reader = TextReader::spawn(name.clone(), stream, encoding, stop_signal);
-        if format.map_or_else(|| reader.peek_first_byte() == Some(b'{'), |format| format == FileFormat::JsonLines) {
-            return Ok(JsonLines::from_blocks(name, split_text(reader)));
+        let is_json = || options.csv.columns.is_empty() && reader.peek_first_byte() == Some(b'{');
+        if format.map_or_else(is_json, |format| format == FileFormat::JsonLines) {
+            return Ok(JsonLines::from_blocks(name, split_text(reader))
+                .with_flat_layout(layout.into_flat_layout().map_err(ClientError::InvalidArgument)?));
         }
         let mut blocks = CsvBlocks::new(name.clone(), reader, layout, options.csv)?;
         let type_causes = std::mem::take(&mut blocks.type_causes);
@@ -137,9 +178,15 @@ fn find_encoding(label: &str) -> Result<&'static Encoding> {
     })
 }
 
-fn has_byte_order_mark(file: &File) -> bool {
-    let mut prefix = [0; 3];
-    file.read_at(&mut prefix, 0).is_ok_and(|length| Encoding::for_bom(&prefix[..length]).is_some())
+/// Returns the format that the extension of `file_name` names, before any `.gz` or `.zst`.
+fn infer_format(file_name: &str) -> Result<Option<FileFormat>, String> {
+    let file_name = file_name.to_lowercase();
+    let stem = [".gz", ".zst"].iter().find_map(|suffix| file_name.strip_suffix(suffix)).unwrap_or(&file_name);
+    let extension = stem.rsplit_once('.').map_or("", |(_, extension)| extension);
+    if UNSUPPORTED_EXTENSIONS.contains(&extension) {
+        return Err(format!("a .{extension} file cannot be read; unpack it, or save the file as CSV or Parquet"));
+    }
+    Ok(extension.parse().ok())
 }
 
 /// Recovers a `ClientError` that passed through `Read`, or else names the file.

@@ -9,6 +9,7 @@ use super::template::Template;
 pub enum FileFormat {
     JsonLines,
     Csv,
+    Parquet,
 }
 
 impl FromStr for FileFormat {
@@ -18,7 +19,8 @@ impl FromStr for FileFormat {
         match text.to_lowercase().as_str() {
             "jsonl" | "ndjson" => Ok(Self::JsonLines),
             "csv" | "tsv" => Ok(Self::Csv),
-            _ => Err(format!("the format {text:?} is not jsonl or csv")),
+            "parquet" => Ok(Self::Parquet),
+            _ => Err(format!("the format {text:?} is not jsonl, csv or parquet")),
         }
     }
 }

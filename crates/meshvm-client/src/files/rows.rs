@@ -2,8 +2,8 @@
 
 use meshvm_document::{DocumentError, Item, encode_json_fields, read_item, read_map};
 
-use super::CsvOptions;
 use super::template::Template;
+use super::{ColumnType, CsvOptions, DecimalSeparator};
 
 pub(super) const ENCODING_HINT: &str =
     "the text is not valid UTF-8; save the file as UTF-8 or pass its encoding, such as --encoding windows-1252";
@@ -27,14 +27,20 @@ pub(super) struct RowLayout {
     pub(super) payload_field: &'static str,
     /// Whether the payload also has the columns of `names`.
     pub(super) keeps_name_columns: bool,
-    null_markers: Vec<String>,
+    /// Whether an option gives one of `names`, which says that the fields of JSON Lines are columns.
+    pub(super) is_explicit: bool,
+    pub(super) null_markers: Vec<String>,
+    pub(super) column_types: Vec<(String, ColumnType)>,
+    pub(super) decimal_separator: Option<DecimalSeparator>,
 }
 
 impl RowLayout {
     pub(super) fn new<const N: usize>(shape: RowShape<N>, options: &CsvOptions) -> Result<Self, String> {
-        let mut names = Vec::new();
+        let (mut names, mut is_explicit) = (Vec::new(), false);
         for (field, _) in shape.names {
-            names.push((field, options.find_template(field)?.unwrap_or_else(|| Template::from_column(field))));
+            let template = options.find_template(field)?;
+            is_explicit |= template.is_some();
+            names.push((field, template.unwrap_or_else(|| Template::from_column(field))));
         }
         if names.iter().all(|(_, template)| template.iter_columns().next().is_none()) {
             return Err("no template has a {COLUMN}, so all rows would have the same name".to_owned());
@@ -43,7 +49,10 @@ impl RowLayout {
             names,
             payload_field: shape.payload.0,
             keeps_name_columns: shape.payload_repeats_names || options.keeps_key_columns,
+            is_explicit,
             null_markers: options.null_markers.clone(),
+            column_types: options.column_types.clone(),
+            decimal_separator: options.decimal_separator,
         })
     }
 
@@ -56,9 +65,20 @@ impl RowLayout {
         })
     }
 
+    pub(super) fn converts_values(&self) -> bool {
+        !self.null_markers.is_empty() || !self.column_types.is_empty()
+    }
+
+    /// Returns the layout if JSON Lines are flat.
+    pub(super) fn into_flat_layout(self) -> Result<Option<Self>, String> {
+        if !self.is_explicit && self.converts_values() {
+            return Err(format!("--null and --column-type apply only to flat JSON Lines; {}", self.format_hint()));
+        }
+        Ok(self.is_explicit.then_some(self))
+    }
+
     pub(super) fn format_hint(&self) -> String {
-        let options: Vec<_> = self.names.iter().map(|(field, _)| format!("--{field}-column")).collect();
-        format!("name the columns with {}", options.join(" and "))
+        format_column_hint(self.names.iter().map(|(field, _)| *field))
     }
 
     pub(super) fn is_null_marker(&self, cell: &str) -> bool {
@@ -71,6 +91,7 @@ impl<const N: usize> RowShape<N> {
     pub(super) fn parse_row<'a>(
         &self,
         line: &[u8],
+        flat_layout: Option<&RowLayout>,
         document: &'a mut Vec<u8>,
     ) -> Result<([String; N], &'a [u8]), String> {
         match line.trim_ascii_start() {
@@ -84,6 +105,12 @@ impl<const N: usize> RowShape<N> {
             DocumentError::InvalidJson { .. } => format!("{error}; expected {}", self.describe()),
             _ => error.to_string(),
         })?;
+        if let Some(layout) = flat_layout {
+            let mut names = [const { String::new() }; N];
+            layout.split_flat_row(document, &mut names)?;
+            self.names.iter().zip(&names).try_for_each(|(&field, name)| check_length(field, name.len()))?;
+            return check_length(self.payload, document.len()).map(|()| (names, &document[..]));
+        }
         let mut names = [const { None }; N];
         let mut payload = None;
         for entry in read_map(document).map_err(|error| error.to_string())? {
@@ -95,7 +122,10 @@ impl<const N: usize> RowShape<N> {
                 names[index] = Some(read_name(self.names[index], value)?);
             }
         }
-        let describe_missing = |name| format!("the field {name:?} is missing; expected {}", self.describe());
+        let describe_missing = |name| {
+            let hint = format_column_hint(self.names.iter().map(|(field, _)| *field));
+            format!("the field {name:?} is missing; expected {}. If the fields are columns, {hint}", self.describe())
+        };
         if let Some(index) = names.iter().position(Option::is_none) {
             return Err(describe_missing(self.names[index].0));
         }
@@ -107,6 +137,11 @@ impl<const N: usize> RowShape<N> {
             self.names.iter().chain([&self.payload]).map(|(name, _)| format!("{name:?}: ...")).collect();
         format!("one object {{{}}} on each line", fields.join(", "))
     }
+}
+
+fn format_column_hint<'a>(fields: impl Iterator<Item = &'a str>) -> String {
+    let options: Vec<_> = fields.map(|field| format!("--{field}-column")).collect();
+    format!("name the columns with {}", options.join(" and "))
 }
 
 fn read_name(field: Field, value: &[u8]) -> Result<String, String> {

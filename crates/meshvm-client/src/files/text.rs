@@ -16,7 +16,7 @@ const QUEUED_READ_COUNT_MAX: usize = 8;
 /// How long a line of a feed waits for further lines to fill its block.
 const FLUSH_DELAY: Duration = Duration::from_millis(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const BYTE_ORDER_MARKS: [&[u8]; 3] = [b"\xef\xbb\xbf", b"\xff\xfe", b"\xfe\xff"];
+pub(super) const BYTE_ORDER_MARKS: [&[u8]; 3] = [b"\xef\xbb\xbf", b"\xff\xfe", b"\xfe\xff"];
 
 /// Becomes true when a feed is to end after the lines that have arrived.
 pub(crate) type StopSignal = watch::Receiver<bool>;

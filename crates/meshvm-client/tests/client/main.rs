@@ -5,3 +5,4 @@ mod json_files;
 mod mock_cluster;
 mod routing;
 mod runs;
+mod tables;

@@ -1,0 +1,265 @@
+//! Writes the elements of Arrow arrays as JSON. `arrow-json` would turn NaN into null and decimals into floats.
+
+use std::io::Write;
+use std::ops::Range;
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::*;
+use arrow_array::{Array, ArrayAccessor, ArrayRef, OffsetSizeTrait};
+use arrow_schema::extension::{ExtensionType, Json, Uuid};
+use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
+use chrono::{NaiveTime, Timelike};
+
+use crate::json::write_member;
+
+/// Appends the element with the given index.
+type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) -> Result<(), String> + 'a>;
+
+pub(super) struct ObjectEncoder<'a> {
+    /// The name of each field, the text before its value, and its encoder.
+    members: Vec<(&'a str, Vec<u8>, Encoder<'a>)>,
+}
+
+impl<'a> ObjectEncoder<'a> {
+    /// Takes the arguments of `create_encoder` for each field.
+    pub(super) fn new(fields: impl Iterator<Item = (&'a FieldRef, &'a ArrayRef, bool)>) -> Result<Self, String> {
+        let mut members = Vec::new();
+        for (field, array, prefers_text) in fields {
+            let mut prefix = Vec::new();
+            write_member(if members.is_empty() { b"" } else { b"," }, field.name(), &mut prefix);
+            prefix.push(b':');
+            members.push((field.name().as_str(), prefix, create_encoder(field, array, prefers_text)?));
+        }
+        Ok(Self { members })
+    }
+
+    pub(super) fn write_object(&self, index: usize, output: &mut Vec<u8>) -> Result<(), String> {
+        output.push(b'{');
+        for (name, prefix, encode) in &self.members {
+            output.extend_from_slice(prefix);
+            encode(index, output).map_err(|message| format!("in the column {name:?}, {message}"))?;
+        }
+        output.push(b'}');
+        Ok(())
+    }
+}
+
+/// With `prefers_text`, integers become their digits and bytes are read as UTF-8, for a declared type to convert.
+pub(super) fn create_encoder<'a>(
+    field: &Field,
+    array: &'a dyn Array,
+    prefers_text: bool,
+) -> Result<Encoder<'a>, String> {
+    use TimeUnit::{Microsecond, Millisecond, Nanosecond, Second};
+    let encode: Encoder = match array.data_type() {
+        DataType::Null => encode_with(|_, output| output.extend_from_slice(b"null")),
+        DataType::Boolean => encode_with(|index, output| write_member(b"", &array.as_boolean().value(index), output)),
+        DataType::Int8 => encode_integers::<Int8Type>(array, prefers_text),
+        DataType::Int16 => encode_integers::<Int16Type>(array, prefers_text),
+        DataType::Int32 => encode_integers::<Int32Type>(array, prefers_text),
+        DataType::Int64 => encode_integers::<Int64Type>(array, prefers_text),
+        DataType::UInt8 => encode_integers::<UInt8Type>(array, prefers_text),
+        DataType::UInt16 => encode_integers::<UInt16Type>(array, prefers_text),
+        DataType::UInt32 => encode_integers::<UInt32Type>(array, prefers_text),
+        DataType::UInt64 => encode_integers::<UInt64Type>(array, prefers_text),
+        DataType::Float16 => encode_floats::<Float16Type>(array, f64::from),
+        DataType::Float32 => encode_floats::<Float32Type>(array, f64::from),
+        DataType::Float64 => encode_floats::<Float64Type>(array, f64::from),
+        DataType::Decimal32(..) => encode_decimals::<Decimal32Type>(array, prefers_text),
+        DataType::Decimal64(..) => encode_decimals::<Decimal64Type>(array, prefers_text),
+        DataType::Decimal128(..) => encode_decimals::<Decimal128Type>(array, prefers_text),
+        DataType::Decimal256(..) => encode_decimals::<Decimal256Type>(array, prefers_text),
+        DataType::Utf8 => encode_strings(field, array.as_string::<i32>()),
+        DataType::LargeUtf8 => encode_strings(field, array.as_string::<i64>()),
+        DataType::Utf8View => encode_strings(field, array.as_string_view()),
+        DataType::Binary => encode_bytes(field, array.as_binary::<i32>(), prefers_text),
+        DataType::LargeBinary => encode_bytes(field, array.as_binary::<i64>(), prefers_text),
+        DataType::BinaryView => encode_bytes(field, array.as_binary_view(), prefers_text),
+        DataType::FixedSizeBinary(_) => encode_bytes(field, array.as_fixed_size_binary(), prefers_text),
+        DataType::Date32 => encode_times::<Date32Type>(array),
+        DataType::Date64 => encode_times::<Date64Type>(array),
+        DataType::Time32(Second) => encode_times::<Time32SecondType>(array),
+        DataType::Time32(Millisecond) => encode_times::<Time32MillisecondType>(array),
+        DataType::Time64(Microsecond) => encode_times::<Time64MicrosecondType>(array),
+        DataType::Time64(Nanosecond) => encode_times::<Time64NanosecondType>(array),
+        DataType::Timestamp(Second, _) => encode_times::<TimestampSecondType>(array),
+        DataType::Timestamp(Millisecond, _) => encode_times::<TimestampMillisecondType>(array),
+        DataType::Timestamp(Microsecond, _) => encode_times::<TimestampMicrosecondType>(array),
+        DataType::Timestamp(Nanosecond, _) => encode_times::<TimestampNanosecondType>(array),
+        DataType::Duration(Second) => encode_floats::<DurationSecondType>(array, |count| count as f64),
+        DataType::Duration(Millisecond) => encode_floats::<DurationMillisecondType>(array, |count| count as f64 / 1e3),
+        DataType::Duration(Microsecond) => encode_floats::<DurationMicrosecondType>(array, |count| count as f64 / 1e6),
+        DataType::Duration(Nanosecond) => encode_floats::<DurationNanosecondType>(array, |count| count as f64 / 1e9),
+        DataType::List(element) => encode_lists::<i32>(element, array)?,
+        DataType::LargeList(element) => encode_lists::<i64>(element, array)?,
+        &DataType::FixedSizeList(ref element, length) => {
+            let encode = create_encoder(element, array.as_fixed_size_list().values(), false)?;
+            encode_ranges(*b"[]", move |index| index * length as usize..(index + 1) * length as usize, encode)
+        }
+        DataType::Map(..) => encode_maps(array)?,
+        DataType::Struct(fields) => {
+            let members = fields.iter().zip(array.as_struct().columns()).map(|(field, array)| (field, array, false));
+            let encoder = ObjectEncoder::new(members)?;
+            Box::new(move |index, output| encoder.write_object(index, output))
+        }
+        DataType::Dictionary(..) => {
+            let dictionary = array.as_any_dictionary();
+            let keys = if dictionary.values().is_empty() { Vec::new() } else { dictionary.normalized_keys() };
+            let encode = create_encoder(field, dictionary.values(), prefers_text)?;
+            Box::new(move |index, output| encode(keys[index], output))
+        }
+        other => return Err(format!("the column {:?} has the type {other}; cast it to a string", field.name())),
+    };
+    let Some(nulls) = array.nulls() else { return Ok(encode) };
+    Ok(Box::new(move |index, output| {
+        if nulls.is_valid(index) {
+            return encode(index, output);
+        }
+        output.extend_from_slice(b"null");
+        Ok(())
+    }))
+}
+
+fn encode_with<'a>(write: impl Fn(usize, &mut Vec<u8>) + 'a) -> Encoder<'a> {
+    Box::new(move |index, output| {
+        write(index, output);
+        Ok(())
+    })
+}
+
+fn write_digits(digits: &str, is_text: bool, output: &mut Vec<u8>) -> Result<(), String> {
+    match digits.parse::<i64>() {
+        _ if is_text => write_member(b"", digits, output),
+        Ok(value) => write_member(b"", &value, output),
+        Err(_) => return Err(format!("{digits} is outside the 64-bit range; pass --column-type COLUMN=str")),
+    }
+    Ok(())
+}
+
+fn encode_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(array: &dyn Array, prefers_text: bool) -> Encoder<'_> {
+    let array = array.as_primitive::<T>();
+    Box::new(move |index, output| {
+        let value: i128 = array.value(index).into();
+        match i64::try_from(value) {
+            Ok(value) if !prefers_text => write_member(b"", &value, output),
+            _ => write_digits(&value.to_string(), prefers_text, output)?,
+        }
+        Ok(())
+    })
+}
+
+fn encode_floats<T: ArrowPrimitiveType>(array: &dyn Array, convert: fn(T::Native) -> f64) -> Encoder<'_> {
+    let array = array.as_primitive::<T>();
+    encode_with(move |index, output| match convert(array.value(index)) {
+        value if value.is_finite() => write_member(b"", &value, output),
+        f64::INFINITY => output.extend_from_slice(b"Infinity"),
+        f64::NEG_INFINITY => output.extend_from_slice(b"-Infinity"),
+        _ => output.extend_from_slice(b"NaN"),
+    })
+}
+
+/// Warehouses store integers as decimals without a fraction.
+fn encode_decimals<T: DecimalType>(array: &dyn Array, prefers_text: bool) -> Encoder<'_> {
+    let array = array.as_primitive::<T>();
+    Box::new(move |index, output| {
+        write_digits(&array.value_as_string(index), prefers_text || array.scale() > 0, output)
+    })
+}
+
+fn encode_strings<'a>(field: &Field, array: impl ArrayAccessor<Item = &'a str> + 'a) -> Encoder<'a> {
+    if field.extension_type_name() != Some(Json::NAME) {
+        return encode_with(move |index, output| write_member(b"", array.value(index), output));
+    }
+    Box::new(move |index, output| {
+        let mut document = Vec::new();
+        meshvm_document::encode_json(array.value(index).as_bytes(), &mut document)
+            .and_then(|()| meshvm_document::write_json(&document, output))
+            .map_err(|error| error.to_string())
+    })
+}
+
+fn encode_bytes<'a>(field: &Field, array: impl ArrayAccessor<Item = &'a [u8]> + 'a, prefers_text: bool) -> Encoder<'a> {
+    let is_uuid = field.extension_type_name() == Some(Uuid::NAME);
+    Box::new(move |index, output| {
+        if prefers_text && !is_uuid {
+            write_member(b"", str::from_utf8(array.value(index)).map_err(|error| error.to_string())?, output);
+            return Ok(());
+        }
+        output.push(b'"');
+        for (offset, byte) in array.value(index).iter().enumerate() {
+            output.extend((is_uuid && matches!(offset, 4 | 6 | 8 | 10)).then_some(b'-'));
+            output.extend([byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]));
+        }
+        output.push(b'"');
+        Ok(())
+    })
+}
+
+/// Writes what Python's `isoformat` does. A timestamp with a time zone is written in UTC.
+fn encode_times<T: ArrowTemporalType>(array: &dyn Array) -> Encoder<'_>
+where
+    i64: From<T::Native>,
+{
+    let array = array.as_primitive::<T>();
+    let write_text = move |index, output: &mut Vec<u8>| match array.data_type() {
+        DataType::Timestamp(_, zone) => {
+            let instant = array.value_as_datetime(index)?;
+            write!(output, "{}T", instant.date()).ok()?;
+            write_time(instant.time(), output)?;
+            output.write_all(if zone.is_some() { b"+00:00" } else { b"" }).ok()
+        }
+        DataType::Date32 | DataType::Date64 => write!(output, "{}", array.value_as_date(index)?).ok(),
+        _ => write_time(array.value_as_time(index)?, output),
+    };
+    Box::new(move |index, output| {
+        output.push(b'"');
+        write_text(index, output).ok_or("the date or time is out of range")?;
+        output.push(b'"');
+        Ok(())
+    })
+}
+
+fn write_time(time: NaiveTime, output: &mut Vec<u8>) -> Option<()> {
+    // `Display` stops at milliseconds where Python goes on to microseconds.
+    let has_milliseconds = time.nanosecond() > 0 && time.nanosecond().is_multiple_of(1_000_000);
+    write!(output, "{time}{}", if has_milliseconds { "000" } else { "" }).ok()
+}
+
+fn encode_lists<'a, Offset: OffsetSizeTrait>(element: &Field, array: &'a dyn Array) -> Result<Encoder<'a>, String> {
+    let lists = array.as_list::<Offset>();
+    let (offsets, encode) = (lists.value_offsets(), create_encoder(element, lists.values(), false)?);
+    Ok(encode_ranges(*b"[]", |index| offsets[index].as_usize()..offsets[index + 1].as_usize(), encode))
+}
+
+fn encode_maps(array: &dyn Array) -> Result<Encoder<'_>, String> {
+    let maps = array.as_map();
+    let (offsets, fields) = (maps.value_offsets(), maps.entries().fields());
+    let encode_key = create_encoder(&fields[0], maps.keys(), true)?;
+    let encode_value = create_encoder(&fields[1], maps.values(), false)?;
+    let encode_entry: Encoder = Box::new(move |index, output| {
+        let key_offset = output.len();
+        encode_key(index, output)?;
+        if output[key_offset] != b'"' {
+            return Err(format!("a key of a map has the type {}; cast it to a string", maps.key_type()));
+        }
+        output.push(b':');
+        encode_value(index, output)
+    });
+    Ok(encode_ranges(*b"{}", |index| offsets[index] as usize..offsets[index + 1] as usize, encode_entry))
+}
+
+fn encode_ranges<'a>(
+    [opening, closing]: [u8; 2],
+    get_range: impl Fn(usize) -> Range<usize> + 'a,
+    encode_element: Encoder<'a>,
+) -> Encoder<'a> {
+    Box::new(move |index, output| {
+        output.push(opening);
+        for (position, element_index) in get_range(index).enumerate() {
+            output.extend((position > 0).then_some(b','));
+            encode_element(element_index, output)?;
+        }
+        output.push(closing);
+        Ok(())
+    })
+}

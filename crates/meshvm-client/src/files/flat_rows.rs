@@ -1,0 +1,80 @@
+//! Rows of flat JSON Lines, whose fields are the columns of a table.
+
+use std::borrow::Cow;
+use std::fmt::Write;
+
+use meshvm_document::{DocumentError, Item, NIL, encode_json, read_item, read_map, read_str, write_json};
+
+use super::csv_columns::{CellFormat, ColumnType, DecimalSeparator};
+use super::csv_rows::truncate_text;
+use super::rows::RowLayout;
+use super::template::find_column;
+
+impl RowLayout {
+    /// Replaces the row in `document` with its payload, and fills `names`.
+    pub(super) fn split_flat_row(&self, document: &mut Vec<u8>, names: &mut [String]) -> Result<(), String> {
+        let entries = read_map(document).and_then(Iterator::collect::<Result<(Vec<_>, Vec<_>), DocumentError>>);
+        let (titles, values) = entries.map_err(|error| error.to_string())?;
+        let name_indexes = self.locate_columns(&titles)?;
+        for (((field, template), indexes), name) in self.names.iter().zip(&name_indexes).zip(names) {
+            template.render(name, |placeholder_index, name| {
+                let index = indexes[placeholder_index];
+                let describe = |problem| format!("the {field} column {:?} is {problem}", titles[index]);
+                self.append_name(values[index], name).map_err(describe)
+            })?;
+        }
+        let mut values: Vec<_> =
+            values.into_iter().map(|value| Cow::from(if self.is_null(value) { NIL } else { value })).collect();
+        for (name, column_type) in &self.column_types {
+            if let Some(index) = find_column(&titles, name) {
+                let value = self.convert_value(&values[index], *column_type);
+                values[index] = value.map_err(|problem| format!("in the column {name:?}, {problem}"))?.into();
+            }
+        }
+        let is_kept =
+            |index: &usize| self.keeps_name_columns || !name_indexes.iter().flatten().any(|name| name == index);
+        let mut payload = Vec::with_capacity(document.capacity());
+        meshvm_document::write_map_header((0..titles.len()).filter(is_kept).count(), &mut payload);
+        for index in (0..titles.len()).filter(is_kept) {
+            meshvm_document::write_str(titles[index], &mut payload);
+            payload.extend_from_slice(&values[index]);
+        }
+        *document = payload;
+        Ok(())
+    }
+
+    fn is_null(&self, value: &[u8]) -> bool {
+        !self.null_markers.is_empty() && read_str(value).is_ok_and(|text| self.is_null_marker(text))
+    }
+
+    fn append_name(&self, value: &[u8], name: &mut String) -> Result<(), String> {
+        match read_item(value).map_err(|error| error.to_string())? {
+            _ if value == NIL || self.is_null(value) => return Err("null".to_owned()),
+            Item::Str([]) => return Err("empty".to_owned()),
+            Item::Str(text) => name.push_str(&String::from_utf8_lossy(text)),
+            Item::Int(number) => write!(name, "{number}").expect("writing to a String cannot fail"),
+            item => return Err(format!("{}, but must be a string or an integer", item.describe_type())),
+        }
+        Ok(())
+    }
+
+    /// Reads a string as a CSV cell of `column_type`, and any other value as the cell that is its JSON text.
+    fn convert_value(&self, value: &[u8], column_type: ColumnType) -> Result<Vec<u8>, String> {
+        let (mut text, mut json, mut document) = (Vec::new(), Vec::new(), Vec::new());
+        let (cell, separator) = match read_str(value) {
+            _ if value == NIL => return Ok(NIL.to_vec()),
+            Ok(cell) => (cell, self.decimal_separator),
+            Err(_) => {
+                write_json(value, &mut text).map_err(|error| error.to_string())?;
+                (str::from_utf8(&text).expect("JSON is UTF-8"), Some(DecimalSeparator::Point))
+            }
+        };
+        if column_type.is_numeric() && separator.is_none() && cell.contains(',') {
+            return Err(format!("{:?} needs --decimal-separator . or --decimal-separator ,", truncate_text(cell)));
+        }
+        let outcome = CellFormat::declare(column_type, separator).write_cell(cell, &mut json);
+        outcome.ok_or_else(|| format!("{:?} does not have the type {column_type}", truncate_text(cell)))?;
+        encode_json(&json, &mut document).map_err(|error| error.to_string())?;
+        Ok(document)
+    }
+}

@@ -1,0 +1,137 @@
+//! The file or standard output that receives results or records.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, IsTerminal, Seek};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use super::{OutputEncoder, OutputFormat, TableKind};
+
+/// An unbuffered file or stdout. An existing file keeps its contents until there is something to replace them with.
+pub struct OutputFile {
+    name: String,
+    file: File,
+    /// Whether the output is a regular file that the user has named.
+    is_named_file: bool,
+    kind: TableKind,
+    /// Present from the first write.
+    encoder: Option<OutputEncoder>,
+    /// Present if another command is writing the named file. `file` is then a temporary file, whose contents replace
+    /// this path at the end, so that neither command waits for the other or damages its output.
+    replaced_path: Option<PathBuf>,
+    path: PathBuf,
+    is_terminal: bool,
+}
+
+impl OutputFile {
+    /// Opens `path`, or stdout if it is `None` or `-`.
+    pub fn open(path: Option<&Path>) -> io::Result<Self> {
+        let (name, file, is_named_file) = match path.filter(|&path| path != Path::new("-")) {
+            Some(path) => {
+                let file = open_file(path).map_err(add_context("cannot write to", &path.to_string_lossy()))?;
+                let is_regular = file.metadata()?.is_file();
+                (path.display().to_string(), file, is_regular)
+            }
+            None => ("standard output".to_owned(), io::stdout().as_fd().try_clone_to_owned()?.into(), false),
+        };
+        Ok(Self {
+            name,
+            is_terminal: file.is_terminal(),
+            file,
+            is_named_file,
+            kind: TableKind::Results,
+            encoder: None,
+            replaced_path: None,
+            path: path.map(Path::to_owned).unwrap_or_default(),
+        })
+    }
+
+    /// Gives a Parquet file the columns of records instead of results. Call it before the first write.
+    pub fn for_records(self) -> Self {
+        Self { kind: TableKind::Records, ..self }
+    }
+
+    pub fn is_terminal(&self) -> bool {
+        self.is_terminal
+    }
+
+    pub fn refuse_to_overwrite(&self, input_path: &Path) -> io::Result<()> {
+        let output = self.file.metadata()?;
+        let is_same =
+            input_path.metadata().is_ok_and(|input| (input.dev(), input.ino()) == (output.dev(), output.ino()));
+        if is_same && output.is_file() {
+            return Err(io::Error::other(format!("the output would overwrite {}", input_path.display())));
+        }
+        Ok(())
+    }
+
+    /// Writes whole JSON lines, in the format that the extension of the path names.
+    pub fn write_block(&mut self, block: &[u8]) -> io::Result<()> {
+        let encoder = self.take_encoder()?;
+        let outcome = self.encoder.insert(encoder).write_lines(block, &self.file);
+        outcome.map_err(add_context("cannot write to", &self.name))
+    }
+
+    pub fn finish(self) -> io::Result<()> {
+        self.complete_file(false)
+    }
+
+    /// Like `finish`, and syncs a named file.
+    pub fn finish_durably(self) -> io::Result<()> {
+        self.complete_file(true)
+    }
+
+    fn complete_file(mut self, needs_sync: bool) -> io::Result<()> {
+        self.take_encoder()?.finish(&mut self.file).map_err(add_context("cannot write to", &self.name))?;
+        if needs_sync && self.is_named_file {
+            self.file.sync_data().map_err(add_context("cannot sync", &self.name))?;
+        }
+        self.replace_shared_file().map_err(add_context("cannot replace", &self.name))
+    }
+
+    /// The first call truncates a named file.
+    fn take_encoder(&mut self) -> io::Result<OutputEncoder> {
+        if let Some(encoder) = self.encoder.take() {
+            return Ok(encoder);
+        }
+        if self.is_named_file {
+            self.claim_file().map_err(add_context("cannot truncate", &self.name))?;
+        }
+        let directory = self.path.parent().filter(|_| self.is_named_file).map(|parent| Path::new(".").join(parent));
+        let format = OutputFormat::from_extension(&self.path);
+        OutputEncoder::new(format, self.kind, &directory.unwrap_or_else(std::env::temp_dir))
+            .map_err(add_context("cannot create a temporary file for", &self.name))
+    }
+
+    fn claim_file(&mut self) -> io::Result<()> {
+        // Another command may have replaced the file since `open`.
+        self.file = open_file(&self.path)?;
+        if !matches!(self.file.try_lock(), Err(TryLockError::WouldBlock)) {
+            return self.file.set_len(0);
+        }
+        let path = self.replaced_path.insert(self.path.canonicalize()?);
+        let permissions = self.file.metadata()?.permissions();
+        self.file = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
+        self.file.set_permissions(permissions)
+    }
+
+    fn replace_shared_file(&mut self) -> io::Result<()> {
+        let Some(path) = &self.replaced_path else { return Ok(()) };
+        let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        self.file.rewind()?;
+        io::copy(&mut self.file, copy.as_file_mut())?;
+        copy.as_file().set_permissions(self.file.metadata()?.permissions())?;
+        copy.as_file().sync_data()?;
+        Ok(copy.persist(path).map(drop)?)
+    }
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).open(path)
+}
+
+/// Keeps the kind, by which callers recognize a closed pipe.
+fn add_context(action: &str, name: &str) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{action} {name}: {error}"))
+}

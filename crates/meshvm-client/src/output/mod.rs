@@ -1,0 +1,10 @@
+//! The destinations and formats of records and results.
+
+mod encoder;
+mod file;
+mod table;
+mod value_type;
+
+pub use self::encoder::{OutputEncoder, OutputFormat};
+pub use self::file::OutputFile;
+pub use self::table::{TableBuilder, TableKind};

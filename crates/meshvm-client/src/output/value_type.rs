@@ -1,0 +1,156 @@
+//! The Arrow type that holds a set of JSON values exactly.
+
+use std::sync::Arc;
+
+use arrow_array::builder::{NullBufferBuilder, OffsetBufferBuilder, StringBuilder};
+use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, ListArray, NullArray, StringArray, StructArray};
+use arrow_schema::extension::Json;
+use arrow_schema::{DataType, Field, Fields};
+use meshvm_document::{DocumentError, Item, NIL, Reader, read_item, read_map, read_str, write_json};
+
+/// Deeper values, and dicts with more keys, are JSON text.
+const DEPTH_MAX: usize = 16;
+const FIELD_COUNT_MAX: usize = 1000;
+
+pub(super) enum ValueType {
+    Null,
+    Bool,
+    Int,
+    Float,
+    Str,
+    List(Box<Self>),
+    /// Dicts with the same keys in the same order. A struct could not tell a missing key from a null.
+    Struct(Vec<(String, Self)>),
+    /// Values of several types, as JSON text.
+    Json,
+}
+
+impl ValueType {
+    /// Widens the type so that it also holds `document`, which is nested `depth` deep.
+    pub(super) fn include_value(&mut self, document: &[u8], depth: usize) -> Result<(), DocumentError> {
+        let mut reader = Reader::new(document);
+        let item = reader.read_item()?;
+        if let Self::Null = self {
+            *self = match item {
+                Item::Nil => Self::Null,
+                Item::Bool(_) => Self::Bool,
+                Item::Int(_) => Self::Int,
+                Item::Float(_) => Self::Float,
+                Item::Str(_) => Self::Str,
+                Item::Array(_) if depth < DEPTH_MAX => Self::List(Box::new(Self::Null)),
+                Item::Map(1..=FIELD_COUNT_MAX) if depth < DEPTH_MAX => {
+                    let fields = read_map(document)?.map(|entry| Ok((entry?.0.to_owned(), Self::Null)));
+                    Self::Struct(fields.collect::<Result<_, DocumentError>>()?)
+                }
+                _ => Self::Json,
+            };
+        }
+        match (&mut *self, item) {
+            (Self::Json, _)
+            | (_, Item::Nil)
+            | (Self::Bool, Item::Bool(_))
+            | (Self::Int, Item::Int(_))
+            | (Self::Float, Item::Float(_))
+            | (Self::Str, Item::Str(_)) => {}
+            (Self::List(element_type), Item::Array(count)) => {
+                (0..count).try_for_each(|_| element_type.include_value(reader.read_value()?, depth + 1))?;
+            }
+            (Self::Struct(fields), Item::Map(count)) if count == fields.len() => {
+                for (name, field_type) in fields {
+                    if reader.read_item()? != Item::Str(name.as_bytes()) {
+                        *self = Self::Json;
+                        break;
+                    }
+                    field_type.include_value(reader.read_value()?, depth + 1)?;
+                }
+            }
+            _ => *self = Self::Json,
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_field(&self, name: &str) -> Field {
+        let data_type = match self {
+            Self::Null => DataType::Null,
+            Self::Bool => DataType::Boolean,
+            Self::Int => DataType::Int64,
+            Self::Float => DataType::Float64,
+            Self::Str => DataType::Utf8,
+            Self::List(element_type) => DataType::List(element_type.create_field("element").into()),
+            Self::Struct(fields) => DataType::Struct(create_fields(fields)),
+            Self::Json => return Field::new(name, DataType::Utf8, true).with_extension_type(Json::default()),
+        };
+        Field::new(name, data_type, true)
+    }
+
+    /// Each of `documents` must have been passed to `include_value`.
+    pub(super) fn build_array(&self, documents: &[&[u8]]) -> Result<ArrayRef, DocumentError> {
+        macro_rules! collect_items {
+            ($array:ty, $variant:path) => {
+                Arc::new(<$array>::from_iter(documents.iter().map(|document| match read_item(document) {
+                    Ok($variant(value)) => Some(value),
+                    _ => None,
+                })))
+            };
+        }
+        let build_nulls = || {
+            let mut nulls = NullBufferBuilder::new(documents.len());
+            documents.iter().for_each(|&document| nulls.append(document != NIL));
+            nulls.finish()
+        };
+        Ok(match self {
+            Self::Null => Arc::new(NullArray::new(documents.len())),
+            Self::Bool => collect_items!(BooleanArray, Item::Bool),
+            Self::Int => collect_items!(Int64Array, Item::Int),
+            Self::Float => collect_items!(Float64Array, Item::Float),
+            Self::Str => Arc::new(StringArray::from_iter(documents.iter().map(|document| read_str(document).ok()))),
+            Self::Json => {
+                let (mut strings, mut json) = (StringBuilder::new(), Vec::new());
+                for &document in documents {
+                    json.clear();
+                    write_json(document, &mut json)?;
+                    strings.append_option((document != NIL).then(|| str::from_utf8(&json).expect("JSON is UTF-8")));
+                }
+                Arc::new(strings.finish())
+            }
+            Self::List(element_type) => {
+                let (mut offsets, mut elements) = (OffsetBufferBuilder::new(documents.len()), Vec::new());
+                for document in documents {
+                    let mut reader = Reader::new(document);
+                    let count = if let Item::Array(count) = reader.read_item()? { count } else { 0 };
+                    (0..count).try_for_each(|_| reader.read_value().map(|element| elements.push(element)))?;
+                    offsets.push_length(count);
+                }
+                let (field, values) = (element_type.create_field("element"), element_type.build_array(&elements)?);
+                Arc::new(ListArray::new(field.into(), offsets.finish(), values, build_nulls()))
+            }
+            Self::Struct(fields) => {
+                Arc::new(StructArray::new(create_fields(fields), build_columns(fields, documents)?, build_nulls()))
+            }
+        })
+    }
+}
+
+pub(super) fn create_fields(fields: &[(String, ValueType)]) -> Fields {
+    fields.iter().map(|(name, field_type)| field_type.create_field(name)).collect()
+}
+
+/// Returns an array for each of `fields`, with a null where a document is not a dict or lacks the field.
+pub(super) fn build_columns(
+    fields: &[(String, ValueType)],
+    documents: &[&[u8]],
+) -> Result<Vec<ArrayRef>, DocumentError> {
+    let mut columns = vec![vec![NIL; documents.len()]; fields.len()];
+    for (row_index, document) in documents.iter().enumerate() {
+        let mut reader = Reader::new(document);
+        let Item::Map(count) = reader.read_item()? else { continue };
+        for position in 0..count {
+            let key = reader.read_item()?;
+            let mut indexes = (position..fields.len()).chain(0..position);
+            let index =
+                indexes.find(|&index| key == Item::Str(fields[index].0.as_bytes())).expect("each key is a field");
+            columns[index][row_index] = reader.read_value()?;
+        }
+    }
+    fields.iter().zip(columns).map(|((_, field_type), column)| field_type.build_array(&column)).collect()
+}

@@ -1,0 +1,145 @@
+//! Parquet, flat JSON Lines, templates and compression.
+
+use std::sync::Arc;
+
+use arrow_array::builder::{Int64Builder, MapBuilder, StringBuilder};
+use arrow_array::types::{Int8Type, Int32Type};
+use arrow_array::*;
+use meshvm_client::{
+    ColumnType, CsvOptions, FileOptions, OutputEncoder, OutputFormat, TableBuilder, TableKind, Template,
+};
+use parquet::arrow::ArrowWriter;
+
+use crate::mock_cluster::import_bytes;
+
+fn encode_lines(format: OutputFormat, text: &str) -> Vec<u8> {
+    let mut encoder = OutputEncoder::new(format, TableKind::Records, &std::env::temp_dir()).unwrap();
+    let mut output = Vec::new();
+    encoder.write_lines(text.as_bytes(), &mut output).unwrap();
+    encoder.finish(&mut output).unwrap();
+    output
+}
+
+fn encode_parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+fn create_options() -> FileOptions {
+    let [partition_template, key_template] = ["manifest/{manifest}", "{{{Tracking}}}"].map(|text| text.parse().ok());
+    FileOptions { csv: CsvOptions { partition_template, key_template, ..Default::default() }, ..Default::default() }
+}
+
+#[tokio::test]
+async fn every_format_gives_the_same_records() {
+    let expected = concat!(
+        r#"{"partition":"manifest/7","key":"{001}","value":{"grams":20}}"#,
+        "\n",
+        r#"{"partition":"manifest/8","key":"{002}","value":{"grams":null}}"#,
+        "\n"
+    );
+    let csv = "manifest,tracking,grams\n7,001,20\n8,002,NULL\n";
+    let json = "{\"manifest\":7,\"tracking\":\"001\",\"grams\":\"20\"}\n{\"grams\":\"NULL\",\"tracking\":\"002\",\"manifest\":8}\n";
+    let mut files = vec![encode_parquet(vec![
+        ("MANIFEST", Arc::new(Int32Array::from(vec![7, 8]))),
+        ("tracking", Arc::new(StringArray::from(vec!["001", "002"]))),
+        ("grams", Arc::new(Float64Array::from(vec![Some(20.0), None]))),
+    ])];
+    for text in [csv, json] {
+        files.push(text.into());
+        for format in [OutputFormat::Gzip, OutputFormat::Zstandard] {
+            files.push([&text[..30], &text[30..]].map(|part| encode_lines(format, part)).concat());
+        }
+    }
+    let mut options = create_options();
+    options.csv.null_markers.push("NULL".into());
+    options.csv.column_types.push(("grams".into(), ColumnType::Int));
+    for (index, file) in files.iter().enumerate() {
+        assert_eq!(import_bytes(file, &options).await, (expected.to_owned(), None), "file {index}");
+    }
+}
+
+#[tokio::test]
+async fn arrow_types_keep_their_values() {
+    let mut maps = MapBuilder::new(None, Int64Builder::new(), StringBuilder::new());
+    maps.keys().append_value(1);
+    maps.values().append_value("a");
+    maps.append(true).unwrap();
+    let create_decimals =
+        |scale| Decimal128Array::from(vec![-9007199254740993]).with_precision_and_scale(38, scale).unwrap();
+    let cases: Vec<(ArrayRef, &str)> = vec![
+        (Arc::new(create_decimals(2)), r#""-90071992547409.93""#),
+        (Arc::new(create_decimals(0)), "-9007199254740993"),
+        (Arc::new(Float32Array::from(vec![f32::NAN])), "NaN"),
+        (Arc::new(Date32Array::from(vec![19_800])), r#""2024-03-18""#),
+        (Arc::new(TimestampMillisecondArray::from(vec![1500])), r#""1970-01-01T00:00:01.500000""#),
+        (
+            Arc::new(TimestampMicrosecondArray::from(vec![0]).with_timezone("Europe/Berlin")),
+            r#""1970-01-01T00:00:00+00:00""#,
+        ),
+        (Arc::new(BinaryArray::from(vec![&b"\x00\xff"[..]])), r#""00ff""#),
+        (Arc::new(DictionaryArray::<Int8Type>::from_iter(["air"])), r#""air""#),
+        (Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), None])])), "[1,null]"),
+        (Arc::new(maps.finish()), r#"{"1":"a"}"#),
+    ];
+    let create_file = |array| {
+        let name: ArrayRef = Arc::new(StringArray::from(vec!["a"]));
+        encode_parquet(vec![("partition", name.clone()), ("key", name), ("x", array)])
+    };
+    for (array, value) in cases {
+        let expected = format!("{{\"partition\":\"a\",\"key\":\"a\",\"value\":{{\"x\":{value}}}}}\n");
+        assert_eq!(import_bytes(&create_file(array), &FileOptions::default()).await, (expected, None));
+    }
+    let file = create_file(Arc::new(UInt64Array::from(vec![u64::MAX])));
+    let error = import_bytes(&file, &FileOptions::default()).await.1.unwrap();
+    assert!(error.contains(r#"line 1: in the column "x", 18446744073709551615 is outside"#), "{error}");
+}
+
+#[tokio::test]
+async fn parquet_output_is_typed_where_that_is_exact_and_is_imported_unchanged() {
+    let cases: [(&[&str], Option<&str>); 9] = [
+        (&[], None),
+        (&[r#"{"a":1,"b":[{"c":NaN},null],"d":null}"#, "null", r#"{"a":null,"b":[],"d":null}"#], None),
+        (&["\"1\"", "null"], None),
+        (&["[]", "[null]"], None),
+        (&[r#"{"a":1}"#, r#"{"a":1.0}"#, r#"{"a":"1"}"#, r#"{"a":{}}"#], None),
+        (&["[1,\"a\"]"], None),
+        (&["1", "1.0", "\"1\"", "null"], Some("arrow.json")),
+        (&[r#"{"a":1,"b":null}"#, r#"{"a":1}"#], Some("arrow.json")),
+        (&[r#"{"a":1,"b":2}"#, r#"{"b":2,"a":1}"#], Some("arrow.json")),
+    ];
+    for (values, expected_extension) in cases {
+        let format_row = |(key, value)| format!("{{\"partition\":\"p\",\"key\":\"{key:04}\",\"value\":{value}}}\n");
+        let text: String = values.iter().cycle().take(5000).enumerate().map(format_row).collect();
+        let mut table = TableBuilder::new(TableKind::Records).unwrap();
+        table.write_lines(text.as_bytes()).unwrap();
+        assert_eq!(table.finish().unwrap().schema().field(2).extension_type_name(), expected_extension, "{values:?}");
+        let (records, error) = import_bytes(&encode_lines(OutputFormat::Parquet, &text), &FileOptions::default()).await;
+        assert!(records == text && error.is_none(), "{values:?}: {error:?} {records:.200}");
+    }
+}
+
+#[tokio::test]
+async fn truncated_file_is_refused() {
+    for format in [OutputFormat::Gzip, OutputFormat::Zstandard, OutputFormat::Parquet] {
+        let file = encode_lines(format, "{\"partition\":\"p\",\"key\":\"k\",\"value\":1}\n");
+        assert!(import_bytes(&file[..file.len() - 2], &FileOptions::default()).await.1.is_some(), "{format:?}");
+    }
+}
+
+#[tokio::test]
+async fn row_without_a_usable_name_is_refused() {
+    for (line, expected) in [
+        (r#"{"manifest":1}"#, r#"the column "Tracking" is not among ["manifest"]"#),
+        (r#"{"manifest":1,"tracking":null}"#, r#"the key column "tracking" is null"#),
+        (r#"{"manifest":1.5,"tracking":1}"#, "must be a string or an integer"),
+    ] {
+        let error = import_bytes(line.as_bytes(), &create_options()).await.1.unwrap();
+        assert!(error.contains("line 1: ") && error.contains(expected), "{error}");
+    }
+    for template in ["a/{", "a/}", "{}", "{a{b}"] {
+        assert!(template.parse::<Template>().is_err(), "{template}");
+    }
+}

@@ -1,0 +1,74 @@
+//! Streams records or results in the requested format.
+
+use std::io::{self, BufWriter, Write};
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures_util::{Stream, TryStreamExt, stream};
+use meshvm_client::{ClientError, OutputEncoder, OutputFormat, TableKind};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::stream_json_lines;
+
+/// Each writer holds a row group in memory.
+static PARQUET_WRITERS: Semaphore = Semaphore::const_new(2);
+
+struct BodyWriter(mpsc::Sender<io::Result<Vec<u8>>>);
+
+impl Write for BodyWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(bytes.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Converts `blocks` of JSON lines. An error aborts the chunked body, so that it cannot pass for a complete one.
+pub(crate) fn stream_rows(
+    format: OutputFormat,
+    kind: TableKind,
+    blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static,
+) -> Response {
+    let content_type = match format {
+        OutputFormat::JsonLines => return stream_json_lines(blocks),
+        OutputFormat::Gzip => "application/gzip",
+        OutputFormat::Zstandard => "application/zstd",
+        OutputFormat::Parquet => "application/vnd.apache.parquet",
+    };
+    let (sender, mut receiver) = mpsc::channel(4);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = encode_rows(format, kind, blocks, &sender) {
+            let _ = sender.blocking_send(Err(error));
+        }
+    });
+    let body = Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)));
+    ([(CONTENT_TYPE, content_type)], body).into_response()
+}
+
+fn encode_rows(
+    format: OutputFormat,
+    kind: TableKind,
+    blocks: impl Stream<Item = Result<Vec<u8>, ClientError>>,
+    sender: &mpsc::Sender<io::Result<Vec<u8>>>,
+) -> io::Result<()> {
+    let (runtime, mut blocks) = (Handle::current(), std::pin::pin!(blocks));
+    let mut read_block = async || {
+        tokio::select! {
+            block = blocks.try_next() => block.map_err(io::Error::other),
+            () = sender.closed() => Err(io::ErrorKind::BrokenPipe.into()),
+        }
+    };
+    let mut encoder = OutputEncoder::new(format, kind, &std::env::temp_dir())?;
+    let mut output = BufWriter::with_capacity(64 << 10, BodyWriter(sender.clone()));
+    while let Some(block) = runtime.block_on(read_block())? {
+        encoder.write_lines(&block, &mut output)?;
+    }
+    let _permit = (format == OutputFormat::Parquet).then(|| runtime.block_on(PARQUET_WRITERS.acquire()));
+    encoder.finish(&mut output)?;
+    output.flush()
+}
