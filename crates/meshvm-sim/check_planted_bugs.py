@@ -206,6 +206,9 @@ BUGS = {
     "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
     "cut-lost-in-failover": plant("leader/mod.rs", "Cuts::load(shard, context.now)?", "Cuts::default()"),
     "cut-ignores-imports": plant("leader/imports.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
+    "backup-has-later-results": plant("leader/executor.rs", "self.preserve_program(&arrival, shard, context)?;", ""),
+    "backup-has-later-launches": plant("leader/launches.rs", "self.preserve_launches(&writes, context);", ""),
+    "backup-permits-purges": plant("leader/purge.rs", "!self.cuts.list_job_clocks().is_empty()", "false"),
     "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{TryStreamExt, stream};
-use meshvm_protocol::{CutId, CutOpener, CutRequest, Response, ShardId, ShardRequest};
+use meshvm_protocol::{CutId, CutOpener, CutRequest, CutScope, Response, ShardId, ShardRequest};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -19,7 +19,7 @@ const SETTLING_DELAY_STEP: Duration = Duration::from_millis(2);
 const SETTLING_DELAY_MAX: Duration = Duration::from_millis(100);
 
 /// A cut and the shards on which it may be open. Dropping it closes them; if the process ends first, they time out.
-struct Cut {
+pub(crate) struct Cut {
     client: Client,
     id: CutId,
     open_shards: Mutex<BTreeSet<ShardId>>,
@@ -31,38 +31,33 @@ impl Client {
     pub fn export_records(&self, partition_prefix: &str) -> TaskStream<Vec<u8>> {
         let partition_prefix = partition_prefix.to_owned();
         let (sender, mut blocks) = TaskStream::new();
-        let open_shards = Mutex::new(self.map().data_shards().collect());
-        let mut cut = Cut { client: self.clone(), id: CutId(rand::random()), open_shards };
+        let client = self.clone();
         blocks.spawn(async move {
-            cut.open().await?;
-            let shards = || cut.client.map().data_shards();
-            let read_shard = |shard| cut.send_shard_records(shard, &partition_prefix, &sender);
-            let reads = stream::iter(shards().map(Ok)).try_for_each_concurrent(EXPORT_CONCURRENCY, read_shard);
-            tokio::select! {
-                outcome = reads => outcome,
-                _ = join_all(shards().map(|shard| cut.renew_periodically(shard))) => unreachable!("renewals do not end"),
-            }
+            let cut = Cut::open(&client, CutScope::Records).await?;
+            cut.renew_during(cut.send_records(&partition_prefix, &sender, std::convert::identity)).await
         });
         blocks
     }
 }
 
 impl Cut {
-    async fn open(&mut self) -> Result<()> {
-        let (client, mut delay) = (&self.client, Duration::ZERO);
-        let mut opener = CutOpener::new(self.id, client.options().cut_timeout);
+    pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {
+        let open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
+        let (mut cut, mut delay) =
+            (Self { client: client.clone(), id: CutId(rand::random()), open_shards }, Duration::ZERO);
+        let mut opener = CutOpener::new(cut.id, scope, client.options().cut_timeout);
         let deadline = Instant::now() + client.options().request_timeout;
         loop {
-            self.id = opener.id;
+            cut.id = opener.id;
             let (was_start, request) = (opener.request == CutRequest::Start, opener.request.clone());
-            let shards = client.map().data_shards().collect();
-            let responses = client.broadcast_request(shards, ShardRequest::Cut(self.id, request)).await?;
+            let responses =
+                client.broadcast_request(cut.list_open_shards(), ShardRequest::Cut(cut.id, request)).await?;
             let extract_status = |(_, response)| match response {
                 Response::CutStatus(status) => Ok(status),
                 _ => Err(ClientError::unexpected_response("the status of a cut")),
             };
             if opener.finish_round(&responses.into_iter().map(extract_status).collect::<Result<Vec<_>>>()?) {
-                return Ok(());
+                return Ok(cut);
             }
             if Instant::now() >= deadline {
                 return Err(ClientError::CutTimeout(client.options().request_timeout));
@@ -74,7 +69,38 @@ impl Cut {
         }
     }
 
-    async fn send_request(&self, shard: ShardId, request: CutRequest) -> Result<Response> {
+    fn list_open_shards(&self) -> Vec<ShardId> {
+        self.open_shards.lock().unwrap().iter().copied().collect()
+    }
+
+    pub(crate) async fn renew_during(&self, reads: impl Future<Output = Result<()>>) -> Result<()> {
+        let renewals = self.list_open_shards().into_iter().map(|shard| self.renew_periodically(shard));
+        tokio::select! {
+            outcome = reads => outcome,
+            _ = join_all(renewals) => unreachable!("renewals do not end"),
+        }
+    }
+
+    /// Call once the shard has been read. A failure only leaves the cut to its timeout.
+    pub(crate) async fn close_shard(&self, shard: ShardId) {
+        let _ = self.send_request(shard, CutRequest::Close).await;
+        self.open_shards.lock().unwrap().remove(&shard);
+    }
+
+    /// Sends blocks of JSON lines, and closes each data shard after its last one.
+    pub(crate) async fn send_records<T>(
+        &self,
+        partition_prefix: &str,
+        output: &mpsc::Sender<T>,
+        wrap_block: fn(Vec<u8>) -> T,
+    ) -> Result<()> {
+        let read_shard = |shard| self.send_shard_records(shard, partition_prefix, output, wrap_block);
+        stream::iter(self.client.map().data_shards().map(Ok))
+            .try_for_each_concurrent(EXPORT_CONCURRENCY, read_shard)
+            .await
+    }
+
+    pub(crate) async fn send_request(&self, shard: ShardId, request: CutRequest) -> Result<Response> {
         self.client.send_request(shard, ShardRequest::Cut(self.id, request)).await
     }
 
@@ -88,11 +114,12 @@ impl Cut {
         }
     }
 
-    async fn send_shard_records(
+    async fn send_shard_records<T>(
         &self,
         shard: ShardId,
         partition_prefix: &str,
-        output: &mpsc::Sender<Vec<u8>>,
+        output: &mpsc::Sender<T>,
+        wrap_block: fn(Vec<u8>) -> T,
     ) -> Result<()> {
         let mut start_after = None;
         loop {
@@ -102,11 +129,11 @@ impl Cut {
                 return Err(ClientError::unexpected_response("a page of a cut"));
             };
             if next.is_none() {
-                // The records are complete, so a failure only leaves the cut to its timeout.
-                let _ = self.send_request(shard, CutRequest::Close).await;
-                self.open_shards.lock().unwrap().remove(&shard);
+                self.close_shard(shard).await;
             }
-            if (!records.is_empty() && output.send(format_records(records).await?).await.is_err()) || next.is_none() {
+            if (!records.is_empty() && output.send(wrap_block(format_records(records).await?)).await.is_err())
+                || next.is_none()
+            {
                 return Ok(());
             }
             start_after = next;
@@ -116,7 +143,7 @@ impl Cut {
 
 impl Drop for Cut {
     fn drop(&mut self) {
-        let (client, shards) = (self.client.clone(), Vec::from_iter(self.open_shards.lock().unwrap().iter().copied()));
+        let (client, shards) = (self.client.clone(), self.list_open_shards());
         let request = ShardRequest::Cut(self.id, CutRequest::Close);
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(async move { client.broadcast_request(shards, request).await });

@@ -23,7 +23,8 @@ pub struct JobStatus {
     pub queued_count: u64,
     pub running_count: u64,
     pub finished_count: u64,
-    /// The programs that a recovery has abandoned without a result, as far as their launches are known.
+    /// The programs that a recovery has abandoned without a result, as far as their launches are known, and those
+    /// that were running at the cut of a restored backup. They do not count as finished.
     pub unknown_count: u64,
     pub status_counts: BTreeMap<Status, u64>,
     /// The attempts of atomic programs that were rolled back and started again.
@@ -54,6 +55,7 @@ impl JobStatus {
         for (&status, count) in shards.iter().flat_map(|(_, shard)| &shard.finished_counts) {
             *status_counts.entry(status).or_default() += count;
         }
+        let restored_count = status_counts.remove(&Status::Unknown).unwrap_or(0);
         Self {
             id: job.name,
             phase: job.phase,
@@ -62,8 +64,8 @@ impl JobStatus {
             launched_count,
             queued_count,
             running_count: result_count.saturating_sub(queued_count + finished_count),
-            finished_count,
-            unknown_count,
+            finished_count: finished_count - restored_count,
+            unknown_count: unknown_count + restored_count,
             status_counts,
             retry_count: sum(|shard| shard.retry_count),
             lock_waits: Vec::new(),

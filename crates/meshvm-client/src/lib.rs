@@ -23,11 +23,12 @@
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
 //! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
 //! | Records | `import`, `records`, `cut` |
-//! | Operating a cluster | `membership`, `recovery` |
+//! | Operating a cluster | `membership`, `recovery`, `backup`, `restore` |
 //! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
 //! | Shared | `files`, `output`, `batching`, `task_stream`, `json`, `error` |
 
 mod arguments;
+mod backup;
 mod batching;
 mod catalog;
 mod code_hash;
@@ -47,6 +48,7 @@ mod partitions;
 mod program_file;
 mod records;
 mod recovery;
+mod restore;
 mod results;
 mod retry;
 mod routing;
@@ -58,6 +60,7 @@ mod trace;
 mod window;
 
 pub use arguments::{ExportArguments, ResultsArguments, RunCommandArguments, ScanArguments, add_url_checks};
+pub use backup::BackupBlock;
 pub use catalog::JobListing;
 pub use error::{ClientError, Result};
 pub use files::{
@@ -73,6 +76,7 @@ pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKin
 pub use program_file::compile_file;
 pub use records::write_record_line;
 pub use recovery::RecoveryClient;
+pub use restore::StoredBackup;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use retry::{RetryOptions, RetrySelection};
 pub use routing::{Client, ClientOptions, query_node_status};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::RecordCursor;
+use crate::{ClusterMap, JobCursor, RecordCursor, ShardId};
 
 /// The limit on `CutSettings::timeout`.
 pub const CUT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
@@ -31,13 +31,29 @@ pub struct CutSettings {
     pub timeout: Duration,
 }
 
-/// `Read` returns `CutPage`, and the others return `CutStatus`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutScope {
+    /// Opened on the data shards.
+    #[default]
+    Records,
+    /// Opened on all shards. No transfer reaches the metadata shard, so only the order in real time relates it to
+    /// the others.
+    RecordsAndJobs,
+}
+
+impl CutScope {
+    pub fn iter_shards(self, map: &ClusterMap) -> impl Iterator<Item = ShardId> {
+        map.all_shards().filter(move |&shard| shard != ShardId::METADATA || self == Self::RecordsAndJobs)
+    }
+}
+
+/// `Read` returns `CutPage`, `ReadJobs` returns `JobPage`, and the others return `CutStatus`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CutRequest {
     /// Only restarts the timeout. The answer is not confirmed by a quorum.
     Renew,
     /// Opens the cut, unless the shard's clock has reached it.
-    Open(CutSettings),
+    Open(CutSettings, CutScope),
     /// Advances the shard's clock to the cut, if that is open.
     Start,
     /// Valid once every shard has answered `Start` with `is_settled`.
@@ -47,6 +63,10 @@ pub enum CutRequest {
         start_after: Option<RecordCursor>,
         limit: Option<u64>,
     },
+    /// Valid like `Read`, until `ReleaseJobs`.
+    ReadJobs(JobCursor),
+    /// Reduces the scope to the records.
+    ReleaseJobs,
     Close,
 }
 
@@ -58,11 +78,12 @@ pub struct CutStatus {
     pub is_settled: bool,
 }
 
-/// The client's side of opening a cut, as rounds in which one request goes to every data shard.
+/// The client's side of opening a cut, as rounds in which one request goes to every shard of its scope.
 pub struct CutOpener {
     pub id: CutId,
     /// The request of the next round.
     pub request: CutRequest,
+    scope: CutScope,
     start_timeout: Duration,
     timeout: Duration,
     /// Whether the last round has opened the cut on all shards.
@@ -70,11 +91,11 @@ pub struct CutOpener {
 }
 
 impl CutOpener {
-    pub fn new(id: CutId, timeout: Duration) -> Self {
-        Self { id, request: CutRequest::Renew, start_timeout: INITIAL_START_TIMEOUT, timeout, has_opened: false }
+    pub fn new(id: CutId, scope: CutScope, timeout: Duration) -> Self {
+        Self { id, request: CutRequest::Renew, scope, start_timeout: INITIAL_START_TIMEOUT, timeout, has_opened: false }
     }
 
-    /// Takes the answers of all data shards, and returns whether the cut can be read.
+    /// Takes the answers of all shards, and returns whether the cut can be read.
     pub fn finish_round(&mut self, statuses: &[CutStatus]) -> bool {
         let had_opened = std::mem::take(&mut self.has_opened);
         self.request = match self.request {
@@ -85,17 +106,20 @@ impl CutOpener {
                     self.start_timeout = CUT_START_TIMEOUT_MAX.min(2 * self.start_timeout);
                 }
                 let clock = statuses.iter().map(|status| status.clock.saturating_add(1)).max().unwrap_or(1);
-                CutRequest::Open(CutSettings { clock, start_timeout: self.start_timeout, timeout: self.timeout })
+                CutRequest::Open(
+                    CutSettings { clock, start_timeout: self.start_timeout, timeout: self.timeout },
+                    self.scope,
+                )
             }
             _ if statuses.iter().any(|status| !status.is_open) => CutRequest::Close,
             // A shard may have passed the cut while another had not opened it, and so was not deferring requests.
-            CutRequest::Open(settings) if statuses.iter().any(|status| status.clock >= settings.clock) => {
+            CutRequest::Open(settings, _) if statuses.iter().any(|status| status.clock >= settings.clock) => {
                 CutRequest::Close
             }
             // The repetition shows that none had when the last one opened it.
-            CutRequest::Open(settings) if !had_opened => {
+            CutRequest::Open(settings, _) if !had_opened => {
                 self.has_opened = true;
-                CutRequest::Open(settings)
+                CutRequest::Open(settings, self.scope)
             }
             CutRequest::Start if statuses.iter().all(|status| status.is_settled) => return true,
             _ => CutRequest::Start,
@@ -112,7 +136,7 @@ mod tests {
     fn cut_starts_only_if_no_shard_has_passed_it_after_all_have_opened_it() {
         let create_status = |clock| CutStatus { clock, is_open: true, is_settled: false };
         for (last_clock, expected) in [(4, CutRequest::Start), (5, CutRequest::Close)] {
-            let mut opener = CutOpener::new(CutId(0), CUT_TIMEOUT_MAX);
+            let mut opener = CutOpener::new(CutId(0), CutScope::Records, CUT_TIMEOUT_MAX);
             for clocks in [[4, 2], [4, 2], [last_clock, 2]] {
                 assert!(!opener.finish_round(&clocks.map(create_status)));
             }

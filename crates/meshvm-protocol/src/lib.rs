@@ -2,6 +2,7 @@
 //!
 //! [`CutOpener`] and [`RecoveryPlan`] are client logic without I/O. They are here so that the simulator runs them too.
 
+mod backup;
 mod catalog;
 mod cluster_map;
 mod cut;
@@ -17,6 +18,10 @@ mod request;
 mod status;
 mod trace;
 
+pub use backup::{
+    BackupId, CatalogEntry, JobCursor, JobEntry, JobPage, JobSummary, LaunchedProgram, ProgramState, RestorePhase,
+    RestoreRequest, RestoreStatus, RestoredResult,
+};
 pub use catalog::{
     ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobEvent, JobPhase, JobRecord, JobVersion,
     LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RunPhase, Submission, SubmissionKey, SubmissionOpening,
@@ -24,7 +29,8 @@ pub use catalog::{
 };
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT};
 pub use cut::{
-    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, CutStatus,
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings,
+    CutStatus,
 };
 pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, IdBlock, Incarnation, Initialization,
-    JobDefinition, JobEvent, JobNumber, JobProgress, JobRecord, Launch, LaunchSelection, Member, NodeId,
-    NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, ShardId, ShardOverride,
-    Submission, SubmissionRequest, TraceRequest, TraceResponse,
+    BackupId, CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, IdBlock, Incarnation,
+    Initialization, JobDefinition, JobEvent, JobNumber, JobPage, JobProgress, JobRecord, Launch, LaunchSelection,
+    Member, NodeId, NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep,
+    RestoreRequest, RestoreStatus, ShardId, ShardOverride, Submission, SubmissionRequest, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -130,6 +130,7 @@ pub enum ShardRequest {
     /// Returns `Records`, confirmed by a quorum.
     ReadRecords(RecordQuery),
     Cut(CutId, CutRequest),
+    Restore(BackupId, RestoreRequest),
 
     /// Returns `Trace`.
     Trace(JobNumber, TraceRequest),
@@ -222,6 +223,8 @@ pub enum Response {
     Trace(TraceResponse),
     Done,
     Error(RequestError),
+    RestoreStatus(RestoreStatus),
+    JobPage(JobPage),
     CutStatus(CutStatus),
     /// With `next`, continue after it, even if `records` is empty.
     CutPage {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Outcome, Record};
+use meshvm_protocol::{JobEntry, Outcome, Record};
 
 use crate::JobPlan;
 
@@ -63,4 +63,6 @@ pub(crate) struct ExportHistory {
     pub(crate) opened_time: Duration,
     pub(crate) received_time: Duration,
     pub(crate) records: Vec<Record>,
+    /// Present for a backup.
+    pub(crate) job_entries: Option<Vec<JobEntry>>,
 }

@@ -1,5 +1,7 @@
 //! Consistent cuts against a real cluster.
 
+#[path = "export/backup.rs"]
+mod backup;
 mod support;
 
 use std::time::Duration;
@@ -7,8 +9,8 @@ use std::time::Duration;
 use meshvm_client::{Client, ClientError, ClientOptions};
 use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
-    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutSettings, OPEN_IMPORT_COUNT_MAX, Record, RequestError, Response,
-    ShardId, ShardRequest,
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, OPEN_IMPORT_COUNT_MAX, Record, RequestError,
+    Response, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -64,17 +66,21 @@ impl Bank {
     }
 
     fn open_cut(&self, id: u128, timeout: Duration) -> CutId {
-        self.run_rounds(CutOpener::new(CutId(id << 64), timeout))
+        self.run_rounds(CutOpener::new(CutId(id << 64), CutScope::Records, timeout))
     }
 
-    fn run_rounds(&self, mut opener: CutOpener) -> CutId {
+    fn run_rounds(&self, opener: CutOpener) -> CutId {
+        self.run_rounds_on(self.client.map().data_shards().collect(), opener)
+    }
+
+    fn run_rounds_on(&self, shards: Vec<ShardId>, mut opener: CutOpener) -> CutId {
         loop {
             let get_status =
                 |shard| match self.send_request(shard, ShardRequest::Cut(opener.id, opener.request.clone())) {
                     Ok(Response::CutStatus(status)) => status,
                     response => panic!("{response:?}"),
                 };
-            let statuses: Vec<_> = self.client.map().data_shards().map(get_status).collect();
+            let statuses: Vec<_> = shards.iter().copied().map(get_status).collect();
             if opener.finish_round(&statuses) {
                 return opener.id;
             }
@@ -221,10 +227,10 @@ fn write_that_follows_one_after_the_cut_is_not_in_the_cut() {
     let bank = Bank::start();
     let locate = |partition: &str| bank.client.map().locate_partition(partition);
     let other_partition = (0..100).map(|index| format!("p{index}")).find(|name| locate(name) != locate("p")).unwrap();
-    let mut opener = CutOpener::new(CutId(1), CUT_TIMEOUT_MAX);
+    let mut opener = CutOpener::new(CutId(1), CutScope::Records, CUT_TIMEOUT_MAX);
     let settings = CutSettings { clock: 1, start_timeout: Duration::from_secs(1), timeout: CUT_TIMEOUT_MAX };
     for shard in bank.client.map().data_shards() {
-        bank.send_request(shard, ShardRequest::Cut(opener.id, CutRequest::Open(settings))).unwrap();
+        bank.send_request(shard, ShardRequest::Cut(opener.id, CutRequest::Open(settings, CutScope::Records))).unwrap();
     }
     // Only the first shard passes the cut, and no transfer tells the second.
     bank.send_request(locate("p"), ShardRequest::Cut(opener.id, CutRequest::Start)).unwrap();

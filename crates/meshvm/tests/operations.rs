@@ -265,7 +265,7 @@ fn backup_is_made_while_a_job_runs_and_is_restored_into_a_cluster_of_another_siz
     let records = export(source);
     assert!(records.len() > PROGRAM_COUNT && records == export(&destination));
     destination.run_client(&["restore", backup]).assert_error("the cluster has records");
-    source.sandbox.write_file("backup/records.jsonl", records[1..].join("\n"));
+    source.sandbox.write_file("backup/records.jsonl.zst", records[1..].join("\n"));
     destination.run_client(&["restore", backup, "--overwrite"]).assert_error("is damaged");
 }
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, fields
 from typing import Any, Literal, Self
 
-Status = Literal["completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled", "conflict"]
+Status = Literal["completed", "gas_exhausted", "hops_exhausted", "failed", "cancelled", "conflict", "unknown"]
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshvm_protocol::{KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record};
+use meshvm_protocol::{BackupId, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, Record};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -78,8 +78,19 @@ impl Client {
         options: &FileOptions,
         progress: &ImportProgress,
     ) -> Result<ImportSummary> {
+        self.import_source(source, options, progress, None).await
+    }
+
+    /// With `restored_backup`, the shards refuse the import once that backup is loaded.
+    pub(crate) async fn import_source(
+        &self,
+        source: Source,
+        options: &FileOptions,
+        progress: &ImportProgress,
+        restored_backup: Option<BackupId>,
+    ) -> Result<ImportSummary> {
         let started_at = Instant::now();
-        let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone()));
+        let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup));
         let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize);
         let outcome = tokio::select! {
             outcome = self.store_rows(source, options, progress, &guard.0, &mut duplicates) => outcome,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
-use meshvm_protocol::{Record, Response, ShardId, ShardRequest};
+use meshvm_protocol::{BackupId, Record, Response, RestoreRequest, ShardId, ShardRequest};
 
 use super::ImportProgress;
 use crate::batching::{BatchReceiver, PIPELINE_DEPTH};
@@ -27,20 +27,24 @@ struct OpenImport {
 pub(super) struct ImportSession {
     client: Client,
     progress: ImportProgress,
+    restored_backup: Option<BackupId>,
     /// `None` once the import is being fenced, after which no batch is sent.
     open_imports: Arc<Mutex<Option<BTreeMap<ShardId, OpenImport>>>>,
 }
 
 impl ImportSession {
-    pub(super) fn new(client: Client, progress: ImportProgress) -> Self {
-        Self { client, progress, open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))) }
+    pub(super) fn new(client: Client, progress: ImportProgress, restored_backup: Option<BackupId>) -> Self {
+        Self { client, progress, restored_backup, open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))) }
     }
 
     pub(super) async fn import_shard(self, shard: ShardId, mut queue: BatchReceiver<Record>) -> Result<()> {
         let client = &self.client;
-        let Response::ImportOpened { import_id } =
-            client.send_request(shard, ShardRequest::OpenImport { nonce: rand::random() }).await?
-        else {
+        let nonce = rand::random();
+        let request = match self.restored_backup {
+            Some(backup) => ShardRequest::Restore(backup, RestoreRequest::OpenImport { nonce }),
+            None => ShardRequest::OpenImport { nonce },
+        };
+        let Response::ImportOpened { import_id } = client.send_request(shard, request).await? else {
             return Err(ClientError::unexpected_response("the id of an import"));
         };
         let record_state = |unacknowledged_batch_count| {

@@ -8,18 +8,19 @@
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutSettings, CutStatus,
-    RequestError, Response,
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, CutStatus,
+    RequestError, Response, ShardId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Leader;
+use super::backup::{read_job_page, refuse_during_restore};
 use super::before_images::{collect_before_images, patch_before_images, read_cut_page};
 use super::failure::{Failure, create_invalid_failure};
 use super::proposals::Completion;
 use super::reads::{check_cursor, measure_record};
-use crate::codec::{decode, encode};
+use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::io::{RequestId, Timestamp};
@@ -38,6 +39,9 @@ const DELETION_COUNT_MAX: usize = 4096;
 struct OpenCut {
     id: CutId,
     settings: CutSettings,
+    /// The scopes are stored after `Cuts`, because format version 1 has none.
+    #[serde(skip)]
+    scope: CutScope,
     /// A new leader restarts both timeouts.
     #[serde(skip)]
     opened_at: Timestamp,
@@ -57,9 +61,14 @@ pub(super) struct Cuts {
 
 impl Cuts {
     pub(super) fn load(shard: &Shard, now: Timestamp) -> Result<Self> {
-        let Some(stored) = shard.table.read().get_inline(&keys::encode_cuts())? else { return Ok(Self::default()) };
-        let mut cuts = Self { deletion_cursor: Some(keys::get_before_image_prefix()), ..decode(stored)? };
-        cuts.open_cuts.iter_mut().for_each(|cut| (cut.opened_at, cut.renewed_at) = (now, now));
+        let Some(mut stored) = shard.table.read().get_inline(&keys::encode_cuts())? else { return Ok(Self::default()) };
+        let mut cuts = Self { deletion_cursor: Some(keys::get_before_image_prefix()), ..decode_next(&mut stored)? };
+        for cut in &mut cuts.open_cuts {
+            (cut.opened_at, cut.renewed_at) = (now, now);
+            if !stored.is_empty() {
+                cut.scope = decode_next(&mut stored)?;
+            }
+        }
         Ok(cuts)
     }
 
@@ -76,8 +85,22 @@ impl Cuts {
 
     /// Returns the distinct clocks of the open cuts that the shard has reached. Cuts with one clock share images.
     fn list_started_clocks(&self) -> SmallVec<[u32; 4]> {
-        let mut clocks: SmallVec<_> =
-            self.open_cuts.iter().map(|cut| cut.settings.clock).filter(|&clock| clock <= self.clock).collect();
+        self.list_clocks(|_| true)
+    }
+
+    /// The same for the cuts that include jobs.
+    pub(super) fn list_job_clocks(&self) -> SmallVec<[u32; 4]> {
+        self.list_clocks(|cut| cut.scope == CutScope::RecordsAndJobs)
+    }
+
+    fn list_clocks(&self, is_selected: impl Fn(&&OpenCut) -> bool) -> SmallVec<[u32; 4]> {
+        let mut clocks: SmallVec<_> = self
+            .open_cuts
+            .iter()
+            .filter(is_selected)
+            .map(|cut| cut.settings.clock)
+            .filter(|&clock| clock <= self.clock)
+            .collect();
         clocks.dedup();
         clocks
     }
@@ -85,6 +108,10 @@ impl Cuts {
     /// Returns the started clocks of the cuts that lack a decision at `decision_clock`, and of those that have it.
     fn split_started_clocks(&self, decision_clock: u32) -> (Vec<u32>, Vec<u32>) {
         self.list_started_clocks().into_iter().partition(|&clock| clock <= decision_clock)
+    }
+
+    fn has_readable_jobs(&self, id: CutId) -> bool {
+        !self.list_clocks(|cut| cut.id == id && cut.scope == CutScope::RecordsAndJobs).is_empty()
     }
 
     /// Returns the clock of the cut, if it is open.
@@ -96,7 +123,7 @@ impl Cuts {
 }
 
 /// Returns the bytes of before-images that one command may have. They are in memory twice until it is committed.
-fn get_copy_limit(context: &Context) -> usize {
+pub(super) fn get_copy_limit(context: &Context) -> usize {
     CUT_COPY_BYTES_MAX.min(context.memory.uncommitted_stops.limit / 2)
 }
 
@@ -139,27 +166,51 @@ impl Leader {
                 );
                 return Ok(());
             }
-            (CutRequest::Read { .. }, _) => return Err(Failure::Confirmed(RequestError::CutClosed(shard.id))),
-            (CutRequest::Open(settings), None) if settings.clock > self.cuts.clock => {
-                self.open_cut(id, settings, context)?;
+            (CutRequest::ReadJobs(cursor), Some(clock)) if self.cuts.has_readable_jobs(id) => {
+                let (page, bytes) = read_job_page(clock, cursor, shard, context)?;
+                self.respond_after(Memtable::default(), request_id, Response::JobPage(page), bytes, context);
+                return Ok(());
+            }
+            (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
+                return Err(Failure::Confirmed(RequestError::CutClosed(shard.id)));
+            }
+            (CutRequest::Open(settings, scope), None) if settings.clock > self.cuts.clock => {
+                if shard.id == ShardId::METADATA {
+                    refuse_during_restore(&self.proposals.read(shard))?;
+                }
+                self.open_cut(id, settings, scope, context)?;
                 status.is_open = true;
             }
             (CutRequest::Start, Some(clock)) => {
                 self.advance_cut_clock(clock, context);
                 status.is_settled = is_settled(shard, clock)?;
             }
+            (CutRequest::ReleaseJobs, _) => {
+                if let Some(cut) = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id) {
+                    cut.scope = CutScope::Records;
+                    self.propose_cuts(context);
+                }
+            }
             (CutRequest::Close, _) => {
                 self.close_cuts(|cut| cut.id == id, context);
                 status.is_open = false;
             }
-            (CutRequest::Open(_) | CutRequest::Start, _) => {}
+            (CutRequest::Open(..) | CutRequest::Start, _) => {}
         }
         self.respond_after(Memtable::default(), request_id, Response::CutStatus(status), 0, context);
         Ok(())
     }
 
-    fn open_cut(&mut self, id: CutId, settings: CutSettings, context: &mut Context) -> Result<(), Failure> {
-        let clock_max = self.cuts.clock.saturating_add(CLOCK_STEP_MAX);
+    fn open_cut(
+        &mut self,
+        id: CutId,
+        settings: CutSettings,
+        scope: CutScope,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        // Exports do not advance the clock of the metadata shard, so it may be behind by any amount.
+        let clock_max =
+            if self.shard == ShardId::METADATA { u32::MAX } else { self.cuts.clock.saturating_add(CLOCK_STEP_MAX) };
         if settings.clock > clock_max
             || settings.start_timeout > CUT_START_TIMEOUT_MAX
             || settings.timeout > CUT_TIMEOUT_MAX
@@ -173,7 +224,7 @@ impl Leader {
             return Err(Failure::Immediate(create_busy_error(reason)));
         }
         context.counters.cuts_opened += 1;
-        self.cuts.open_cuts.push(OpenCut { id, settings, opened_at: context.now, renewed_at: context.now });
+        self.cuts.open_cuts.push(OpenCut { id, settings, scope, opened_at: context.now, renewed_at: context.now });
         self.cuts.open_cuts.sort_by_key(|cut| cut.settings.clock);
         self.propose_cuts(context);
         Ok(())
@@ -188,7 +239,9 @@ impl Leader {
 
     fn propose_cuts(&mut self, context: &Context) {
         let mut writes = Memtable::default();
-        writes.put(keys::encode_cuts(), encode(&self.cuts)[..].into());
+        let mut encoded = encode(&self.cuts);
+        encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.scope)));
+        writes.put(keys::encode_cuts(), encoded[..].into());
         self.proposals.add_writes(writes, Completion::Nothing, context);
     }
 
@@ -264,7 +317,7 @@ impl Leader {
     }
 
     /// An image that is committed without the command that follows it equals its record, so it is harmless.
-    fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
+    pub(super) fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
         if !images.is_empty() {
             context.counters.before_images_logged += images.len() as u64;
             let reservation = context.memory.uncommitted_stops.reserve(2 * images.memory_bytes());

@@ -71,6 +71,7 @@ impl Leader {
     /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
         let Some(arrival) = self.inbox.take_next() else { return self.prefetch_next_input(context) };
+        self.preserve_program(&arrival, shard, context)?;
         let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
         if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind

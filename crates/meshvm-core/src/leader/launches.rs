@@ -77,7 +77,7 @@ impl Leader {
         }
         drop(reader);
         // A launch that the shard lacks may be among those that it has lost.
-        if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || is_atomic.is_some()) {
+        if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || !shard.ledger.jobs.contains_key(&job)) {
             return Err(Failure::Confirmed(RequestError::JobAbandoned));
         }
         if !new_launches.is_empty() && self.launcher.queued_count() >= context.config.backlog_max {
@@ -88,6 +88,7 @@ impl Leader {
             }));
         }
 
+        self.preserve_launches(&writes, context);
         let batch = self.proposals.open_batch();
         let bytes = REQUEST_OVERHEAD_BYTES + 2 * (input_bytes + writes.memory_bytes());
         batch.reservations.push(context.memory.uncommitted_requests.reserve(bytes));

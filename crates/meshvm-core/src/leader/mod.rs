@@ -13,9 +13,10 @@
 //! | A job at its home | `launches`, `launcher`, `results`, `purge` |
 //! | Atomic programs | `participant` and `waiters` at the data, `coordinator` at the home |
 //! | Client requests | `requests`, `failure`, `reads`, `partition_list`, `imports`, `trace_requests` |
-//! | Exports | `cuts`, `before_images` |
+//! | Exports and backups | `cuts`, `before_images`, `backup` |
 //! | The metadata shard | `catalog` |
 
+mod backup;
 mod before_images;
 mod catalog;
 mod collector;

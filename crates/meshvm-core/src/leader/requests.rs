@@ -5,6 +5,7 @@
 
 use meshvm_protocol::{CutRequest, JobNumber, Response, ShardId, ShardRequest};
 
+use super::backup::refuse_during_restore;
 use super::failure::{Failure, create_invalid_failure};
 use super::imports::ImportBatch;
 use super::launch_queries::{read_definition, read_launches};
@@ -61,13 +62,22 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let is_access =
-            matches!(request, ShardRequest::Launch { .. } | ShardRequest::Import { .. } | ShardRequest::ReadRecords(_));
-        if is_access && self.cuts.is_starting() {
+        let is_access = matches!(
+            request,
+            ShardRequest::Launch { .. }
+                | ShardRequest::Import { .. }
+                | ShardRequest::ReadRecords(_)
+                | ShardRequest::Restore(..)
+        );
+        let is_catalog_access = shard.id == ShardId::METADATA && !matches!(request, ShardRequest::Cut(..));
+        if (is_access || is_catalog_access) && self.cuts.is_starting() {
             return Err(Failure::Immediate(create_busy_error("an export is starting")));
         }
         let is_bulk = is_access
-            || matches!(request, ShardRequest::Cut(_, CutRequest::Read { .. }) | ShardRequest::PurgeJob { .. });
+            || matches!(
+                request,
+                ShardRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)) | ShardRequest::PurgeJob { .. }
+            );
         if is_bulk && (!context.memory.uncommitted_requests.has_room() || context.memory.must_await_checkpoint()) {
             return Err(Failure::Immediate(create_busy_error(format!(
                 "node {} is waiting for its disk",
@@ -75,8 +85,14 @@ impl Leader {
             ))));
         }
         match request {
+            ShardRequest::Cut(cut, request) => self.handle_cut_request(id, cut, request, shard, context)?,
+            ShardRequest::Restore(backup, request) => {
+                self.handle_restore_request(id, backup, request, shard, context)?
+            }
             request if shard.id == ShardId::METADATA => {
+                refuse_during_restore(&self.proposals.read(shard))?;
                 let (writes, response) = catalog::decide_request(request, shard, &self.proposals.read(shard))?;
+                self.preserve_catalog(&writes, shard, context)?;
                 self.respond_after(writes, id, response, 0, context);
             }
             ShardRequest::Launch { job, definition, launches, run_id } => {
@@ -101,7 +117,6 @@ impl Leader {
                 let response = self.answer_trace_request(job, request, shard, context)?;
                 context.respond(id, Response::Trace(response));
             }
-            ShardRequest::Cut(cut, request) => self.handle_cut_request(id, cut, request, shard, context)?,
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
             ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard, context)?,

@@ -8,7 +8,7 @@ use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse,
 
 use super::Leader;
 use crate::context::Context;
-use crate::error::{FatalError, Result};
+use crate::error::Result;
 use crate::state::Shard;
 use crate::state::link::{get_previous_link, read_trace_change};
 use crate::stop::split_trace;
@@ -60,14 +60,13 @@ fn find_unfinished(job: JobNumber, program_id: &str, first_serial: u64, shard: &
         return Ok(TraceResponse::Unfinished { serials, is_queued: false, next_serial });
     }
     shard.table.read().scan(&keys::get_program_id_prefix(), &keys::encode_program_id(first_serial), |key, value| {
-        let serial = key.last_chunk().map(|bytes| u64::from_be_bytes(*bytes));
-        let serial = serial.ok_or_else(|| FatalError::Corrupt(format!("program id key {key:?}")))?;
+        let serial = keys::decode_first_number(key)?;
         key_count += 1;
         if key_count > SCANNED_KEY_COUNT_MAX {
             next_serial = Some(serial);
             return Ok(ControlFlow::Break(()));
         }
-        if value.expect_inline() == program_id.as_bytes() {
+        if keys::decode_program_id_value(value.expect_inline())?.1 == program_id {
             serials.push(serial);
         }
         Ok(ControlFlow::Continue(()))

@@ -3,13 +3,13 @@
 use meshvm_protocol::{JobNumber, ShardId, Status};
 use smallvec::SmallVec;
 
-use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, StopRecord};
-use super::{ControlEntry, Shard};
+use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
+use super::{ControlEntry, HomeJob, Shard};
 use crate::codec::decode_next;
 use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
 use crate::replication::EntryId;
-use crate::store::{LinkId, Value, keys};
+use crate::store::{Key, LinkId, Value, keys};
 use crate::token::{ProgramKey, Transfer, TransferId};
 
 /// What the proposer of a command needs to know about its application.
@@ -28,6 +28,13 @@ pub(crate) enum Applied {
         sequences: SmallVec<[u64; 4]>,
     },
     Other,
+}
+
+/// Counts the next result of `job`, and returns its key.
+fn allocate_result(job: JobNumber, home_job: &mut HomeJob, program_id: &str, status: Status) -> Key {
+    let key = keys::encode_result(job, home_job.progress.finished_count(), program_id.as_bytes());
+    *home_job.progress.finished_counts.entry(status).or_default() += 1;
+    key
 }
 
 impl Shard {
@@ -96,6 +103,11 @@ impl Shard {
             Command::Write(writes) => {
                 self.ledger.write_batch_count += u64::from(!writes.0.is_empty());
                 self.table.apply_writes(writes)?;
+            }
+            Command::RestorePrograms { programs, writes } => {
+                self.ledger.write_batch_count += 1;
+                self.table.apply_writes(writes)?;
+                programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
             }
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
@@ -171,12 +183,23 @@ impl Shard {
         let (Some(program_id), Some(home_job)) = (program_id, self.ledger.jobs.get_mut(&job)) else {
             return Err(FatalError::Corrupt(format!("shard {} has no launch record of {program:?}", self.id)));
         };
-        let result_key = keys::encode_result(job, home_job.progress.finished_count(), program_id);
-        *home_job.progress.finished_counts.entry(status).or_default() += 1;
+        let result_key = allocate_result(job, home_job, keys::decode_program_id_value(program_id)?.1, status);
         self.ledger.finished_serials.insert(serial..serial + 1);
         self.table.active.insert_new(result_key, outcome);
         self.table.active.delete(keys::encode_program_id(serial));
         self.table.active.delete(keys::encode_launch_input(serial));
+        Ok(())
+    }
+
+    fn restore_program(&mut self, program: RestoredProgram<'_>, block: &BlockReader<'_>) -> Result<()> {
+        let RestoredProgram { job, program_id, result } = program;
+        self.ledger.last_job = self.ledger.last_job.max(job);
+        let home_job = self.ledger.jobs.entry(job).or_default();
+        home_job.progress.launched_count += 1;
+        if let Some((status, outcome)) = result {
+            let result_key = allocate_result(job, home_job, program_id, status);
+            self.table.active.insert_new(result_key, block.resolve_payload(outcome)?);
+        }
         Ok(())
     }
 
@@ -192,7 +215,10 @@ impl Shard {
         for launch in launches {
             let serial = self.ledger.next_serial;
             self.ledger.next_serial += 1;
-            self.table.active.insert_new(keys::encode_program_id(serial), launch.program_id.as_bytes().into());
+            self.table.active.insert_new(
+                keys::encode_program_id(serial),
+                Value::Inline(keys::encode_program_id_value(job, launch.program_id)),
+            );
             self.table.active.insert_new(keys::encode_launch_input(serial), block.resolve_payload(launch.input)?);
             home_job.queued_serials.insert(serial..serial + 1);
             home_job.progress.launched_count += 1;

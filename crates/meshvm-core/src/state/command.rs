@@ -72,6 +72,19 @@ pub(crate) enum Command<'a> {
         stop_indexes: SmallVec<[u32; 4]>,
         writes: Slice<'a>,
     },
+    /// At the home shard: adds programs of a backup that will not run. `writes` holds their input hashes.
+    RestorePrograms {
+        programs: Vec<RestoredProgram<'a>>,
+        writes: Slice<'a>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RestoredProgram<'a> {
+    pub job: JobNumber,
+    pub program_id: &'a str,
+    /// `None` only in an abandoned job.
+    pub result: Option<(Status, Payload<'a>)>,
 }
 
 /// The end of an attempt, which its home sends to each participant.

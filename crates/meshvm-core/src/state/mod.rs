@@ -17,7 +17,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use apply::Applied;
-pub(crate) use command::{Command, Decision, EntryBuilder, LaunchRecord, StopRecord, has_program_effects};
+pub(crate) use command::{
+    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, has_program_effects,
+};
 pub(crate) use control::{ControlEntry, EncodedMap};
 
 use crate::replication::EntryId;

@@ -21,7 +21,7 @@ enum Space {
     Footprint,
     /// Serial: the packed input of an unfinished program.
     LaunchInput,
-    /// Serial: the id of an unfinished program.
+    /// Serial: the job and the id of an unfinished program.
     ProgramId,
     /// Job, program id: the hash of the program's input.
     InputHash,
@@ -53,6 +53,8 @@ enum Space {
     CatalogMigration = 35,
     /// Job, run id: the number of programs that the run has added to this home.
     LaunchCount = 36,
+    /// The `BackupId` and the `RestorePhase` of the last restore.
+    Restore = 40,
 }
 
 #[inline(always)]
@@ -215,8 +217,38 @@ pub(crate) fn encode_program_id(serial: u64) -> Key {
     join(Space::ProgramId, &[&serial.to_be_bytes()])
 }
 
+/// Starts the value of an [`encode_program_id`] key. Format version 1 stored only the id, and UTF-8 lacks this byte.
+const JOB_NUMBER_MARKER: u8 = 0xff;
+
+pub(crate) fn encode_program_id_value(job: JobNumber, program_id: &str) -> Box<[u8]> {
+    [&[JOB_NUMBER_MARKER][..], &job.0.to_be_bytes(), program_id.as_bytes()].concat().into()
+}
+
+/// Inverts [`encode_program_id_value`]. The job is `None` in format version 1.
+pub(crate) fn decode_program_id_value(value: &[u8]) -> Result<(Option<JobNumber>, &str)> {
+    let (job, program_id) = match value.strip_prefix(&[JOB_NUMBER_MARKER]).and_then(<[u8]>::split_first_chunk) {
+        Some((job, program_id)) => (Some(JobNumber(u64::from_be_bytes(*job))), program_id),
+        None => (None, value),
+    };
+    Ok((job, str::from_utf8(program_id).map_err(|_| FatalError::Corrupt(format!("{value:?} is not a program id")))?))
+}
+
+/// Returns the serial or the job number that follows the space of `key`.
+pub(crate) fn decode_first_number(key: &[u8]) -> Result<u64> {
+    let number = key.get(1..).and_then(<[u8]>::first_chunk).map(|bytes| u64::from_be_bytes(*bytes));
+    number.ok_or_else(|| FatalError::Corrupt(format!("key {key:?} has no number")))
+}
+
+pub(crate) fn is_input_hash(key: &[u8]) -> bool {
+    key.first() == Some(&(Space::InputHash as u8))
+}
+
 pub(crate) fn encode_input_hash(job: JobNumber, program_id: &str) -> Key {
     join(Space::InputHash, &[&job.0.to_be_bytes(), program_id.as_bytes()])
+}
+
+pub(crate) fn get_result_prefix() -> Key {
+    join(Space::Result, &[])
 }
 
 pub(crate) fn encode_result_prefix(job: JobNumber) -> Key {
@@ -287,6 +319,16 @@ pub(crate) fn encode_launch_count(job: JobNumber, run_id: u64) -> Key {
 
 pub(crate) fn encode_job_counter() -> Key {
     join(Space::JobCounter, &[])
+}
+
+pub(crate) fn encode_restore() -> Key {
+    join(Space::Restore, &[])
+}
+
+/// Whether a key of the metadata shard belongs in a backup.
+pub(crate) fn is_catalog_data(key: &[u8]) -> bool {
+    let excluded_spaces = [Space::Record, Space::Cuts, Space::BeforeImage, Space::Restore].map(|space| space as u8);
+    key.first().is_some_and(|space| !excluded_spaces.contains(space))
 }
 
 pub(crate) fn encode_cuts() -> Key {

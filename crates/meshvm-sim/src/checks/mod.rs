@@ -1,5 +1,6 @@
 //! One checker per promise. Each uses only the scenario and the [`History`].
 
+mod backups;
 mod freshness;
 mod replay;
 mod trail;
@@ -19,6 +20,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<()
     check_no_duplicates(scenario, history)?;
     check_no_program_is_lost(scenario, history)?;
     transactions::check_transactions(scenario, history)?;
+    backups::check_backups(scenario, history)?;
     let trails = trail::read_final_trails(history)?;
     freshness::check_freshness(history, &trails)?;
     replay::check_against_replay(scenario, history, &trails)

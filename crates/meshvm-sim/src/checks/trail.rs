@@ -50,7 +50,7 @@ fn list_stops(records: &PartitionRecords) -> impl Iterator<Item = Result<Stop<'_
     })
 }
 
-fn decode_stop(document: &[u8]) -> Option<Stop<'_>> {
+pub(super) fn decode_stop(document: &[u8]) -> Option<Stop<'_>> {
     let mut reader = Reader::new(document);
     reader.read_item().ok()?;
     Some(Stop { program_id: reader.read_str().ok()?, hop_index: read_int(reader.read_value().ok()?).ok()? })

@@ -4,14 +4,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select, try_join_all};
-use meshvm_protocol::{CutId, CutOpener, CutRequest, Record, RequestError, Response, ShardId, ShardRequest};
+use meshvm_protocol::{
+    CutId, CutOpener, CutRequest, CutScope, JobCursor, JobEntry, Record, RequestError, Response, ShardId, ShardRequest,
+};
 use rand::Rng;
 
 use super::{Context, reject_response};
 use crate::history::ExportHistory;
 use crate::{Scenario, Violation};
 
-const EXPORTER_COUNT: usize = 2;
 /// An export begins up to this long before or after a launch, so that it meets programs in flight.
 const LAUNCH_OFFSET_MAX: Duration = Duration::from_millis(200);
 const READ_DELAY_MAX: Duration = Duration::from_millis(100);
@@ -29,14 +30,14 @@ impl Context {
     pub(super) async fn run_exports(&self, scenario: &Scenario) -> Result<(), Violation> {
         let mut launch_times: Vec<_> = scenario.jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.0).collect();
         launch_times.sort();
-        let exporters = (0..EXPORTER_COUNT).map(async |_| {
+        let exporters = [CutScope::Records, CutScope::RecordsAndJobs].map(async |scope| {
             for &time in launch_times.iter().filter(|&&time| (self.get_time()..scenario.heal_time).contains(&time)) {
                 self.sleep_until(time.saturating_sub(LAUNCH_OFFSET_MAX)).await;
                 self.sleep_randomly(2 * LAUNCH_OFFSET_MAX).await;
                 let crashes = self.get_scheduler().random.random_bool(CRASH_PROBABILITY);
                 let delay =
                     if crashes { self.get_scheduler().draw_duration(CRASH_DELAY_MAX) } else { EXPORT_DURATION_MAX };
-                let (export, crash) = (pin!(self.export_cut()), pin!(self.sleep_until(self.get_time() + delay)));
+                let (export, crash) = (pin!(self.export_cut(scope)), pin!(self.sleep_until(self.get_time() + delay)));
                 if let Either::Left((result, _)) = select(export, crash).await {
                     result?;
                 }
@@ -46,18 +47,19 @@ impl Context {
         try_join_all(exporters).await.map(drop)
     }
 
-    async fn export_cut(&self) -> Result<(), Violation> {
+    async fn export_cut(&self, scope: CutScope) -> Result<(), Violation> {
         let sent_time = self.get_time();
         let pauses = self.get_scheduler().random.random_bool(PAUSE_PROBABILITY);
         let timeout = if pauses { PAUSING_CUT_TIMEOUT } else { CUT_TIMEOUT };
-        let mut opener = CutOpener::new(CutId(self.get_scheduler().random.random()), timeout);
+        let mut opener = CutOpener::new(CutId(self.get_scheduler().random.random()), scope, timeout);
+        let cut_shards = || scope.iter_shards(&self.map);
         let mut open_request = None;
         loop {
             let request = ShardRequest::Cut(opener.id, opener.request.clone());
-            if matches!(opener.request, CutRequest::Open(_)) {
+            if matches!(opener.request, CutRequest::Open(..)) {
                 open_request = Some(request.clone());
             }
-            let calls = self.map.data_shards().map(async |shard| match self.call_shard(shard, request.clone()).await {
+            let calls = cut_shards().map(async |shard| match self.call_shard(shard, request.clone()).await {
                 Response::CutStatus(status) => Ok(status),
                 response => Err(reject_response("Cut", &response)),
             });
@@ -68,15 +70,45 @@ impl Context {
         let opened_time = self.get_time();
         if let Some(request) = open_request.filter(|_| pauses) {
             self.sleep_until(opened_time + timeout * 5 / 4).await;
-            join_all(self.map.data_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
+            join_all(cut_shards().map(|shard| self.call_shard(shard, request.clone()))).await;
+        }
+        let mut job_entries = None;
+        if scope == CutScope::RecordsAndJobs {
+            let shards = try_join_all(cut_shards().map(|shard| self.read_cut_jobs(opener.id, shard))).await?;
+            let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() else { return Ok(()) };
+            job_entries = Some(shards.concat());
         }
         let shards = try_join_all(self.map.data_shards().map(|shard| self.read_cut(opener.id, shard))).await?;
         if let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() {
-            let export =
-                ExportHistory { sent_time, opened_time, received_time: self.get_time(), records: shards.concat() };
+            let export = ExportHistory {
+                sent_time,
+                opened_time,
+                received_time: self.get_time(),
+                records: shards.concat(),
+                job_entries,
+            };
             self.history.borrow_mut().exports.push(export);
         }
         Ok(())
+    }
+
+    /// Returns `None` if the cut has timed out.
+    async fn read_cut_jobs(&self, id: CutId, shard: ShardId) -> Result<Option<Vec<JobEntry>>, Violation> {
+        let (mut entries, mut next_cursor) = (Vec::new(), Some(JobCursor::default()));
+        while let Some(cursor) = next_cursor {
+            self.sleep_randomly(READ_DELAY_MAX).await;
+            match self.call_shard(shard, ShardRequest::Cut(id, CutRequest::ReadJobs(cursor))).await {
+                Response::JobPage(page) => {
+                    entries.extend(page.entries);
+                    next_cursor = page.next;
+                }
+                Response::Error(RequestError::CutClosed(_)) => return Ok(None),
+                response => return Err(reject_response("ReadJobs", &response)),
+            }
+        }
+        let request = if shard == ShardId::METADATA { CutRequest::Close } else { CutRequest::ReleaseJobs };
+        self.call_shard(shard, ShardRequest::Cut(id, request)).await;
+        Ok(Some(entries))
     }
 
     /// Returns `None` if the cut has timed out.

@@ -154,7 +154,11 @@ impl fmt::Display for StatusReport {
         writeln!(formatter, "running   {}", status.running_count)?;
         writeln!(formatter, "finished  {} ({})", status.finished_count, describe_statuses(&status.status_counts))?;
         if status.unknown_count > 0 {
-            writeln!(formatter, "unknown   {} (abandoned by `meshvm cluster recover`)", status.unknown_count)?;
+            writeln!(
+                formatter,
+                "unknown   {} (abandoned by `meshvm cluster recover` or `meshvm restore`)",
+                status.unknown_count
+            )?;
         }
         if status.retry_count > 0 {
             writeln!(formatter, "retries   {}", status.retry_count)?;

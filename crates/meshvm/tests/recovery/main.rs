@@ -72,6 +72,21 @@ fn wait_for_lost_shards(test: &TestCluster, shard_count: usize) {
     result.unwrap_or_else(|error| panic!("{error}: {}", test.cluster.get_health()));
 }
 
+/// Checks that abandoned and later jobs behave in a restored backup as in `source`.
+fn check_restored_jobs(source: &TestCluster) {
+    source.run_client(&["backup", "backup"]).assert_success();
+    let destination = &start_cluster(3);
+    destination.run_client(&["restore", source.sandbox.get_path("backup").to_str().unwrap()]).assert_success();
+    for job_id in ["before", "lost", "after"] {
+        let [expected, actual] = [source, destination].map(|test| {
+            (test.run_client(&["job", "status", job_id]).assert_success().stdout, run_job(test, job_id).code)
+        });
+        assert_eq!(actual, expected);
+    }
+    assert_eq!(count_records(destination), count_records(source));
+    run_job(destination, "new").assert_success();
+}
+
 #[test]
 fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
     let test = &start_cluster(5);
@@ -103,6 +118,7 @@ fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
     assert_eq!(count_records(test), counts);
 
     run_job(test, "after").assert_success();
+    check_restored_jobs(test);
     test.run_client(&["job", "delete", "lost", "--yes"]).assert_success();
     // The lost directory has a longer log than the survivor had, but must not bring its writes back.
     test.cluster.kill().unwrap();

@@ -64,7 +64,7 @@ pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<J
     Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)))
 }
 
-fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
+pub(super) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
     match value {
         [RECORD_MARKER, record @ ..] => decode(record),
         record => version_1::decode_job(record),

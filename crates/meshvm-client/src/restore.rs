@@ -1,0 +1,177 @@
+//! Loads a backup into a cluster that has no jobs. Every step may be repeated.
+//!
+//! Jobs keep their numbers, so the catalog is copied verbatim. Programs go to their homes under the new cluster map.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use futures_util::{TryStreamExt, stream};
+use meshvm_protocol::{
+    BackupId, Incarnation, JobEntry, JobNumber, JobPhase, Launch, LaunchedProgram, Outcome, ProgramError,
+    ProgramResult, ProgramState, RecoveryStep, Response, RestorePhase, RestoreRequest, RestoreStatus, RestoredResult,
+    ShardId, ShardRequest, Status, Usage,
+};
+
+use crate::batching::{BatchReceiver, ShardQueues, group_by_shard};
+use crate::records::EXPORT_CONCURRENCY;
+use crate::window::Window;
+use crate::{Client, ClientError, FileOptions, ImportProgress, Result, Source};
+
+/// What `Client::read_backup` returned, in the same order.
+pub trait StoredBackup {
+    fn get_id(&self) -> BackupId;
+    fn get_incarnation(&self) -> Incarnation;
+    fn open_records(&self) -> Result<Source>;
+    fn read_job_blocks(&self) -> Result<impl Iterator<Item = Result<Vec<JobEntry>>>>;
+}
+
+impl Client {
+    pub async fn get_restore_status(&self, backup: BackupId) -> Result<RestoreStatus> {
+        match self.send_request(ShardId::METADATA, ShardRequest::Restore(backup, RestoreRequest::GetStatus)).await? {
+            Response::RestoreStatus(status) => Ok(status),
+            _ => Err(ClientError::unexpected_response("the status of a restore")),
+        }
+    }
+
+    /// Begins or continues the restore of `backup`. Its queued programs may still be running at the end.
+    pub async fn restore_backup(&self, backup: &impl StoredBackup, progress: &ImportProgress) -> Result<()> {
+        let id = backup.get_id();
+        let create_request = |phase| ShardRequest::Restore(id, RestoreRequest::Advance(phase));
+        self.send_request(ShardId::METADATA, create_request(RestorePhase::Loading)).await?;
+        let phase = self.get_restore_status(id).await?.phase;
+        if phase < Some(RestorePhase::Launching) {
+            // The incarnation says which job numbers are abandoned.
+            let request =
+                ShardRequest::Recover { incarnation: backup.get_incarnation(), step: RecoveryStep::DropLocks };
+            self.broadcast_request(self.map().data_shards().collect(), request.clone()).await?;
+            self.send_request(ShardId::METADATA, request).await?;
+
+            self.load_jobs(backup).await?;
+            self.import_source(backup.open_records()?, &FileOptions::default(), progress, Some(id)).await?;
+            self.send_request(ShardId::METADATA, create_request(RestorePhase::Launching)).await?;
+        }
+        if phase < Some(RestorePhase::Complete) {
+            self.broadcast_request(self.map().data_shards().collect(), create_request(RestorePhase::Launching)).await?;
+            self.launch_queued_programs(backup).await?;
+            self.send_request(ShardId::METADATA, create_request(RestorePhase::Complete)).await?;
+        }
+        Ok(())
+    }
+
+    /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
+    async fn load_jobs(&self, backup: &impl StoredBackup) -> Result<()> {
+        let id = backup.get_id();
+        let window = Window::new(self.map().members.len(), self.options().unacknowledged_bytes_max as usize);
+        let mut queues = ShardQueues::new(&window, |shard, queue| load_shard_programs(self.clone(), id, shard, queue));
+        for block in backup.read_job_blocks()? {
+            let (mut catalog, mut programs) = (Vec::new(), Vec::new());
+            for entry in block? {
+                match entry {
+                    JobEntry::Catalog(entry) => catalog.push(entry),
+                    JobEntry::Summary(job) if matches!(job.phase, JobPhase::Cancelled | JobPhase::Deleting) => {
+                        let request = ShardRequest::CancelJob { job: job.number };
+                        self.broadcast_request(self.map().data_shards().collect(), request).await?;
+                    }
+                    JobEntry::Summary(_)
+                    | JobEntry::Definition(..)
+                    | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::Program(program, state) => {
+                        let result = create_result(&program, state)?;
+                        let result_bytes =
+                            result.as_ref().map_or(0, |result| result.packed_outcome.len() + result.trace.len());
+                        let byte_count = size_of::<JobEntry>() + program.program_id.len() + result_bytes;
+                        let home = self.map().locate_program(program.job, &program.program_id);
+                        programs.push((home, byte_count, (program, result)));
+                    }
+                }
+            }
+            if !catalog.is_empty() {
+                self.send_request(ShardId::METADATA, ShardRequest::Restore(id, RestoreRequest::LoadCatalog(catalog)))
+                    .await?;
+            }
+            for group in group_by_shard(programs) {
+                queues.push_group(group).await?;
+            }
+        }
+        queues.finish().await
+    }
+
+    async fn launch_queued_programs(&self, backup: &impl StoredBackup) -> Result<()> {
+        let mut definitions = HashMap::new();
+        let mut split_block = |block: Vec<JobEntry>| {
+            let mut batches: HashMap<(ShardId, JobNumber), Vec<Launch>> = HashMap::new();
+            for entry in block {
+                match entry {
+                    JobEntry::Definition(job, definition) => drop(definitions.insert(job, definition)),
+                    JobEntry::Program(
+                        LaunchedProgram { job, program_id, input_hash },
+                        ProgramState::Queued { packed_input },
+                    ) => {
+                        let home = self.map().locate_program(job, &program_id);
+                        batches.entry((home, job)).or_default().push(Launch { program_id, input_hash, packed_input });
+                    }
+                    _ => {}
+                }
+            }
+            let batches = batches.into_iter().map(|((home, job), launches)| match definitions.get(&job) {
+                Some(definition) => Ok((home, job, definition.clone(), launches)),
+                None => {
+                    Err(ClientError::InvalidArgument(format!("the backup lacks the definition of job number {job}")))
+                }
+            });
+            stream::iter(batches.collect::<Vec<_>>())
+        };
+        stream::iter(backup.read_job_blocks()?)
+            .map_ok(&mut split_block)
+            .try_flatten()
+            .try_for_each_concurrent(EXPORT_CONCURRENCY, async |(home, job, definition, launches)| {
+                self.launch_batch(home, job, definition, launches, None).await.map(drop)
+            })
+            .await
+    }
+}
+
+/// Sends one batch at a time, because the first entry of a program counts.
+async fn load_shard_programs(
+    client: Client,
+    id: BackupId,
+    shard: ShardId,
+    mut queue: BatchReceiver<(LaunchedProgram, Option<RestoredResult>)>,
+) -> Result<()> {
+    while let Some(batch) = queue.receive_batch().await {
+        client.send_request(shard, ShardRequest::Restore(id, RestoreRequest::LoadPrograms(batch.items))).await?;
+        drop(batch.permit);
+    }
+    Ok(())
+}
+
+fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Option<RestoredResult>> {
+    Ok(match state {
+        ProgramState::Finished { packed_outcome, trace } => {
+            let result = ProgramResult { program_id: program.program_id.clone(), packed_outcome };
+            Some(RestoredResult {
+                status: result.unpack_outcome()?.status,
+                packed_outcome: result.packed_outcome,
+                trace,
+            })
+        }
+        ProgramState::Running => {
+            let error = ProgramError {
+                type_name: "UnknownOutcome".to_owned(),
+                message: "the program was running when the backup was made, so the restored records have the writes \
+                          of none, some or all of its stops; it is never run again"
+                    .to_owned(),
+                traceback: Vec::new(),
+                limit: None,
+                partition: None,
+            };
+            let outcome = Outcome { error: Some(error), ..Outcome::new(Status::Unknown, Usage::default()) };
+            Some(RestoredResult {
+                status: outcome.status,
+                packed_outcome: ProgramResult::pack_outcome(&outcome),
+                trace: Bytes::new(),
+            })
+        }
+        ProgramState::Queued { .. } | ProgramState::Abandoned => None,
+    })
+}

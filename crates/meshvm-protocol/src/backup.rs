@@ -1,0 +1,114 @@
+//! The jobs in a backup, and the requests that restore them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, JobDefinition, JobNumber, JobPhase, Status};
+
+/// Random for each backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupId(pub u64);
+
+/// An item of the jobs of a cut. None depends on the number of shards.
+///
+/// Backups store this type, so variants are only appended. Every key of the metadata shard is a `Catalog` entry. New
+/// per-job data on the data shards needs a variant, a section in `leader/backup/pages.rs` of `meshvm-core`, and an arm
+/// in `restore.rs` of `meshvm-client`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobEntry {
+    Catalog(CatalogEntry),
+    /// Describes a job to clients, for which its `Catalog` entries are opaque.
+    Summary(JobSummary),
+    /// Precedes the job's programs in the state `Queued`.
+    Definition(JobNumber, JobDefinition),
+    Program(LaunchedProgram, ProgramState),
+}
+
+/// A key of the metadata shard, and its value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogEntry {
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSummary {
+    pub name: String,
+    pub number: JobNumber,
+    pub phase: JobPhase,
+    pub created_at_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchedProgram {
+    pub job: JobNumber,
+    pub program_id: String,
+    pub input_hash: [u8; 16],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProgramState {
+    /// The cut has none of its writes: it has not started, or it is atomic and has not committed.
+    Queued { packed_input: Bytes },
+    /// A plain program. The cut has any number of its stops.
+    Running,
+    /// The cut has all of its writes.
+    Finished { packed_outcome: Bytes, trace: Bytes },
+    /// Its job is older than a recovery. It has no result, unless an earlier entry says `Finished`.
+    Abandoned,
+}
+
+/// The first item of a page of `JobEntry`s.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobCursor {
+    pub section_index: usize,
+    pub first_key: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobPage {
+    pub entries: Vec<JobEntry>,
+    pub next: Option<JobCursor>,
+    /// A recovery drops programs without before-images, so all pages of a backup must agree on this.
+    pub incarnation: Incarnation,
+}
+
+/// Until `Complete`, the metadata shard refuses all requests for jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RestorePhase {
+    Loading,
+    /// The queued programs are launched. Shards refuse further loads, which could overwrite their writes.
+    Launching,
+    Complete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreRequest {
+    /// Metadata shard. Returns `RestoreStatus`.
+    GetStatus,
+    /// Moves to this phase unless the shard is past it, and returns `Done`. The metadata shard begins a restore only if
+    /// it has never had a job.
+    Advance(RestorePhase),
+    /// Metadata shard. Returns `Done`.
+    LoadCatalog(Vec<CatalogEntry>),
+    /// Stores the programs that the shard does not have yet, and returns `Done`. They never run.
+    LoadPrograms(Vec<(LaunchedProgram, Option<RestoredResult>)>),
+    /// Like `ShardRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
+    OpenImport { nonce: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredResult {
+    pub status: Status,
+    pub packed_outcome: Bytes,
+    pub trace: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreStatus {
+    /// `None` unless the last restore that the cluster began is of the backup in the request.
+    pub phase: Option<RestorePhase>,
+    /// `None` if the cluster has never had a job.
+    pub last_job: Option<JobNumber>,
+    pub incarnation: Incarnation,
+}

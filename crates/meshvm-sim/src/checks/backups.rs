@@ -1,0 +1,82 @@
+//! Checks that the jobs of each backup agree with its records, so that a restore would apply no write twice.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meshvm_protocol::{JobEntry, JobPhase, ProgramResult, ProgramState};
+
+use super::trail::decode_stop;
+use crate::history::{ExportHistory, History};
+use crate::violation::require;
+use crate::workload::TRAIL_PREFIX;
+use crate::{Scenario, Violation};
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Writer<'a> {
+    ProgramId(&'a str),
+    TransactionIndex(&'a str),
+}
+
+/// Each stop that writes inserts one record that names its program.
+fn count_stops<'a>(records: impl Iterator<Item = (&'a String, &'a Bytes)>) -> BTreeMap<Writer<'a>, usize> {
+    let mut counts = BTreeMap::new();
+    for (key, value) in records {
+        let writer = if key.starts_with(TRAIL_PREFIX) {
+            decode_stop(value).map(|stop| Writer::ProgramId(stop.program_id))
+        } else {
+            key.strip_prefix("log/").and_then(|rest| rest.split('/').next()).map(Writer::TransactionIndex)
+        };
+        writer.into_iter().for_each(|writer| *counts.entry(writer).or_default() += 1);
+    }
+    counts
+}
+
+pub(super) fn check_backups(scenario: &Scenario, history: &History) -> Result<(), Violation> {
+    let final_counts = count_stops(history.final_records.values().flatten());
+    for ExportHistory { sent_time, opened_time, records, job_entries, .. } in &history.exports {
+        let Some(entries) = job_entries else { continue };
+        let counts = count_stops(records.iter().map(|record| (&record.key, &record.value)));
+        let (mut phases, mut states) = (BTreeMap::new(), BTreeMap::new());
+        for entry in entries {
+            match entry {
+                JobEntry::Summary(job) => drop(phases.insert(&job.name, job.phase)),
+                JobEntry::Program(program, state) => {
+                    let is_new = states.insert(&program.program_id, state).is_none();
+                    require!(is_new, OneCorrectResult, "the backup at {sent_time:?} has {program:?} twice");
+                }
+                _ => {}
+            }
+        }
+        for job in scenario.jobs.iter().filter(|job| phases.get(&job.name) < Some(&JobPhase::Deleting)) {
+            for input in job.list_programs() {
+                let Some(program) = history.programs.get(&input.id) else { continue };
+                let index = input.transaction.as_ref().map(|transaction| transaction.index.to_string());
+                let writer = index.as_deref().map_or(Writer::ProgramId(&input.id), Writer::TransactionIndex);
+                let (count, final_count) = (counts.get(&writer), final_counts.get(&writer));
+                let (state, result) = (states.get(&input.id), program.results.first());
+                let is_consistent = match state {
+                    Some(_) if !phases.contains_key(&job.name) || program.first_sent_time > *opened_time => false,
+                    Some(ProgramState::Finished { packed_outcome, .. }) => {
+                        let stored =
+                            ProgramResult { program_id: input.id.clone(), packed_outcome: packed_outcome.clone() };
+                        count == final_count
+                            && result.is_none_or(|result| stored.unpack_outcome().as_ref() == Ok(&result.outcome))
+                    }
+                    _ if result.is_some_and(|result| result.time < *sent_time) => false,
+                    Some(ProgramState::Running) => !job.is_atomic(),
+                    Some(ProgramState::Queued { .. }) | None => count.is_none(),
+                    Some(ProgramState::Abandoned) => false,
+                };
+                require!(
+                    is_consistent,
+                    WritesApplyOnce,
+                    "the backup at {sent_time:?} has {count:?} of the {final_count:?} stops of {}, its job in \
+                     phase {:?}, and {state:?}",
+                    input.id,
+                    phases.get(&job.name)
+                );
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,46 @@
+//! The files of a backup. Each data file is a sequence of Zstandard frames, and the manifest is written last.
+
+use std::hash::Hasher;
+
+use meshvm_protocol::{BackupId, Incarnation, JobSummary};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const MANIFEST_FILE: &str = "backup.json";
+/// JSON lines, as in an export.
+pub(super) const RECORDS_FILE: &str = "records.jsonl.zst";
+/// Blocks, each a little-endian `BlockLength` and a `Vec<JobEntry>` in postcard.
+pub(super) const JOBS_FILE: &str = "jobs.bin.zst";
+/// The only data file of format version 1.
+pub(super) const VERSION_1_RECORDS_FILE: &str = "records.jsonl";
+
+pub(super) type BlockLength = u32;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub format_version: u32,
+    pub id: BackupId,
+    pub incarnation: Incarnation,
+    #[serde(flatten)]
+    pub counts: Counts,
+    /// The job with the highest number. A cluster that has it has all jobs of the backup.
+    pub last_job: Option<JobSummary>,
+    pub records_checksum: String,
+    pub jobs_checksum: String,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Counts {
+    pub record_count: u64,
+    /// Excludes deleted jobs.
+    pub job_count: u64,
+    pub finished_count: u64,
+    pub queued_count: u64,
+    pub unknown_count: u64,
+}
+
+/// `hasher` has read a file as it is stored.
+pub(super) fn format_checksum(hasher: &XxHash3_64) -> String {
+    format!("{:016x}", hasher.finish())
+}

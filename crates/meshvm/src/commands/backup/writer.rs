@@ -1,0 +1,163 @@
+//! Writes the files of a backup.
+
+use std::fs::{DirBuilder, TryLockError};
+use std::hash::Hasher;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use anyhow::{Context, Result, ensure};
+use fs_err::os::unix::fs::OpenOptionsExt;
+use futures_util::{TryStreamExt, stream};
+use meshvm_client::{BackupBlock, TaskStream};
+use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobPhase, JobSummary, ProgramState};
+use twox_hash::XxHash3_64;
+
+use super::format::{
+    BlockLength, Counts, FORMAT_VERSION, JOBS_FILE, MANIFEST_FILE, Manifest, RECORDS_FILE, format_checksum,
+};
+use crate::data_output::create_progress_bar;
+
+/// The number of blocks that are compressed at a time.
+const COMPRESSION_CONCURRENCY: usize = 16;
+
+struct DataFile {
+    file: fs_err::File,
+    hasher: XxHash3_64,
+}
+
+impl DataFile {
+    /// Keeps the content of an existing file.
+    fn open(path: &Path) -> Result<Self> {
+        let file = fs_err::OpenOptions::new().write(true).create(true).mode(0o600).open(path)?;
+        Ok(Self { file, hasher: XxHash3_64::default() })
+    }
+
+    fn append_frame(&mut self, frame: &[u8]) -> Result<()> {
+        self.hasher.write(frame);
+        Ok(self.file.write_all(frame)?)
+    }
+
+    /// Syncs the file, and returns its checksum.
+    fn finish(&mut self) -> Result<String> {
+        // A valid Zstandard file has at least one frame.
+        self.append_frame(&compress_frame(&[])?)?;
+        self.file.sync_all()?;
+        Ok(format_checksum(&self.hasher))
+    }
+}
+
+/// Holds a lock on the jobs file, which excludes other writers from the directory and ends with the process.
+pub(super) struct BackupWriter {
+    directory: PathBuf,
+    records: DataFile,
+    jobs: DataFile,
+    counts: Counts,
+    last_job: Option<JobSummary>,
+}
+
+impl BackupWriter {
+    /// Replaces the files of an interrupted backup.
+    pub(super) fn create(directory: PathBuf) -> Result<Self> {
+        let [manifest_path, records_path, jobs_path] =
+            [MANIFEST_FILE, RECORDS_FILE, JOBS_FILE].map(|name| directory.join(name));
+        let refuse_existing = |path: &Path| {
+            ensure!(!path.exists(), "{} exists: delete it, or choose another directory", path.display());
+            Ok(())
+        };
+        refuse_existing(&manifest_path)?;
+        // A backup creates the jobs file first and deletes it last, so this is some other file, such as an export.
+        if records_path.exists() && !jobs_path.exists() {
+            refuse_existing(&records_path)?;
+        }
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        let jobs = DataFile::open(&jobs_path)?;
+        let inode = jobs.file.metadata()?.ino();
+        let is_exclusive = match jobs.file.file().try_lock() {
+            // A writer that failed may have deleted the file that this one has opened.
+            Ok(()) => jobs_path.metadata().is_ok_and(|metadata| metadata.ino() == inode),
+            Err(TryLockError::WouldBlock) => false,
+            Err(error) => return Err(error).with_context(|| format!("cannot lock {}", jobs_path.display())),
+        };
+        ensure!(is_exclusive, "another command is writing a backup to {}", directory.display());
+        refuse_existing(&manifest_path)?;
+        let records = DataFile::open(&records_path)?;
+        records.file.set_len(0)?;
+        jobs.file.set_len(0)?;
+        Ok(Self { directory, records, jobs, counts: Counts::default(), last_job: None })
+    }
+
+    /// Leaves a complete backup, or none.
+    pub(super) async fn write_blocks(mut self, blocks: TaskStream<BackupBlock>) -> Result<Counts> {
+        let manifest = self.write_data_files(blocks).await.inspect_err(|_| {
+            [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
+        })?;
+        meshvm_harness::replace_file(&self.directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
+        Ok(manifest.counts)
+    }
+
+    async fn write_data_files(&mut self, blocks: TaskStream<BackupBlock>) -> Result<Manifest> {
+        let blocks = stream::try_unfold(blocks, async |mut blocks| {
+            anyhow::Ok(blocks.next().await?.map(|block| (block, blocks)))
+        });
+        let frames =
+            blocks.map_ok(async |block| tokio::task::spawn_blocking(|| Ok((compress_block(&block)?, block))).await?);
+        let mut frames = pin!(frames.try_buffered(COMPRESSION_CONCURRENCY));
+        let (mut incarnation, progress_bar) = (Incarnation::default(), create_progress_bar(None, "records"));
+        while let Some((frame, block)) = frames.try_next().await? {
+            match block {
+                BackupBlock::Records(lines) => {
+                    self.records.append_frame(&frame)?;
+                    self.counts.record_count += lines.iter().filter(|&&byte| byte == b'\n').count() as u64;
+                    progress_bar.set_position(self.counts.record_count);
+                }
+                BackupBlock::Jobs(block_incarnation, entries) => {
+                    self.jobs.append_frame(&frame)?;
+                    entries.into_iter().for_each(|entry| self.count_entry(entry));
+                    incarnation = block_incarnation;
+                }
+            }
+        }
+        Ok(Manifest {
+            format_version: FORMAT_VERSION,
+            id: BackupId(rand::random()),
+            incarnation,
+            counts: self.counts,
+            last_job: self.last_job.take(),
+            records_checksum: self.records.finish()?,
+            jobs_checksum: self.jobs.finish()?,
+        })
+    }
+
+    fn count_entry(&mut self, entry: JobEntry) {
+        match entry {
+            JobEntry::Summary(job) => {
+                self.counts.job_count += u64::from(job.phase != JobPhase::Deleted);
+                self.last_job = self.last_job.take().into_iter().chain([job]).max_by_key(|job| job.number);
+            }
+            JobEntry::Program(_, ProgramState::Finished { .. }) => self.counts.finished_count += 1,
+            JobEntry::Program(_, ProgramState::Queued { .. }) => self.counts.queued_count += 1,
+            JobEntry::Program(_, ProgramState::Running) => self.counts.unknown_count += 1,
+            _ => {}
+        }
+    }
+}
+
+fn compress_block(block: &BackupBlock) -> Result<Vec<u8>> {
+    match block {
+        BackupBlock::Records(lines) => compress_frame(lines),
+        BackupBlock::Jobs(_, entries) => {
+            let encoded = postcard::to_stdvec(entries)?;
+            compress_frame(&[&BlockLength::try_from(encoded.len())?.to_le_bytes(), &encoded[..]].concat())
+        }
+    }
+}
+
+fn compress_frame(data: &[u8]) -> Result<Vec<u8>> {
+    Ok(zstd::bulk::compress(data, zstd::DEFAULT_COMPRESSION_LEVEL)?)
+}
