@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, RequestId, Startup, Timestamp};
+use meshvm_core::{Effects, FatalError, Identity, Input, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::Response;
 use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
@@ -48,7 +48,7 @@ impl Driver {
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
-        let config = Config { clock_origin: UNIX_EPOCH.elapsed().unwrap_or_default(), ..options.config.clone() };
+        let config = options.config.clone();
         let mut startup = Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
@@ -99,6 +99,7 @@ impl Driver {
         let mut load_meter = runtime.create_load_meter(mode);
         let mut timer = pin!(tokio::time::sleep_until(self.clock_origin.into()));
         while load_meter.choose_mode(self.node.leads_hot_shard()) == mode {
+            self.node.set_clock_origin(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.read_clock().0));
             let round_end = self.read_clock() + self.node.get_batching_delay();
             let deadline = self.step_until(round_end, &mut effects)?;
             let can_sync_inline = self.submit_unless_inline(mode);

@@ -111,3 +111,23 @@ fn transfer_that_a_new_leader_hands_on_is_shown_as_revived() {
     let stop = &wait_for_trace(&cluster, "job", "/status", "cancelled")["stops"][1];
     assert!(stop["revived_in_epoch"].as_u64() > stop["epoch"].as_u64(), "{stop}");
 }
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn times_follow_a_clock_that_is_corrected_after_the_start() {
+    let test = start_cluster();
+    test.sandbox.compile_library("wrong_clock", include_str!("support/wrong_clock.c"));
+    test.sandbox.write_file("wrong-clock", "");
+    test.cluster.stop().unwrap();
+    let _nodes = Vec::from_iter(test.cluster.nodes().iter().map(|node| {
+        let mut command = support::build_command(["--log=error", "node", "start", "--data-dir"]);
+        command.arg(&node.data_directory).env("LD_PRELOAD", test.sandbox.get_path("wrong_clock.so"));
+        test.sandbox.spawn_command(&mut command)
+    }));
+    test.wait_for_health("the cluster is healthy", |health| health.is_healthy);
+    std::fs::remove_file(test.sandbox.get_path("wrong-clock")).unwrap();
+    launch_program(&test, "plain.py", "job", &["a"], &[]);
+    let finished_at_us = wait_for_trace(&test, "job", "/status", "completed")["finished_at_us"].as_u64().unwrap();
+    let age = std::time::UNIX_EPOCH.elapsed().unwrap().abs_diff(std::time::Duration::from_micros(finished_at_us));
+    assert!(age < 2 * TIMEOUT, "{age:?}");
+}

@@ -120,6 +120,11 @@ impl Node {
         Ok(self.deadline)
     }
 
+    /// Updates [`crate::Config::clock_origin`], which changes when the system's clock is set.
+    pub fn set_clock_origin(&mut self, clock_origin: Duration) {
+        self.context.config.clock_origin = clock_origin;
+    }
+
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
     /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
