@@ -213,7 +213,7 @@ BUGS = {
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",
         "self.last_stop_job = Some(program.job);",
-        """if stop.inbound.is_none() && stop.outbound.kind == (crate::token::TransferKind::Hop { has_input: false }) {
+        """if stop.inbound.is_none() && matches!(stop.outbound.get_input(), crate::token::InputReference::AtHome(_)) {
             self.table.active.delete(keys::encode_launch_input(program.serial));
         }""",
     ),
@@ -228,6 +228,7 @@ BUGS = {
                 "waits.insert((ShardId(1), serial), wait)",
             ),
             Edit("leader/remote_input.rs", "waits.entry((home, serial))", "waits.entry((ShardId(1), serial))"),
+            Edit("leader/remote_input.rs", "&& entry.get().arrival.input.get_hash() == input_hash", ""),
         )
     ),
     "input-wait-ends-without-a-new-offer": plant(

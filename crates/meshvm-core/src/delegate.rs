@@ -208,7 +208,7 @@ impl Holding {
         let mut writes = Vec::new();
         encode_writes(&running.into_writes(context), &mut writes);
         let tracer = Tracer { inbound: Some((&self.token, &self.state.image)), epoch: version.epoch, context };
-        let (stop, next_state) = PreparedStop::new(program, &tracer, ending, None);
+        let (stop, next_state) = PreparedStop::new(program, &tracer, self.token.transfer.get_input(), ending, None);
         self.reservation.grow(next_state.image.len());
         self.phase = Phase::Proposed { next_state, partition_bytes: records.len() + stop.link.len() + writes.len() };
         let fetched = FetchedStop { token: self.token, version, stop, writes: writes.into() };

@@ -11,7 +11,7 @@ use crate::leader::{CopyVersion, FetchedStop};
 use crate::membership::MembershipMessage;
 use crate::replication::{EntryId, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::store::{LinkId, PartitionCopy};
-use crate::token::{AttemptId, FencingToken, QueueKey, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId, measure_state};
 
 /// A generous size for the fixed fields of one item of a message.
 const ITEM_BYTES: usize = 64;
@@ -207,6 +207,7 @@ pub(crate) enum PayloadId {
         home: ShardId,
         serial: u64,
         range: InputRange,
+        input_hash: Option<InputHash>,
     },
     JobDefinition(JobNumber),
 }

@@ -151,9 +151,10 @@ impl Replica {
             PayloadId::Link(_, link) => read(&keys::encode_link(link))?,
             PayloadId::JobDefinition(job) => read(&keys::encode_job_definition(job))?,
             PayloadId::LaunchInput { serial, .. } => read(&keys::encode_launch_input(serial))?,
-            PayloadId::InputPart { serial, range, .. } => {
+            PayloadId::InputPart { serial, range, input_hash, .. } => {
                 let inputs = self.leader.as_mut().map(Leader::get_remote_inputs);
-                read_input_part(inputs, serial, range, || read(&keys::encode_launch_input(serial)), context)?
+                let read_input = || read(&keys::encode_launch_input(serial));
+                read_input_part(inputs, serial, range, input_hash, read_input, &context.memory.resident_inputs)?
             }
         };
         if let Some(data) = data {

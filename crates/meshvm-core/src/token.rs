@@ -59,12 +59,57 @@ pub(crate) struct TransferId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TransferKind {
-    /// The state continues at a partition. `has_input` tells whether the launch input is still part of it.
-    Hop { has_input: bool },
+    /// The state continues at a partition.
+    Hop { input: InputReference },
     /// The state's image is the packed outcome, and the destination is the home shard.
     Result(Status),
     /// From the home of an attempt to a shard on which it has locks. It has no state.
     Decision { commits: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct InputHash([u8; 8]);
+
+impl InputHash {
+    pub(crate) fn compute(input: &[u8]) -> Self {
+        Self(XxHash3_64::oneshot(input).to_le_bytes())
+    }
+}
+
+/// Where a state's launch input is, and which bytes it has.
+///
+/// Stop 0 hashes the input, and later stops pass the hash on. It is verified whenever the home supplies the input again.
+/// The first two variants are encoded like the `bool` of format version 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum InputReference {
+    /// The state needs no input, or was written by format version 1, which may have left it at the home.
+    Absent,
+    /// Only format version 1 wrote this. The next stop computes the hash.
+    CarriedWithoutHash,
+    Carried(InputHash),
+    AtHome(InputHash),
+}
+
+impl InputReference {
+    pub(crate) fn is_carried(self) -> bool {
+        matches!(self, Self::CarriedWithoutHash | Self::Carried(_))
+    }
+
+    pub(crate) fn get_hash(self) -> Option<InputHash> {
+        match self {
+            Self::Absent | Self::CarriedWithoutHash => None,
+            Self::Carried(hash) | Self::AtHome(hash) => Some(hash),
+        }
+    }
+
+    /// Returns the reference of the next state, which carries `input`.
+    pub(crate) fn derive_next(self, input: &[u8]) -> Self {
+        match self {
+            _ if !input.is_empty() => Self::Carried(self.get_hash().unwrap_or_else(|| InputHash::compute(input))),
+            Self::AtHome(_) => self,
+            _ => Self::Absent,
+        }
+    }
 }
 
 /// The deltas between a state and its last checkpoint.
@@ -99,6 +144,10 @@ impl Transfer {
         self.program.get_attempt_id(self.attempt)
     }
 
+    pub(crate) fn get_input(&self) -> InputReference {
+        if let TransferKind::Hop { input } = self.kind { input } else { InputReference::Absent }
+    }
+
     pub(crate) fn get_next_stop_index(&self) -> u32 {
         self.stop_index.saturating_add(1)
     }
@@ -129,11 +178,25 @@ pub(crate) struct LinkLocation {
     pub index: u64,
 }
 
-/// The input is immutable and named by the program's key, so only its length is hashed.
+/// Covers the image and the input's length. [`InputReference`] covers the input's bytes.
 pub(crate) fn hash_state(state: &State) -> u64 {
     XxHash3_64::oneshot(&state.image) ^ state.input.len() as u64
 }
 
 pub(crate) fn measure_state(state: &State) -> usize {
     state.image.len() + state.input.len() + state.input_parts.iter().map(|part| part.bytes.len()).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::InputReference::{Absent, AtHome, Carried, CarriedWithoutHash};
+    use super::*;
+
+    #[test]
+    fn hash_of_stop_0_is_passed_on_while_the_input_is_needed() {
+        let hash = InputHash::compute(b"input");
+        assert_eq!([Absent, CarriedWithoutHash].map(|input| input.derive_next(b"input")), [Carried(hash); 2]);
+        assert_eq!([AtHome(hash), Carried(hash)].map(|input| input.derive_next(b"other")), [Carried(hash); 2]);
+        assert_eq!([AtHome(hash), Carried(hash)].map(|input| input.derive_next(b"")), [AtHome(hash), Absent]);
+    }
 }

@@ -189,7 +189,7 @@ impl Leader {
             self.suspend(execution, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         };
-        let Execution { arrival, stop, attempt, tracker, job, .. } = execution;
+        let Execution { mut arrival, stop, attempt, tracker, job, .. } = execution;
         if is_at_partition && arrival.state.input.is_empty() {
             job.has_requested_input.set(arrival.input_request_count > 0);
         }
@@ -205,7 +205,7 @@ impl Leader {
         }
         self.inbox.release(arrival.get_queue_key());
         if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {
-            self.remote_inputs.leave_at_home(program, &mut state.input, shard, context);
+            arrival.input = self.remote_inputs.leave_at_home(program, &mut state.input, shard, context);
         }
         let image_bytes = self.propose_ending(arrival, attempt, footprint, ending, context);
         Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)

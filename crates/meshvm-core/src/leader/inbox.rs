@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::io::Timestamp;
 use crate::memory::Reservation;
 use crate::message::Body;
-use crate::token::{AttemptId, FencingToken, ProgramKey, QueueKey, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, measure_state};
 
 /// After this many routing timeouts, the room for a requested state is released. The custodian will probe again.
 const REQUEST_TIMEOUT_FACTOR: u32 = 4;
@@ -41,6 +41,7 @@ pub(super) enum Origin {
 pub(super) struct Arrival {
     pub origin: Origin,
     pub state: State,
+    pub input: InputReference,
     /// How often the stop has missed a part of an input that `state` does not carry.
     pub input_request_count: usize,
     reservation: Reservation,
@@ -52,6 +53,10 @@ impl Arrival {
             origin,
             reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)),
             state,
+            input: match origin {
+                Origin::Launch(_) => InputReference::Absent,
+                Origin::Transfer { token, .. } => token.transfer.get_input(),
+            },
             input_request_count: 0,
         }
     }

@@ -22,7 +22,7 @@ use crate::message::{Body, CustodyMessage, PayloadId};
 use crate::state::Shard;
 use crate::stop::{RunningStop, strip_trace};
 use crate::store::{PartitionCopy, TableReader};
-use crate::token::{ProgramKey, QueueKey};
+use crate::token::{InputHash, ProgramKey, QueueKey};
 
 const SAMPLE_BYTES_MAX: usize = 64 << 10;
 const SAMPLE_COUNT_MAX: usize = 8;
@@ -96,6 +96,7 @@ impl Leader {
         let Some(key) = self.prefetcher.queue.pop_front() else { return Ok(0) };
         let Some((transfer, state)) = self.outbox.get_ghost(key) else { return Ok(1) };
         let ProgramKey { job, home, serial } = transfer.program;
+        let input_hash = transfer.get_input().get_hash();
         let Some(job) = context.modules.get(job).filter(|job| job.has_requested_input.get()) else { return Ok(1) };
         let state = State { image: strip_trace(&state.image), ..state.clone() };
         let Ok(summary) = read_summary(&state.image) else { return Ok(1) };
@@ -109,13 +110,22 @@ impl Leader {
         if let Some(range) = missing.and_then(|missing| choose_range(missing, 0, gas, context)) {
             context.counters.input_parts_prefetched += 1;
             self.prefetcher.requests.insert((home, serial), key);
-            context.request_payload(home, PayloadId::InputPart { home, serial, range: Some(range) }, self.shard);
+            let payload = PayloadId::InputPart { home, serial, range: Some(range), input_hash };
+            context.request_payload(home, payload, self.shard);
         }
         Ok(STOP_OVERHEAD_GAS + gas)
     }
 
-    pub(super) fn handle_prefetched_part(&mut self, home: ShardId, serial: u64, part: InputPart) {
-        if let Some(key) = self.prefetcher.requests.remove(&(home, serial)) {
+    pub(super) fn handle_prefetched_part(
+        &mut self,
+        home: ShardId,
+        serial: u64,
+        input_hash: Option<InputHash>,
+        part: InputPart,
+    ) {
+        if let Some(key) = self.prefetcher.requests.remove(&(home, serial))
+            && self.outbox.get_transfer(key).is_some_and(|transfer| transfer.get_input().get_hash() == input_hash)
+        {
             self.outbox.attach_input_part(key, part);
         }
     }

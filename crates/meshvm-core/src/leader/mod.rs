@@ -260,8 +260,11 @@ impl Leader {
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
                 self.handle_job_definition(job, &data, context);
             }
-            CustodyMessage::PayloadResponse { payload: PayloadId::InputPart { home, serial, range }, data } => {
-                self.handle_input_part(home, serial, range, data);
+            CustodyMessage::PayloadResponse {
+                payload: PayloadId::InputPart { home, serial, range, input_hash },
+                data,
+            } => {
+                self.handle_input_part(home, serial, range, input_hash, data);
             }
             CustodyMessage::PayloadResponse { payload, data } => {
                 if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {

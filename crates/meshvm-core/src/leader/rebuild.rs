@@ -18,7 +18,7 @@ use crate::memory::Reservation;
 use crate::message::PayloadId;
 use crate::state::link::{apply_link, get_previous_link};
 use crate::store::LinkId;
-use crate::token::{LinkLocation, Transfer, TransferKind, hash_state};
+use crate::token::{InputHash, InputReference, LinkLocation, Transfer, hash_state};
 
 const RETRY_COUNT_MAX: u32 = 12;
 
@@ -50,6 +50,11 @@ impl Rebuild {
         let mut image = Vec::new();
         self.links.iter().rev().try_for_each(|link| apply_link(link, &mut image))?;
         let state = State { image: image.into(), input: self.input?, input_parts: Vec::new() };
+        if let InputReference::Carried(hash) = self.transfer.get_input()
+            && hash != InputHash::compute(&state.input)
+        {
+            return None;
+        }
         (hash_state(&state) == self.transfer.state_hash).then_some(state)
     }
 }
@@ -100,7 +105,7 @@ impl Rebuilder {
                 transfer,
                 links: Vec::new(),
                 next_link: Some(LinkLocation { shard: self.shard, index: transfer.link_index }),
-                input: (transfer.kind != TransferKind::Hop { has_input: true }).then(Bytes::new),
+                input: (!transfer.get_input().is_carried()).then(Bytes::new),
                 timer: RetryTimer::start(context.now, get_retry_timeout(context)),
                 _reservation: context.memory.rebuilds.reserve(bytes),
             };
@@ -165,5 +170,40 @@ fn request_payloads<const N: usize>(
 ) {
     for (shard, payload) in requests.into_iter().flatten() {
         context.request_payload(shard, payload, reply_to);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::JobNumber;
+
+    use super::*;
+    use crate::memory::Pool;
+    use crate::state::link::build_link;
+    use crate::token::{ProgramKey, TransferKind};
+
+    #[test]
+    fn another_input_of_the_same_length_is_rejected() {
+        let state = State { image: "image\0\0".into(), input: "input".into(), input_parts: Vec::new() };
+        let (link, chain) = build_link(None, &state.image, 0);
+        let program = ProgramKey { job: JobNumber(1), home: ShardId(1), serial: 0 };
+        let transfer = Transfer {
+            program,
+            attempt: 0,
+            stop_index: 0,
+            kind: TransferKind::Hop { input: InputReference::Absent.derive_next(&state.input) },
+            queue: program.get_queue_key(),
+            state_hash: hash_state(&state),
+            state_bytes: 0,
+            chain,
+            link_index: 0,
+            clock: 0,
+        };
+        let assemble_state = |input: &'static str| {
+            let (links, input, timer) = (vec![link.clone()], Some(input.into()), RetryTimer::default());
+            let _reservation = Pool::new(0).reserve(0);
+            Rebuild { key: (ShardId(2), 0), transfer, links, next_link: None, input, timer, _reservation }.assemble()
+        };
+        assert_eq!((assemble_state("input"), assemble_state("inpuT")), (Some(state), None));
     }
 }

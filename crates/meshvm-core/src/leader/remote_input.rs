@@ -22,10 +22,10 @@ use super::retry::RetryTimer;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
-use crate::memory::Reservation;
+use crate::memory::{Pool, Reservation};
 use crate::message::{Body, InputRange, PayloadId};
 use crate::state::{HomeJob, Shard};
-use crate::token::{ProgramKey, TransferId};
+use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
 
 /// Above this many programs in flight per pair of nodes, requests share their system calls.
 const UNBATCHED_PROGRAM_COUNT: f64 = 0.5;
@@ -52,7 +52,7 @@ struct Wait {
 #[derive(Default)]
 pub(crate) struct RemoteInputs {
     /// At the home, by serial: the unpacked inputs, counted against the node and against their job.
-    resident: FxHashMap<u64, (Bytes, Reservation, Option<Reservation>)>,
+    resident: FxHashMap<u64, (Bytes, InputHash, Reservation, Option<Reservation>)>,
     /// At a stop, by home and serial.
     waits: FxHashMap<(ShardId, u64), Wait>,
     next_sweep: Timestamp,
@@ -76,15 +76,18 @@ impl RemoteInputs {
         input: &mut Bytes,
         shard: &Shard,
         context: &mut Context,
-    ) {
+    ) -> InputReference {
         if input.len() >= estimate_request_cost(self.count_unfinished(program, shard, context.now), context)
             && context.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
             && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
         {
             let job_reservation =
                 context.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
-            self.resident.insert(program.serial, (mem::take(input), reservation, job_reservation));
+            let hash = InputHash::compute(input);
+            self.resident.insert(program.serial, (mem::take(input), hash, reservation, job_reservation));
+            return InputReference::AtHome(hash);
         }
+        InputReference::Absent
     }
 
     /// Returns the unfinished programs of this home. Those of other jobs than `program`'s are counted periodically.
@@ -131,32 +134,44 @@ pub(super) fn choose_range(missing: MissingInput, part_count: usize, gas: u64, c
     pays.then_some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
 }
 
-/// Answers a request at any replica of the home. Only its leader has `inputs`, and so a cache.
+/// Answers a request at any replica of the home, unless its input has another hash than `expected_hash`. Only the leader
+/// has `inputs`, and so a cache.
 pub(crate) fn read_input_part(
     inputs: Option<&mut RemoteInputs>,
     serial: u64,
     range: InputRange,
+    expected_hash: Option<InputHash>,
     read_packed_input: impl FnOnce() -> Result<Option<Bytes>>,
-    context: &Context,
+    cache_pool: &Pool,
 ) -> Result<Option<Bytes>> {
-    let copy_part = |input: &Bytes, (start, end)| input.get(start as usize..end as usize).map(Bytes::copy_from_slice);
-    let mut resident = inputs.map(|inputs| &mut inputs.resident);
-    if let Some(range) = range
-        && let Some((input, ..)) = resident.as_ref().and_then(|resident| resident.get(&serial))
-    {
-        return Ok(copy_part(input, range));
-    }
-    // A program that takes its whole input needs it here no longer.
-    let cached = resident.as_mut().and_then(|resident| resident.remove(&serial));
-    let input = match cached {
-        Some((input, ..)) => Some(input),
-        None => read_packed_input()?.and_then(|packed| unpack(&packed, INPUT_BYTES_MAX).ok()),
+    let select_part = |input: &Bytes, hash: InputHash| match range {
+        _ if expected_hash.is_some_and(|expected_hash| expected_hash != hash) => {
+            tracing::error!(serial, "the launch input does not have the hash that its program's token names");
+            None
+        }
+        Some((start, end)) => input.get(start as usize..end as usize).map(Bytes::copy_from_slice),
+        None => Some(input.clone()),
     };
-    let (Some(input), Some(range)) = (&input, range) else { return Ok(input) };
-    if let Some((resident, reservation)) = resident.zip(context.memory.resident_inputs.try_reserve(input.len())) {
-        resident.insert(serial, (input.clone(), reservation, None));
+    let mut resident = inputs.map(|inputs| &mut inputs.resident);
+    if let Some(Entry::Occupied(entry)) = resident.as_mut().map(|resident| resident.entry(serial)) {
+        let (input, hash, ..) = entry.get();
+        let part = select_part(input, *hash);
+        // A program that takes its whole input needs it here no longer.
+        if range.is_none() {
+            entry.remove();
+        }
+        return Ok(part);
     }
-    Ok(copy_part(input, range))
+    let Some(input) = read_packed_input()?.and_then(|packed| unpack(&packed, INPUT_BYTES_MAX).ok()) else {
+        return Ok(None);
+    };
+    let hash = InputHash::compute(&input);
+    if let Some(resident) = resident.filter(|_| range.is_some())
+        && let Some(reservation) = cache_pool.try_reserve(input.len())
+    {
+        resident.insert(serial, (input.clone(), hash, reservation, None));
+    }
+    Ok(select_part(&input, hash))
 }
 
 impl Leader {
@@ -183,8 +198,16 @@ impl Leader {
         self.remote_inputs.waits.insert((home, serial), wait);
     }
 
-    pub(super) fn handle_input_part(&mut self, home: ShardId, serial: u64, range: InputRange, bytes: Bytes) {
+    pub(super) fn handle_input_part(
+        &mut self,
+        home: ShardId,
+        serial: u64,
+        range: InputRange,
+        input_hash: Option<InputHash>,
+        bytes: Bytes,
+    ) {
         if let Entry::Occupied(entry) = self.remote_inputs.waits.entry((home, serial))
+            && entry.get().arrival.input.get_hash() == input_hash
             && entry.get().range == range
         {
             let mut arrival = entry.remove().arrival;
@@ -194,7 +217,7 @@ impl Leader {
             }
             self.inbox.enqueue_first(arrival);
         } else if let Some((start, _)) = range {
-            self.handle_prefetched_part(home, serial, InputPart { offset: start as usize, bytes });
+            self.handle_prefetched_part(home, serial, input_hash, InputPart { offset: start as usize, bytes });
         }
     }
 
@@ -217,12 +240,38 @@ impl Wait {
             return;
         };
         let ProgramKey { home, serial, .. } = self.arrival.get_program();
-        let payload = PayloadId::InputPart { home, serial, range: self.range };
+        let payload =
+            PayloadId::InputPart { home, serial, range: self.range, input_hash: self.arrival.input.get_hash() };
         // Every other request asks one of the replicas, in case only the link to their leader is down.
         let replicas = context.map.get_replicas(home);
         match replicas.get(request_index / 2).filter(|_| request_index % 2 == 1) {
             Some(&replica) => context.send(replica, Body::PayloadRequest { shard: home, reply_to, payload }),
             None => context.request_payload(home, payload, reply_to),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn home_serves_only_the_input_that_the_token_names() {
+        let (mut inputs, pool) = (RemoteInputs::default(), Pool::new(1000));
+        let read_packed_input = || Ok(Some(meshvm_protocol::pack(b"input")));
+        let [hash, other_hash] = [b"input", b"inpuT"].map(|input| Some(InputHash::compute(input)));
+        // The first request fills the cache, and a request for the whole input empties it.
+        for (range, input_hash, expected) in [
+            (Some((1, 3)), other_hash, None),
+            (Some((1, 3)), other_hash, None),
+            (Some((1, 3)), hash, Some("np")),
+            (Some((1, 3)), None, Some("np")),
+            (None, other_hash, None),
+            (None, other_hash, None),
+            (None, hash, Some("input")),
+        ] {
+            let part = read_input_part(Some(&mut inputs), 7, range, input_hash, read_packed_input, &pool).unwrap();
+            assert_eq!(part, expected.map(Bytes::from));
         }
     }
 }

@@ -42,7 +42,7 @@ impl Leader {
             }
         };
         let tracer = Tracer { inbound: predecessor, epoch: self.epoch, context };
-        let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, ending, attempt);
+        let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
         let image_bytes = state.image.len();
         if !writes.is_empty() {
             self.fetches.invalidate(arrival.get_queue_key());
@@ -92,7 +92,7 @@ impl Leader {
         let key = (stop.destination, sequence);
         match stop.successor {
             Successor::Local(state) => {
-                if stop.outbound.kind == (TransferKind::Hop { has_input: false })
+                if matches!(stop.outbound.kind, TransferKind::Hop { input } if !input.is_carried())
                     && context.congested_queues.contains_key(&stop.outbound.queue)
                     && context.get_presumed_leader(stop.destination) != context.node
                 {

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Tracer};
 use crate::state::link::{Predecessor, build_link};
-use crate::token::{LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
+use crate::token::{
+    InputReference, LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state,
+};
 
 /// A chain that a checkpoint replaces is collected at once if its links may be this large, or if the program has
 /// made this many stops. Other links wait for the program's result, which costs no message per link.
@@ -45,10 +47,11 @@ pub(crate) struct PreparedStop {
 }
 
 impl PreparedStop {
-    /// Also returns the outbound state.
+    /// `input` is that of the inbound state. Also returns the outbound state.
     pub(crate) fn new(
         program: ProgramKey,
         tracer: &Tracer<'_>,
+        input: InputReference,
         ending: Ending,
         mut attempt: Option<Attempt>,
     ) -> (Self, State) {
@@ -58,7 +61,7 @@ impl PreparedStop {
             Ending::Hopped(state) => {
                 let partition = summarize(&state).partition;
                 let (destination, queue) = (map.locate_partition(partition), QueueKey::hash(partition.as_bytes()));
-                let kind = TransferKind::Hop { has_input: !state.input.is_empty() };
+                let kind = TransferKind::Hop { input: input.derive_next(&state.input) };
                 (state, destination, queue, kind, inbound)
             }
             Ending::Finished(mut outcome) => {
