@@ -8,7 +8,7 @@ use num_integer::Integer;
 use super::temporal::{DAY, Temporal, convert_ordinal};
 use super::{new_temporal, read_temporal};
 use crate::bytecode::BinaryOperator;
-use crate::fault::{Result, exception, new_overflow_error};
+use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::library::extension::SignChange;
 use crate::library::number::methods::require_finite_ratio;
@@ -55,7 +55,7 @@ pub(crate) fn apply_binary(
         }
         (FloorDivide, Some(Delta(left)), Some(Delta(right)), _) => {
             let quotient = Integer::div_floor(&left, &require_divisor(right)?);
-            return heap.new_int(quotient.try_into().map_err(|_| new_overflow_error())?).map(Some);
+            return heap.new_big_int(&quotient.into()).map(Some);
         }
         (Modulo, Some(Delta(_)), Some(Delta(0)), _) => {
             return Err(exception!(ZeroDivisionError, "integer modulo by zero"));
