@@ -16,6 +16,8 @@ commit delay of 1.2 s, a launch is sent once.
 
 ## Recognizing an interrupted job
 
+This section describes release 0.1.0. [Submissions](submissions.md) have replaced its fingerprint and its single release.
+
 Without `--job-id`, a repeated `run` must resume a dead client's job but not join a live one. The first version dropped a
 candidate as soon as its catalog record changed. Review found that a heartbeat which is in flight when the client is
 killed can commit after the new client's first read, so the dead job looked alive and every program ran twice. A job now

@@ -17,10 +17,11 @@ use rand::rngs::SmallRng;
 use serde::de::DeserializeOwned;
 
 use crate::history::{CommandRun, HeadRead, History, Operation, ReceivedResult, Record};
+use crate::repeats;
 use crate::transactions::Transactions;
 use crate::workload::{Job, JobKind, WARM_PARTITION_COUNT, Workload, build_source};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub(crate) const READ_INTERVAL: Duration = Duration::from_millis(20);
 /// A read that waits for an unavailable node is abandoned, so that the next can observe the failover.
@@ -36,6 +37,8 @@ pub(crate) struct Clients<'a> {
     pub credentials: Option<PathBuf>,
     /// Owns the client processes, the program file, the input files and the log.
     pub scope: &'a TemporaryScope,
+    /// Starts the name of each `RepeatedCommand`.
+    pub repeat_prefix: String,
     pub is_killing_enabled: bool,
     pub started_at: Instant,
     /// Once this has passed, commands are killed and not retried.
@@ -61,6 +64,7 @@ impl Clients<'_> {
         for is_atomic in [false, true] {
             std::fs::write(self.scope.directory().join(get_program_file(is_atomic)), build_source(is_atomic))?;
         }
+        std::fs::write(self.scope.directory().join(repeats::PROGRAM_FILE), repeats::SOURCE)?;
         let records = self.workload.build_initial_records().chain(self.transactions.prepare(self)?);
         let lines = records.map(|record| serde_json::json!(record).to_string());
         self.write_lines("records.jsonl", lines)?;
@@ -195,11 +199,11 @@ impl Clients<'_> {
         outcome.with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Runs `meshvm ARGUMENTS`, and kills it after `kill_delay` or at the deadline.
-    pub(crate) fn execute<T>(&self, arguments: &[&str], kill_delay: Option<Duration>) -> Result<Execution<T>>
-    where
-        T: DeserializeOwned + Send,
-    {
+    pub(crate) fn open_log(&self) -> std::io::Result<File> {
+        File::options().create(true).append(true).open(self.get_log_path())
+    }
+
+    pub(crate) fn build_command(&self, arguments: &[&str]) -> Result<Command> {
         let mut command = Command::new(&self.executable);
         command
             .args(arguments)
@@ -208,7 +212,16 @@ impl Clients<'_> {
             .envs(self.credentials.iter().map(|directory| ("MESHVM_CREDENTIALS", directory)))
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
-            .stderr(File::options().create(true).append(true).open(self.get_log_path())?);
+            .stderr(self.open_log()?);
+        Ok(command)
+    }
+
+    /// Runs `meshvm ARGUMENTS`, and kills it after `kill_delay` or at the deadline.
+    pub(crate) fn execute<T>(&self, arguments: &[&str], kill_delay: Option<Duration>) -> Result<Execution<T>>
+    where
+        T: DeserializeOwned + Send,
+    {
+        let mut command = self.build_command(arguments)?;
         let started_at = self.started_at.elapsed();
         let mut process = self.scope.spawn_process(&mut command)?;
         let stdout = process.stdout.take().expect("stdout is piped");

@@ -40,6 +40,16 @@ pub enum FaultKind {
     ClusterKill,
     /// SIGKILL client commands and run them again
     ClientKill,
+    /// SIGSTOP client commands for up to 3 s
+    ClientPause,
+    /// Run client commands twice at once
+    ClientDuplicate,
+}
+
+impl FaultKind {
+    pub fn is_node_fault(self) -> bool {
+        !matches!(self, Self::ClientKill | Self::ClientPause | Self::ClientDuplicate)
+    }
 }
 
 /// A fault that is ready to be injected.
@@ -125,7 +135,9 @@ impl Injector<'_> {
                 cluster.kill()?;
                 self.restart_nodes(cluster.nodes(), duration)
             }
-            FaultKind::ClientKill => unreachable!("clients kill their own commands"),
+            FaultKind::ClientKill | FaultKind::ClientPause | FaultKind::ClientDuplicate => {
+                unreachable!("clients inject their own faults")
+            }
         }
     }
 

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::faults::Fault;
+use crate::repeats::RepeatedCommand;
 use crate::workload::Workload;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct History {
+    pub repeated_commands: Vec<RepeatedCommand>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,

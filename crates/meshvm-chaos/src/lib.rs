@@ -11,6 +11,7 @@ mod faults;
 mod history;
 mod load;
 mod reference;
+mod repeats;
 mod report;
 mod transactions;
 mod workload;
@@ -85,6 +86,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
         addresses,
         credentials,
         scope: &scope,
+        repeat_prefix: format!("{run_id}-repeat-"),
         is_killing_enabled: options.faults.contains(&FaultKind::ClientKill),
         started_at: Instant::now(),
         deadline: Default::default(),
@@ -98,6 +100,7 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     report.verdicts = checks::check_history(&workload, &history)?;
     clients.set_timeout(options.timeout);
     report.verdicts.push(transactions.check(&clients));
+    report.verdicts.push(repeats::check_commands(&history.repeated_commands));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {
@@ -144,6 +147,8 @@ fn record_history(
     clients.set_timeout(options.timeout);
     let final_records = clients.export_records()?;
     clients.lock_history().final_records = final_records;
+    clients.set_timeout(options.timeout);
+    repeats::read_run_counts(clients)?;
     if let Some(cluster) = cluster {
         report.problems.extend(cluster.wait_until_healthy(options.timeout).err().map(|error| format!("{error:#}")));
         let is_unlocked =

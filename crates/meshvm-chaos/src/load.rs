@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use crate::clients::Clients;
 use crate::faults::{FaultKind, Injector};
 use crate::history::{FaultRun, Operation};
+use crate::repeats::{CommandKind, RepeatedCommand};
 use crate::{ChaosOptions, Report};
 
 /// The jobs of a round start at even intervals within this time. A long fault extends the round.
@@ -43,7 +44,9 @@ pub(crate) fn run_load(
         readers.push(scope.spawn(move || clients.transactions.read_logs(clients, log_rng, is_finished)));
         readers.push(scope.spawn(move || clients.transactions.run_exports(clients, is_finished)));
         let started_at = Instant::now();
-        let jobs = Rounds { clients, options, launch_flags: &launch_flags, injector, rng, report }.run(scope);
+        let repeat_rng = SmallRng::seed_from_u64(options.seed.rotate_left(16));
+        let jobs =
+            Rounds { clients, options, launch_flags: &launch_flags, injector, rng, repeat_rng, report }.run(scope);
         let rounds_ended_at = Instant::now();
         clients.set_timeout(options.timeout);
         let outcome = join_threads(jobs);
@@ -89,6 +92,7 @@ struct Rounds<'a, 'b> {
     launch_flags: &'a [AtomicBool],
     injector: Option<Injector<'b>>,
     rng: SmallRng,
+    repeat_rng: SmallRng,
     report: &'b mut Report,
 }
 
@@ -99,7 +103,7 @@ impl<'a> Rounds<'a, '_> {
         for round_index in 0..self.options.round_count {
             // Every kind of fault occurs once before any occurs again.
             if pending_kinds.is_empty() {
-                pending_kinds.extend(self.options.faults.iter().filter(|&&kind| kind != FaultKind::ClientKill));
+                pending_kinds.extend(self.options.faults.iter().filter(|kind| kind.is_node_fault()));
                 pending_kinds.shuffle(&mut self.rng);
             }
             let kind = pending_kinds.pop();
@@ -139,6 +143,11 @@ impl<'a> Rounds<'a, '_> {
         for job in clients.transactions.jobs.iter().filter(|job| job.round_index == round_index) {
             let rng = SmallRng::from_rng(&mut self.rng);
             threads.push(scope.spawn(move || job.run(clients, rng)));
+        }
+        for kind in [CommandKind::Unnamed, CommandKind::SharedOutput, CommandKind::Partitions] {
+            let command = RepeatedCommand::new(format!("{}{round_index}-{kind:?}", clients.repeat_prefix), kind);
+            let (faults, rng) = (self.options.faults.clone(), SmallRng::from_rng(&mut self.repeat_rng));
+            threads.push(scope.spawn(move || command.run(clients, &faults, rng)));
         }
 
         let title = format!("round {} of {}", round_index + 1, self.options.round_count);

@@ -65,6 +65,9 @@ impl Report {
         let failed_commands = || history.commands.iter().filter(|command| !command.is_successful());
         let killed_count = failed_commands().filter(|command| command.exit_code.is_none()).count();
         self.fault_counts.extend((killed_count > 0).then_some((FaultKind::ClientKill, killed_count)));
+        for &kind in history.repeated_commands.iter().flat_map(|command| &command.faults) {
+            *self.fault_counts.entry(kind).or_default() += 1;
+        }
         self.client_error_count = failed_commands().count() - killed_count;
     }
 }
@@ -77,6 +80,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::FreshReads => "Own and committed writes are visible",
         Promise::BudgetsEnforced => "Gas and hop budgets hold",
         Promise::SerializableTransactions => "Atomic programs are serializable",
+        Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }
 

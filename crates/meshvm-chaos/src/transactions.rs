@@ -78,7 +78,7 @@ fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
 }
 
 /// Repeats a command until its exit code is at most `exit_code_max`, and returns whether that was before the deadline.
-fn retry_command<T: DeserializeOwned + Send>(
+pub(crate) fn retry_command<T: DeserializeOwned + Send>(
     clients: &Clients<'_>,
     command_line: &str,
     exit_code_max: i32,

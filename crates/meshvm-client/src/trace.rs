@@ -11,6 +11,7 @@ use meshvm_protocol::{
 use serde::Serialize;
 
 use crate::catalog::refuse_deleted;
+use crate::routing::Stopwatch;
 use crate::{Client, ClientError, Result};
 
 /// A trace is needed most when a shard is down, so it does not wait for one as long as other requests do.
@@ -139,7 +140,7 @@ impl Search<'_> {
 
     async fn send_request(&self, shard: ShardId, request: TraceRequest) -> Result<TraceResponse> {
         let response = self.client.send_request(shard, ShardRequest::Trace(self.job.number, request));
-        let Ok(response) = tokio::time::timeout(SHARD_TIMEOUT, response).await else {
+        let Some(response) = Stopwatch::start().run_with_timeout(SHARD_TIMEOUT, response).await else {
             let causes = "see `meshvm cluster status`".to_owned();
             return Err(ClientError::ShardUnavailable { shard, timeout: SHARD_TIMEOUT, causes });
         };

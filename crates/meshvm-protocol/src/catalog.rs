@@ -210,6 +210,9 @@ pub struct IdUpload {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubmissionOpening {
     pub definition: JobDefinition,
+    /// States that no home has a launch of the job. If the catalog has no definition either, as in format version 1, the
+    /// job takes `definition`.
+    pub is_job_empty: bool,
     pub program: ProgramIdentity,
     pub created_at_ms: u64,
     pub key: SubmissionKey,

@@ -22,6 +22,9 @@ fn promises_hold_under_every_kind_of_fault() {
     {
         assert_eq!(report["fault_counts"][kind], 1, "{report}");
     }
+    for kind in ["client-kill", "client-pause", "client-duplicate"] {
+        assert!(report["fault_counts"][kind].as_u64() > Some(0), "{report}");
+    }
     for status in ["completed", "failed", "gas_exhausted", "hops_exhausted"] {
         assert!(report["status_counts"][status].as_u64() > Some(0), "{report}");
     }

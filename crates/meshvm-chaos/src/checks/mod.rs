@@ -31,6 +31,7 @@ pub enum Promise {
     FreshReads,
     BudgetsEnforced,
     SerializableTransactions,
+    RepeatsRunOnce,
 }
 
 #[derive(Clone, Debug, Serialize)]

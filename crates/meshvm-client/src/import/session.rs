@@ -12,6 +12,7 @@ use meshvm_protocol::{BackupId, Record, Response, RestoreRequest, ShardId, Shard
 
 use super::ImportProgress;
 use crate::batching::{BatchReceiver, PIPELINE_DEPTH};
+use crate::routing::Stopwatch;
 use crate::{Client, ClientError, Result};
 
 /// How long a failed import tries to close itself. An unavailable shard has already had the whole request timeout.
@@ -93,16 +94,16 @@ impl ImportSession {
         let imports = self.open_imports.lock().unwrap().take().unwrap_or_default();
         let requests = imports.into_iter().map(|(shard, import)| async move {
             let request = self.client.send_request(shard, ShardRequest::CloseImport { import_id: import.import_id });
-            (shard, import, tokio::time::timeout(FENCE_TIMEOUT, request).await)
+            (shard, import, Stopwatch::start().run_with_timeout(FENCE_TIMEOUT, request).await)
         });
         let mut unfenced_shards = Vec::new();
         for (shard, import, response) in join_all(requests).await {
             match (response, &mut cause) {
                 (
-                    Ok(Ok(Response::BlockedImportClosed { reason })),
+                    Some(Ok(Response::BlockedImportClosed { reason })),
                     ClientError::ShardUnavailable { shard: failed_shard, causes, .. },
                 ) if shard == *failed_shard => *causes = reason,
-                (Ok(Ok(_)), _) => {}
+                (Some(Ok(_)), _) => {}
                 _ if import.unacknowledged_batch_count > 0 => unfenced_shards.push(shard.0),
                 _ => {}
             }

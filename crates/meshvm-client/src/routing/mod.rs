@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use self::discovery::discover_cluster;
 use self::link::{Link, ProbePacer};
 use self::shard_requests::Route;
+pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
 use crate::window::Window;
 use crate::{ClientError, Result};

@@ -10,23 +10,23 @@ const TICK: Duration = Duration::from_millis(250);
 const INTERVAL_MAX: Duration = Duration::from_millis(300);
 
 /// It must be read every `TICK`, so its owner waits only through its methods.
-pub(super) struct Stopwatch {
+pub(crate) struct Stopwatch {
     elapsed: Duration,
     read_at: Instant,
 }
 
 impl Stopwatch {
-    pub(super) fn start() -> Self {
+    pub(crate) fn start() -> Self {
         Self { elapsed: Duration::ZERO, read_at: Instant::now() }
     }
 
-    pub(super) fn read_elapsed(&mut self) -> Duration {
+    pub(crate) fn read_elapsed(&mut self) -> Duration {
         let previous = std::mem::replace(&mut self.read_at, Instant::now());
         self.elapsed += (self.read_at - previous).min(INTERVAL_MAX);
         self.elapsed
     }
 
-    pub(super) async fn sleep(&mut self, duration: Duration) {
+    pub(crate) async fn sleep(&mut self, duration: Duration) {
         let end = self.read_elapsed().saturating_add(duration);
         while self.read_elapsed() < end {
             sleep((end - self.elapsed).min(TICK)).await;
@@ -34,7 +34,7 @@ impl Stopwatch {
     }
 
     /// Returns `None` if `future` is not ready within `timeout`.
-    pub(super) async fn run_with_timeout<T>(
+    pub(crate) async fn run_with_timeout<T>(
         &mut self,
         timeout: Duration,
         future: impl Future<Output = T>,

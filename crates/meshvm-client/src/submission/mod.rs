@@ -50,6 +50,7 @@ impl Client {
             key,
             partition_prefix: inputs.partition_prefix().map(str::to_owned),
             single_input_hash: inputs.single_input_hash(),
+            is_job_empty: false,
             first_upload: None,
             claim: None,
         };
@@ -155,14 +156,15 @@ impl Opener<'_> {
     /// Adopts the job's definition if it is equivalent to the submitted one.
     async fn open_named_job(&mut self, job_id: &str) -> Result<Response> {
         let response = self.send_opening(job_id).await;
-        if let Err(ClientError::Refused(RequestError::JobConflict(_))) = response
-            && let Some(stored) = self.client.find_definition(&self.client.get_job(job_id).await?).await?
-            && are_equivalent(&stored, &self.opening.definition)
-        {
-            self.opening.definition = stored;
-            return self.send_opening(job_id).await;
+        if !matches!(response, Err(ClientError::Refused(RequestError::JobConflict(_)))) {
+            return response;
         }
-        response
+        match self.client.find_definition(&self.client.get_job(job_id).await?).await? {
+            Some(stored) if are_equivalent(&stored, &self.opening.definition) => self.opening.definition = stored,
+            Some(_) => return response,
+            None => self.opening.is_job_empty = true,
+        }
+        self.send_opening(job_id).await
     }
 
     /// Creates a job or resumes an interrupted one. The catalog accepts the claim only if the run has compared itself

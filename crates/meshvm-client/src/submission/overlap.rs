@@ -2,7 +2,10 @@
 //! one, it resumes that job or is refused. Heartbeats only choose between those two, so no timeout starts a second job.
 
 use futures_util::{StreamExt, stream};
-use meshvm_protocol::{JobDefinition, JobEvent, JobPhase, JobRecord, RunPhase, Submission, SubmissionKey};
+use meshvm_protocol::{
+    IdList, JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, RunPhase, Submission, SubmissionKey,
+    SubmissionRequest,
+};
 use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT};
@@ -24,11 +27,11 @@ pub enum OverlapReason {
     Delivered,
     #[error("is one of several such jobs that are running or interrupted")]
     Ambiguous,
-    #[error("was interrupted, and has other code, budgets or placement")]
+    #[error("was interrupted, and has other code, budgets or placement; continuing it needs the earlier ones")]
     OtherDefinition,
     #[error("was interrupted, and has another set of program ids")]
     OtherIds,
-    #[error("was interrupted, and has another input for program {0:?}")]
+    #[error("was interrupted, and has another input for program {0:?}; continuing it needs the earlier one")]
     OtherInput(String),
 }
 
@@ -80,7 +83,7 @@ impl Comparison<'_> {
         let mut selection = None;
         while let Some((overlap, job)) = comparisons.next().await {
             let overlap = match overlap {
-                Err(ClientError::Refused(meshvm_protocol::RequestError::JobDeleted)) => continue,
+                Err(ClientError::Refused(RequestError::JobDeleted)) => continue,
                 overlap => overlap?,
             };
             if overlap.has_shared_ids {
@@ -134,19 +137,34 @@ impl Comparison<'_> {
             return Ok(());
         }
         // A new listing would include the partitions that the job's programs have created.
-        overlap.has_other_ids |= self.inputs.partition_prefix().is_some() || submission.ids.is_none();
-        match (submission.ids, &submission.partition_prefix) {
-            (_, Some(prefix)) if !self.inputs.may_contain_prefix(prefix) => overlap.has_other_ids = true,
-            (None, _) => overlap.has_shared_ids = true,
-            (Some(list), _) => {
-                for block_index in 0..list.block_count {
-                    if !(overlap.has_shared_ids && overlap.has_other_ids) {
-                        overlap.add_ids(&self.client.read_id_block(&job.name, list, block_index).await?, self.inputs);
-                    }
+        overlap.has_other_ids |= self.inputs.partition_prefix().is_some();
+        if submission.partition_prefix.as_ref().is_some_and(|prefix| !self.inputs.may_contain_prefix(prefix)) {
+            overlap.has_other_ids = true;
+        } else if let Some(list) = self.wait_for_ids(job, submission).await? {
+            for block_index in 0..list.block_count {
+                if !(overlap.has_shared_ids && overlap.has_other_ids) {
+                    overlap.add_ids(&self.client.read_id_block(&job.name, list, block_index).await?, self.inputs);
                 }
             }
+        } else {
+            // Its client may only be suspended, and record any ids later.
+            *overlap = Overlap { has_shared_ids: true, has_other_ids: true };
         }
         Ok(())
+    }
+
+    /// Gives a concurrent run the time to record its remaining blocks.
+    async fn wait_for_ids(&self, job: &JobRecord, submission: &Submission) -> Result<Option<IdList>> {
+        let mut ids = submission.ids;
+        for _ in 0..SILENT_POLL_COUNT {
+            if ids.is_none() {
+                sleep(JOB_POLL_INTERVAL).await;
+                let current =
+                    self.client.request_submissions(&job.name, SubmissionRequest::Get(submission.key)).await?;
+                ids = current.first().and_then(|submission| submission.ids);
+            }
+        }
+        Ok(ids)
     }
 
     /// A job of format version 1 has no file name, so an equal input must stand in for it.

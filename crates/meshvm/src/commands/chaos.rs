@@ -58,7 +58,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             node_arguments: arguments.node_option,
         }
     } else {
-        let has_node_faults = arguments.faults.iter().flatten().any(|&kind| kind != FaultKind::ClientKill);
+        let has_node_faults = arguments.faults.iter().flatten().any(|kind| kind.is_node_fault());
         ensure!(
             arguments.nodes.is_none() && arguments.node_option.is_empty() && !has_node_faults,
             "--nodes, --node-option and node faults need a temporary cluster, but --address or MESHVM_ADDRESS is set"

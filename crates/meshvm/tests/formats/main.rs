@@ -4,6 +4,7 @@
 //! format version, add one with `cargo test -p meshvm --test formats -- --ignored`.
 
 mod generator;
+mod stored_jobs;
 #[path = "../support/mod.rs"]
 mod support;
 

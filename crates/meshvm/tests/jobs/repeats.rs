@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::process::Child;
 use std::time::Duration;
 
+use meshvm_client::Client;
 use meshvm_harness::wait_until;
+use meshvm_protocol::{JobDefinition, Launch};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -159,6 +161,9 @@ fn job_is_complete_only_when_all_its_submissions_are() {
     run_command(&cluster, "run counter.py --inputs others.jsonl --job-id batches").assert_success();
     assert_eq!(run_command(&cluster, "job results batches").code, Some(1));
     assert_eq!(get_status(&cluster, &job_id)["is_launch_complete"], false);
+    let url = format!("http://{}/v1/jobs/batches/results", cluster.cluster.nodes()[0].address);
+    let response = ureq::get(url).config().proxy(None).build().call().unwrap();
+    assert_eq!(response.headers()["meshvm-launch-complete"], "false");
     assert_eq!(get_listed_count(&cluster), Value::Null);
     assert_refusal(run_job(&cluster, ""), &job_id, "was started with a job id");
     run_job(&cluster, "--retry-failed batches").assert_error("resume it before a retry");
@@ -245,4 +250,22 @@ fn overlapping_runs_leave_a_complete_output_and_a_suspended_one_blames_no_shard(
     assert!(!finished.stderr.contains("shard"), "{}", finished.stderr);
     check_output();
     assert_eq!(count_stops(&cluster), 400);
+}
+
+#[test]
+fn repeated_launch_request_reports_the_same_new_count() {
+    let cluster = start_cluster(&[]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&[cluster.cluster.nodes()[0].address.clone()], Default::default()).await.unwrap();
+        let (module, (budget, placement, max_attempts)) =
+            (meshvm_compiler::compile(COUNTER_SOURCE).unwrap().into(), Default::default());
+        let definition = JobDefinition { module, budget, placement, max_attempts };
+        let job = client.create_job("job", definition.clone()).await.unwrap().number;
+        for (run_id, expected_count) in [(1, 1), (1, 1), (2, 0)] {
+            let (shard, launch) =
+                (client.map().locate_program(job, "a"), Launch::new("a".to_owned(), meshvm_document::NIL));
+            let new_count = client.launch_batch(shard, job, definition.clone(), vec![launch], Some(run_id)).await;
+            assert_eq!(new_count.unwrap(), expected_count);
+        }
+    });
 }

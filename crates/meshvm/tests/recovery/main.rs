@@ -115,6 +115,8 @@ fn shard_restarts_from_a_lagging_replica_and_runs_nothing_twice() {
     run_job(test, "lost").assert_error("has abandoned the job");
     let results = test.run_client(&["job", "results", "lost"]);
     assert_eq!((results.code, results.parse_json_lines().len() as u64), (Some(1), finished_count));
+    let retry = test.run_client(&["run", "count.py", "--inputs=inputs.jsonl", "--retry-failed=lost"]);
+    assert!(retry.code == Some(1) && retry.stderr.contains(&format!("not retrying {unknown_count} ")), "{retry:?}");
     assert_eq!(count_records(test), counts);
 
     run_job(test, "after").assert_success();

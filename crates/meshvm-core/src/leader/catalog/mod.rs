@@ -109,12 +109,18 @@ impl Catalog<'_> {
         if name.is_empty() {
             return Err(create_invalid_failure("the job id is empty".to_owned()));
         }
-        check_length("the module", definition.module.len(), meshvm_vm::bytecode::PROGRAM_BYTES_MAX)?;
-        let (number, definition) = (JobNumber(1 + read_last_job(self.shard, &self.reader)?.0), encode(definition));
+        let number = JobNumber(1 + read_last_job(self.shard, &self.reader)?.0);
         self.writes.put(keys::encode_job_counter(), encode(&number)[..].into());
-        self.writes.put(keys::encode_job_definition(number), definition[..].into());
-        let definition_hash = XxHash3_128::oneshot(&definition);
+        let definition_hash = self.save_definition(number, definition)?;
         Ok(JobRecord { name, number, definition_hash, created_at_ms, ..Default::default() })
+    }
+
+    /// Returns the hash of `definition`.
+    fn save_definition(&mut self, job: JobNumber, definition: &JobDefinition) -> Result<u128, Failure> {
+        check_length("the module", definition.module.len(), meshvm_vm::bytecode::PROGRAM_BYTES_MAX)?;
+        let encoded = encode(definition);
+        self.writes.put(keys::encode_job_definition(job), encoded[..].into());
+        Ok(XxHash3_128::oneshot(&encoded))
     }
 
     fn save_job(&mut self, job: &JobRecord) -> Result<(), FatalError> {

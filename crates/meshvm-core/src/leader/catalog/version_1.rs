@@ -47,6 +47,12 @@ struct Migration {
 }
 
 impl Catalog<'_> {
+    /// Whether only the homes can know the definition of `job`.
+    pub(super) fn lacks_definition(&self, job: &JobRecord) -> Result<bool> {
+        let is_stored = self.reader.get(&keys::encode_job_definition(job.number))?.is_some();
+        Ok(!is_stored && job.submission_count == 0 && job.phase < JobPhase::Deleting)
+    }
+
     /// Adds a page of these jobs to the index of unreleased jobs. Returns a `Busy` error unless `reader` already shows
     /// the complete index.
     pub(super) fn index_version_1_jobs(&mut self) -> Result<Option<RequestError>> {
