@@ -186,6 +186,10 @@ impl Simulation<'_> {
             }
         }
         machine.backups.push(backup);
+        drop(disk);
+        if kind.loses_synced_data() {
+            self.find_lost_entries();
+        }
     }
 
     /// Within the promise, a disk is lost only once the other nodes have recovered from their last start. (A node that

@@ -71,6 +71,11 @@ impl Process {
     }
 }
 
+fn replay_log(disk: &Disk, startup: &mut Startup) -> Result<(), FatalError> {
+    let records = disk.list_records(startup.replay_position()).map_err(FatalError::Io)?;
+    records.into_iter().try_for_each(|(position, record)| startup.replay_record(position, record))
+}
+
 impl Machine {
     pub(crate) fn new(id: NodeId, first_map: ClusterMap) -> Self {
         Self {
@@ -139,9 +144,7 @@ impl Machine {
         if std::mem::take(&mut self.has_corrupt_log) {
             self.disk.corrupt_log(startup.replay_position(), &mut scheduler.random);
         }
-        for (position, record) in self.disk.list_records(startup.replay_position()).map_err(FatalError::Io)? {
-            startup.replay_record(position, record)?;
-        }
+        replay_log(&self.disk, &mut startup)?;
         let sync_position = self.disk.end();
         self.clock_offset = scheduler.draw_duration(Duration::from_secs(100));
         let node = startup.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
@@ -165,6 +168,18 @@ impl Machine {
         let (call_id, _) = scheduler.open_call(Duration::ZERO);
         self.enqueue_request(scheduler, call_id, Request::Initialize { boot_id });
         Ok(())
+    }
+
+    /// Returns what a start would find if the whole log were synced.
+    pub(crate) fn open_disk_copy(&self, scenario: &Scenario) -> Node {
+        let disk = Disk::default();
+        disk.0.borrow_mut().image = self.disk.0.borrow().image.clone();
+        let identity = Identity { node: self.id, boot_id: 0, map: self.first_map.clone() };
+        let node = Startup::new(identity, scenario.config.clone(), disk.open_store()).and_then(|mut startup| {
+            replay_log(&disk, &mut startup)?;
+            startup.finish(Box::new(disk), Timestamp::default())
+        });
+        node.expect("a copy of a disk can be opened")
     }
 
     /// Returns the last status of the process, if one was running.

@@ -31,7 +31,7 @@ struct Arguments {
     /// Wipe several disks at once, and require only that nothing runs twice.
     #[arg(long)]
     beyond_promise: bool,
-    /// Also roll back several disks at once. Some seeds must then fail, because not every rollback can be detected.
+    /// Also roll back several disks at once. Violations after a rollback without evidence are counted separately.
     #[arg(long, conflicts_with = "beyond_promise")]
     unrestricted: bool,
     /// Let disks report syncs that they have not done. Some seeds must then fail.
@@ -43,6 +43,8 @@ struct Arguments {
 struct Totals {
     passed_count: u64,
     failed_count: u64,
+    /// The seeds that broke a promise after a rollback of which no disk had evidence.
+    undetectable_count: u64,
     virtual_duration: Duration,
     /// By counter: its sum, and the number of seeds in which it is not zero.
     counters: BTreeMap<String, (u64, u64)>,
@@ -60,7 +62,7 @@ impl Totals {
     }
 }
 
-fn run_seed(arguments: &Arguments, seed: u64) -> Option<Report> {
+fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
     let mode = match (arguments.unrestricted, arguments.beyond_promise) {
         (true, _) => Mode::Unrestricted,
         (_, true) => Mode::BeyondPromise,
@@ -77,9 +79,13 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Option<Report> {
         let result = thread.expect("a thread can be started").join().unwrap_or_else(|payload| {
             let description =
                 format!("panic: {}", payload.downcast_ref::<String>().map_or("see above", String::as_str));
-            Err(Violation { promise: Promise::NodesStayHealthy, description })
+            Err(Violation { promise: Promise::NodesStayHealthy, description, follows_undetectable_rollback: false })
         });
-        result.inspect_err(|violation| println!("seed {seed}: {:.1000}", violation.to_string())).ok()
+        result.inspect_err(|violation| {
+            let cause =
+                if violation.follows_undetectable_rollback { ", after a rollback without evidence" } else { "" };
+            println!("seed {seed}{cause}: {:.1000}", violation.to_string());
+        })
     })
 }
 
@@ -96,8 +102,9 @@ fn main() -> ExitCode {
             let report = run_seed(&arguments, seed);
             let mut totals = totals.lock().expect("no thread panics with the lock");
             match report {
-                Some(report) => totals.add_report(report),
-                None => totals.failed_count += 1,
+                Ok(report) => totals.add_report(report),
+                Err(violation) if violation.follows_undetectable_rollback => totals.undetectable_count += 1,
+                Err(_) => totals.failed_count += 1,
             }
             if totals.failed_count >= arguments.max_failures {
                 break;
@@ -106,10 +113,13 @@ fn main() -> ExitCode {
     };
     thread::scope(|scope| (0..arguments.threads.max(1)).for_each(|_| drop(scope.spawn(run_seeds))));
 
-    let Totals { passed_count, failed_count, virtual_duration, counters } =
+    let Totals { passed_count, failed_count, undetectable_count, virtual_duration, counters } =
         totals.into_inner().expect("no thread panics with the lock");
     for (name, (sum, seed_count)) in counters {
         println!("{name:<36} {sum:>14} in {seed_count} seeds");
+    }
+    if undetectable_count > 0 {
+        println!("{undetectable_count} seeds broke a promise after a rollback of which no disk had evidence");
     }
     let elapsed = start_time.elapsed();
     println!(

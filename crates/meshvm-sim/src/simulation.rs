@@ -18,9 +18,10 @@ use crate::machine::Machine;
 use crate::membership::build_member;
 use crate::move_faults::MoveFaultStage;
 use crate::network::Partitions;
+use crate::rollbacks::Rollbacks;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
-use crate::{Fault, Scenario, Violation, checks};
+use crate::{Fault, Promise, Scenario, Violation, checks};
 
 /// After the healing, a cluster that commits no launch, stop or result for this long has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -83,7 +84,11 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
         scheduler.trace_event(format_args!("node {node}: {gauges:?} {counters:?}"));
         simulation.add_counters(status);
     }
-    result?;
+    result.map_err(|violation| Violation {
+        follows_undetectable_rollback: simulation.rollbacks.has_undetectable_rollback
+            && violation.promise != Promise::RollbacksAreDetected,
+        ..violation
+    })?;
     let mut counters = simulation.counters;
     // These guards repair nothing that a simulated fault can cause, so one that fires hides a defect.
     for name in ["fenced_commands", "fenced_states"] {
@@ -121,6 +126,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) has_restart_during_loss: bool,
     pub(crate) has_had_outage: bool,
     pub(crate) phase: Phase,
+    pub(crate) rollbacks: Rollbacks,
     pub(crate) move_fault_stage: MoveFaultStage,
     counters: BTreeMap<String, u64>,
     peer_message_bytes: u64,
@@ -147,6 +153,7 @@ impl<'a> Simulation<'a> {
             has_restart_during_loss: false,
             has_had_outage: false,
             phase: Phase::Faulty,
+            rollbacks: Rollbacks::default(),
             move_fault_stage: MoveFaultStage::AwaitingPromotion,
             counters: BTreeMap::new(),
             peer_message_bytes: 0,
@@ -307,6 +314,7 @@ impl<'a> Simulation<'a> {
                 let machine = self.get_machine(node);
                 let result = machine.handle_event(&mut context.get_scheduler(), scenario, boot_id, event, &mut effects);
                 if self.check_node(node, result)? {
+                    self.check_serving_replicas(node)?;
                     self.observe_map(node)?;
                     self.perform_effects(node, effects)?;
                     self.advance_move_faults(node);
@@ -322,8 +330,12 @@ impl<'a> Simulation<'a> {
             Event::Start(node) => {
                 context.get_scheduler().trace_event(format_args!("START node {node}"));
                 self.observe_restart(node);
+                let has_corrupt_log = self.machines[&node].has_corrupt_log;
                 let result = self.get_machine(node).start_process(&mut context.get_scheduler(), scenario);
                 self.check_node(node, result)?;
+                if has_corrupt_log {
+                    self.find_lost_entries();
+                }
             }
             Event::FaultDue(index) => self.begin_fault(scenario.faults[index]),
             Event::Inject { node, .. } if self.phase != Phase::Faulty || !self.machines.contains_key(&node) => {}

@@ -13,6 +13,8 @@ pub enum Promise {
     BudgetsHold,
     /// Atomic programs and plain stops are strictly serializable, and an aborted program leaves no trace.
     TransactionsAreSerializable,
+    /// A shard that has lost a committed entry does not serve while any disk has evidence of the loss.
+    RollbacksAreDetected,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.
@@ -26,12 +28,18 @@ pub enum Promise {
 pub struct Violation {
     pub promise: Promise,
     pub description: String,
+    /// Before the violation, a shard lost committed entries of which no disk had evidence.
+    pub follows_undetectable_rollback: bool,
 }
 
 /// Builds the [`Violation`] of a [`Promise`] from a format string.
 macro_rules! violation {
     ($promise:ident, $($format:tt)+) => {
-        $crate::Violation { promise: $crate::Promise::$promise, description: format!($($format)+) }
+        $crate::Violation {
+            promise: $crate::Promise::$promise,
+            description: format!($($format)+),
+            follows_undetectable_rollback: false,
+        }
     };
 }
 

@@ -44,7 +44,7 @@ struct Exchange {
 
 impl Replica {
     /// `is_compared` tells whether this replica's own audit has heard every other shard.
-    pub(super) fn collect_evidence(&self, audited_shards: &[ShardId], is_compared: bool) -> Evidence {
+    pub(crate) fn collect_evidence(&self, audited_shards: &[ShardId], is_compared: bool) -> Evidence {
         let (group, ledger, applied) = (&self.group, &self.shard.ledger, self.shard.applied);
         let exchanges = audited_shards.iter().map(|&audited| Exchange {
             audited,
@@ -70,12 +70,7 @@ impl Replica {
     }
 
     /// The replica must be a settled leader, which has applied every entry on which anything outside the shard depends.
-    pub(super) fn compare_evidence(
-        &mut self,
-        evidence: &[Evidence],
-        map_version: u64,
-        context: &mut Context,
-    ) -> Result<()> {
+    pub(crate) fn find_contradiction(&self, evidence: &[Evidence], map_version: u64) -> Result<Option<String>> {
         let (shard, ledger, last_job) = (self.shard.id, &self.shard.ledger, self.get_last_job()?);
         let proof = evidence.iter().find(|&&Evidence { witness, ref exchanges, last_job: witnessed_job, .. }| {
             let is_lost = |exchange: &Exchange| {
@@ -85,31 +80,22 @@ impl Replica {
             exchanges.iter().any(|exchange| exchange.audited == shard && is_lost(exchange))
                 || (shard == ShardId::METADATA && witnessed_job > last_job)
         });
-        match proof {
-            Some(proof) => self.report_regression(&format!("{proof:?}"), context),
-            None => self.compare_map_version(map_version, context),
-        }
-        Ok(())
+        Ok(proof.map(|proof| format!("{proof:?}")).or_else(|| self.find_lost_map(map_version)))
     }
 
-    /// A node without replicas answers no audit, but may have a map that the metadata shard has lost. So this also runs
-    /// while the shard serves. A follower can publish a map before the leader applies it, unless the leader is settled.
-    pub(super) fn compare_map_version(&mut self, map_version: u64, context: &mut Context) {
-        let ledger = &self.shard.ledger;
-        if self.shard.id == ShardId::METADATA
-            && self.can_report_regression()
-            && map_version > ledger.map.as_ref().map_or(0, |map| map.version)
-        {
-            self.report_regression(&format!("version {map_version} of the cluster map"), context);
-        }
+    /// The replica must be a settled leader, because a follower can publish a map before the leader applies it.
+    pub(super) fn find_lost_map(&self, map_version: u64) -> Option<String> {
+        let is_lost = self.shard.id == ShardId::METADATA
+            && map_version > self.shard.ledger.map.as_ref().map_or(0, |map| map.version);
+        is_lost.then(|| format!("version {map_version} of the cluster map"))
     }
 
-    pub(super) fn can_report_regression(&self) -> bool {
+    pub(crate) fn can_report_regression(&self) -> bool {
         self.is_settled_leader() && self.group.can_propose() && !self.shard.ledger.has_regressed
     }
 
     /// A deposed leader may see evidence of its successor's work, but cannot commit its verdict.
-    fn report_regression(&mut self, proof: &str, context: &mut Context) {
+    pub(crate) fn report_regression(&mut self, proof: &str, context: &mut Context) {
         tracing::error!(shard = %self.shard.id, proof, "another node knows of entries that this leader lacks");
         context.counters.regressions_detected += 1;
         self.dismiss_leader(context);

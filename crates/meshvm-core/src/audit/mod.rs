@@ -65,8 +65,11 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     pub(crate) fn tick(&mut self, replicas: &mut Replicas, context: &mut Context) {
-        if let Some(replica) = replicas.get_mut(&ShardId::METADATA) {
-            replica.compare_map_version(context.map.version, context);
+        // A node without replicas is in no round, but it passes its map on. So this check also runs while the shard serves.
+        if let Some(replica) = replicas.get_mut(&ShardId::METADATA).filter(|replica| replica.can_report_regression())
+            && let Some(proof) = replica.find_lost_map(context.map.version)
+        {
+            replica.report_regression(&proof, context);
         }
         let mut shards = Vec::new();
         for (&shard, replica) in replicas.iter_mut() {
@@ -100,8 +103,10 @@ impl Auditor {
     ) -> Result<()> {
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
         for replica in replicas.values_mut() {
-            if replica.get_audit().is_some() {
-                replica.compare_evidence(&evidence, map_version, context)?;
+            if replica.get_audit().is_some()
+                && let Some(proof) = replica.find_contradiction(&evidence, map_version)?
+            {
+                replica.report_regression(&proof, context);
             }
             // A replica that is contradicted, or that misses an answer, leaves the round.
             replica.audit = replica.get_audit();

@@ -1,5 +1,6 @@
 //! A node: it dispatches inputs to its replicas and schedules their work.
 
+mod inspection;
 mod messages;
 mod requests;
 

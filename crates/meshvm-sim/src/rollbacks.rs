@@ -1,0 +1,101 @@
+//! Classifies the rollbacks of an unrestricted run by reading every disk, those of stopped nodes included.
+//!
+//! A shard is rolled back if no disk has its last committed entry. If it then serves, either some disk has evidence of
+//! the loss, which is a violation, or none has, and no protocol could tell the rollback from a power loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshvm_core::Node;
+use meshvm_protocol::{Epoch, NodeId, ReplicaRecoveryState, ShardId};
+
+use crate::simulation::Simulation;
+use crate::violation::require;
+use crate::{Mode, Violation};
+
+type EntryId = (Epoch, u64);
+
+#[derive(Default)]
+pub(crate) struct Rollbacks {
+    committed_entries: BTreeMap<ShardId, EntryId>,
+    /// Of the shards that have not served since their rollback.
+    lost_entries: BTreeMap<ShardId, EntryId>,
+    serving_replicas: BTreeSet<(NodeId, ShardId)>,
+    /// A shard has served after a rollback of which no disk had evidence.
+    pub(crate) has_undetectable_rollback: bool,
+    /// The operator has begun `cluster recover`.
+    pub(crate) is_loss_accepted: bool,
+}
+
+fn list_replicas(node: &Node) -> Vec<ReplicaRecoveryState> {
+    node.get_recovery_state().expect("a copy of a disk is readable").replicas
+}
+
+impl Simulation<'_> {
+    fn is_classifying_rollbacks(&self) -> bool {
+        self.scenario.mode == Mode::Unrestricted && !self.rollbacks.is_loss_accepted
+    }
+
+    fn open_disk_copies(&self) -> BTreeMap<NodeId, Node> {
+        self.machines.iter().map(|(&id, machine)| (id, machine.open_disk_copy(self.scenario))).collect()
+    }
+
+    /// Call after a disk has lost data.
+    pub(crate) fn find_lost_entries(&mut self) {
+        if !self.is_classifying_rollbacks() {
+            return;
+        }
+        let replicas: Vec<_> = self.open_disk_copies().values().flat_map(list_replicas).collect();
+        for (&shard, &entry) in &self.rollbacks.committed_entries {
+            if replicas.iter().any(|replica| replica.shard == shard && replica.last_entry >= entry) {
+                continue;
+            }
+            self.rollbacks.lost_entries.entry(shard).or_insert(entry);
+        }
+    }
+
+    /// Call after each step of `node`.
+    pub(crate) fn check_serving_replicas(&mut self, node: NodeId) -> Result<(), Violation> {
+        let Some(process) = self.machines[&node].get_node().filter(|_| self.is_classifying_rollbacks()) else {
+            return Ok(());
+        };
+        for (shard, applied, is_serving) in process.iter_applied_entries() {
+            if !is_serving {
+                self.rollbacks.serving_replicas.remove(&(node, shard));
+                continue;
+            }
+            if self.rollbacks.serving_replicas.insert((node, shard))
+                && let Some(lost_entry) = self.rollbacks.lost_entries.remove(&shard)
+            {
+                self.context.get_scheduler().trace_event(format_args!("ROLLBACK of {lost_entry:?} in shard {shard}"));
+                let evidence = self.find_evidence(node, shard, applied);
+                require!(
+                    evidence.is_none(),
+                    RollbacksAreDetected,
+                    "shard {shard} serves without {lost_entry:?}: {evidence:?}"
+                );
+                self.rollbacks.has_undetectable_rollback = true;
+                self.rollbacks.committed_entries.remove(&shard);
+            }
+            let committed_entry = self.rollbacks.committed_entries.entry(shard).or_default();
+            *committed_entry = applied.max(*committed_entry);
+        }
+        Ok(())
+    }
+
+    /// Entries that are not committed yet count too.
+    fn find_evidence(&self, leader: NodeId, shard: ShardId, applied: EntryId) -> Option<(NodeId, String)> {
+        let mut copies = self.open_disk_copies();
+        for copy in copies.values_mut() {
+            for replica in list_replicas(copy) {
+                copy.apply_logged_entries(replica.shard, replica.last_entry.1).expect("logged entries can be applied");
+            }
+        }
+        copies.iter().find_map(|(&id, copy)| {
+            let replica = list_replicas(copy)
+                .into_iter()
+                .find(|replica| replica.shard == shard && replica.floor > applied && replica.floor.0 == applied.0);
+            let contradiction = copies[&leader].find_contradiction(shard, copy).expect("a copy of a disk is readable");
+            Some((id, contradiction.or(replica.map(|replica| format!("the floor {:?}", replica.floor)))?))
+        })
+    }
+}
