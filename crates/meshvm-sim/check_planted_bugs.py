@@ -48,6 +48,10 @@ def plant_in_recovery(path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new),), mode_arguments=("--beyond-promise",))
 
 
+def plant_in_audit(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(path, old, new),), mode_arguments=("--unrestricted",))
+
+
 BUGS = {
     "no-deduplication": plant("state/mod.rs", "sequences.insert(id.sequence..id.sequence + 1);", ""),
     # A deposed leader carries on, and followers take its entries.
@@ -142,6 +146,27 @@ BUGS = {
     ),
     "one-disk-continues-a-shard": plant_in_recovery(
         "replication/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
+    ),
+    "overlapping-restarts-not-marked": plant_in_audit("replication/rejoin.rs", "if has_overlap {", "if false {"),
+    "mark-not-durable": plant_in_audit("replication/mark.rs", "= (mark, mark);", "= Default::default();"),
+    "audit-skips-silent-shards": plant_in_audit(
+        "audit/round.rs",
+        "let mut requests = std::mem::take(&mut self.requests);",
+        """let mut requests = std::mem::take(&mut self.requests);
+        if requests.values().any(|request| context.now >= request.1) {
+            (self.uncompared_shards, self.unverified_shards) = Default::default();
+        }""",
+    ),
+    "audit-takes-any-replica": plant_in_audit(
+        "audit/round.rs",
+        "witness.add_answer(sender, evidence);",
+        """witness.add_answer(sender, evidence);
+        self.uncompared_shards.remove(&shard);
+        self.unverified_shards.remove(&shard);
+        self.has_intact_witness = true;""",
+    ),
+    "audit-ignores-contradictions": plant_in_audit(
+        "audit/mod.rs", "find_contradiction(&evidence, map_version)", "find_contradiction(&[], map_version)"
     ),
     "recovery-reuses-serials": plant_in_recovery(
         "state/incarnation.rs", "ledger.next_serial = incarnation.get_first_number();", ""

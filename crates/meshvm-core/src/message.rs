@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::audit::AuditResponse;
 use crate::leader::{CopyVersion, FetchedStop};
 use crate::membership::MembershipMessage;
-use crate::replication::{EntryId, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
+use crate::replication::{EntryId, LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::store::{LinkId, PartitionCopy};
 use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId, measure_state};
 
@@ -123,6 +123,7 @@ pub(crate) enum GroupMessage {
     },
     RejoinQuery {
         nonce: u64,
+        log: LogSummary,
     },
     RejoinAnswer(Box<RejoinAnswer>),
     /// The leader no longer has the entries up to `compacted`, and the follower may need them.

@@ -92,6 +92,12 @@ impl Replica {
         if self.durability != Durability::Durable {
             return;
         }
+        if let GroupMessage::RejoinQuery { log, .. } = &message
+            && (self.can_report_regression() || (self.leader.is_some() && self.group.can_propose()))
+            && self.group.has_diverged_from(log)
+        {
+            self.report_regression(&format!("node {sender} has {log:?}"), context);
+        }
         if let Some(source) = self.group.handle_message(sender, message, context) {
             self.snapshots.begin_download(source, self.shard.id, context);
         }

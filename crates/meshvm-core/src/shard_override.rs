@@ -34,6 +34,8 @@ impl Replica {
             mark_generation: self.group.get_mark().generation,
             configuration: *self.group.get_committed_configuration(),
             has_seen_loss: self.group.has_seen_loss(context) || self.shard.ledger.has_regressed,
+            holds_lost_entries: self.group.holds_lost_entries(),
+            is_unconfirmed: self.group.get_mark().is_unconfirmed(),
             last_entry: (last_entry.epoch, last_entry.index),
             floor: (floor.epoch, floor.index),
             incarnation: self.shard.ledger.incarnation.max(Incarnation::from_number(self.group.epoch().0)),

@@ -21,7 +21,7 @@ pub enum AuditState {
     AwaitingOperator,
     /// Another shard is in a later incarnation.
     AwaitingRecovery,
-    /// Another shard has proved that this one has lost committed entries.
+    /// Another shard, or a disk that was put back, has proved that this shard has lost committed entries.
     Contradicted,
 }
 
@@ -43,7 +43,7 @@ impl fmt::Display for AuditState {
             }
             Self::AwaitingRecovery => "unconfirmed: it has missed a recovery, so run `meshvm cluster recover` again",
             Self::Contradicted => {
-                "other shards prove that it has lost committed writes, because two of its disks are empty or old \
+                "other nodes prove that it has lost committed writes, because two of its disks are empty or old \
                  copies; `meshvm cluster recover` accepts the loss"
             }
         };

@@ -45,6 +45,10 @@ pub struct ReplicaRecoveryState {
     pub configuration: Configuration,
     /// The replica has evidence that the shard has lost committed entries.
     pub has_seen_loss: bool,
+    /// The disk has committed entries that the other replicas have lost.
+    pub holds_lost_entries: bool,
+    /// The shard has served nothing since it was last marked.
+    pub is_unconfirmed: bool,
     /// The epoch and the index of the last log entry.
     pub last_entry: (Epoch, u64),
     /// The replica votes for no log that ends before this entry.

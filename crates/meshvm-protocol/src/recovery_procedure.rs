@@ -240,7 +240,11 @@ fn find_survivor(
         max_by_key(latest, next, |configuration| configuration.version)
     });
     let members: Vec<_> = configuration.iter_members().filter_map(find_replica).collect();
-    let best = members.iter().max_by_key(|(node, state)| (state.last_entry, configuration.voters.contains(node)));
+    // The later epochs of an unconfirmed shard have no writes.
+    let is_unconfirmed = members.iter().any(|(_, state)| state.is_unconfirmed);
+    let best = members.iter().max_by_key(|(node, state)| {
+        (is_unconfirmed && state.holds_lost_entries, state.last_entry, configuration.voters.contains(node))
+    });
     // Without any two members there is no quorum, of three voters or of four.
     let can_win = |candidate: &ReplicaRecoveryState| {
         let refuses = |(node, state): &&(NodeId, &ReplicaRecoveryState)| {

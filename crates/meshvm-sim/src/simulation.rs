@@ -180,7 +180,7 @@ impl<'a> Simulation<'a> {
     /// The operator's override must bring the cluster back, and run nothing twice.
     fn run_recovery(&mut self) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
-        self.has_had_outage = false;
+        (self.has_had_outage, self.rollbacks.is_loss_accepted) = (false, true);
         for node in self.list_nodes() {
             let scheduler = &mut *context.get_scheduler();
             scheduler.schedule_event(Duration::ZERO, Event::Start(node));

@@ -56,6 +56,18 @@ fn nothing_runs_twice_beyond_the_promise() {
 }
 
 #[test]
+fn only_a_rollback_without_evidence_breaks_a_promise() {
+    let mut regression_count = 0;
+    for seed in 0..40 {
+        match run_scenario(&Scenario::from_seed(seed, Mode::Unrestricted), false) {
+            Ok(report) => regression_count += report.counters["regressions_detected"],
+            Err(violation) => assert!(violation.follows_undetectable_rollback, "seed {seed}: {violation}"),
+        }
+    }
+    assert!(regression_count > 0);
+}
+
+#[test]
 fn seed_determines_every_message() {
     for seed in 0..5 {
         assert_eq!(run_seed(seed, Mode::WithinPromise), run_seed(seed, Mode::WithinPromise));

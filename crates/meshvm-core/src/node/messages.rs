@@ -68,7 +68,7 @@ impl Node {
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, message, context);
-                    } else if let GroupMessage::RejoinQuery { nonce } = message
+                    } else if let GroupMessage::RejoinQuery { nonce, .. } = message
                         && context.has_shard(shard)
                     {
                         let answer =

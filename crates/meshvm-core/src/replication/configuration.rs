@@ -121,6 +121,8 @@ impl Group {
         let is_alive = |node| node == context.node || context.liveness.is_alive(node, context.now);
         let mut new = Configuration { plan_version: replicas.plan_version, ..old };
         match old.joiner {
+            // Clients find a shard through its voters in the map, which is not updated while the metadata shard is stalled.
+            None if !replicas.configuration.voters.iter().all(|&node| old.has_voter(node)) => return None,
             None => {
                 let node = replicas.target.into_iter().find(|&node| !old.has_voter(node) && is_alive(node));
                 new.joiner = node.map(|node| Joiner { node, nonce: 0, is_voter: false });

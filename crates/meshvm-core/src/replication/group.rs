@@ -175,7 +175,7 @@ impl Group {
         context: &mut Context,
     ) -> Option<NodeId> {
         match message {
-            GroupMessage::RejoinQuery { nonce } => self.answer_rejoin_query(sender, nonce, context),
+            GroupMessage::RejoinQuery { nonce, log } => self.answer_rejoin_query(sender, nonce, &log, context),
             GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, *answer, context),
             GroupMessage::Heartbeat { epoch, .. } if self.rejoin.is_some() => {
                 self.query_survivor(sender, epoch, context)

@@ -6,6 +6,7 @@
 
 mod ballot;
 mod configuration;
+mod divergence;
 mod election;
 mod group;
 mod log_record;
@@ -18,6 +19,7 @@ mod wire;
 use meshvm_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use divergence::LogSummary;
 pub(crate) use group::Group;
 pub(crate) use log_record::{LogRecord, Vote};
 pub(crate) use mark::Mark;

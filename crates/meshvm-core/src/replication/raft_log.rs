@@ -65,6 +65,10 @@ impl RaftLog {
         id.or((index == self.compacted.index).then_some(self.compacted))
     }
 
+    pub(super) fn get_checksum(&self, index: u64) -> Option<u32> {
+        self.get(index).map(|entry| entry.slice.checksum)
+    }
+
     /// Adds the entry whose `data` the log holds at `position`, replacing those from its index on.
     pub(crate) fn append(&mut self, id: EntryId, data: Bytes, position: LogPosition) {
         let applied_index = self.applied_index();

@@ -25,7 +25,7 @@ use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId};
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, Group, Mark};
+use super::{EntryId, Group, LogSummary, Mark};
 use crate::context::Context;
 use crate::message::GroupMessage;
 
@@ -44,6 +44,8 @@ pub(crate) struct RejoinAnswer {
     has_restarted: bool,
     /// The disk is blank, and `meshvm cluster init` has said that the cluster is new.
     is_founder: bool,
+    /// The sender lacks a committed entry of the recipient (see `divergence`).
+    has_diverged: bool,
     mark: Mark,
     replicated_index: u64,
     committed: Configuration,
@@ -63,6 +65,7 @@ impl RejoinAnswer {
             is_blank: true,
             has_restarted: true,
             is_founder: false,
+            has_diverged: false,
             mark: Mark::default(),
             replicated_index: 0,
             committed: published,
@@ -91,6 +94,8 @@ enum Obstacle {
     NoEntries,
     /// Two disks are blank or known to be old copies, so committed entries may be lost.
     LostQuorum,
+    /// The shard has gone on without committed entries of this disk.
+    Diverged,
 }
 
 #[derive(Default)]
@@ -143,7 +148,8 @@ impl Group {
 
         for node in self.list_witnesses(context) {
             if is_repeated || !rejoin.answers.contains_key(&node) {
-                context.send_to_group(node, self.shard, GroupMessage::RejoinQuery { nonce: rejoin.nonce });
+                let query = GroupMessage::RejoinQuery { nonce: rejoin.nonce, log: self.summarize_log() };
+                context.send_to_group(node, self.shard, query);
             }
         }
     }
@@ -153,7 +159,7 @@ impl Group {
         if let Some(Rejoin { nonce, .. }) = self.rejoin
             && get_override_entry(epoch).index > self.configurations.committed.version
         {
-            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce });
+            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce, log: self.summarize_log() });
         }
     }
 
@@ -170,6 +176,7 @@ impl Group {
             is_blank: self.saved_vote.is_none(),
             has_restarted: self.is_rejoining(),
             is_founder: self.saved_vote.is_none() && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.may_initialize),
+            has_diverged: false,
             mark: self.mark,
             replicated_index: self.replicated_index,
             committed: self.configurations.committed,
@@ -177,13 +184,14 @@ impl Group {
         }
     }
 
-    pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, nonce: u64, context: &mut Context) {
+    pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, nonce: u64, log: &LogSummary, context: &mut Context) {
         if self.is_learner(sender) {
             self.configurations.learner_nonce = Some(nonce);
         }
         self.suspect_node(sender, context);
         self.log_pending_changes(context);
-        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(self.describe_disk(nonce))))]);
+        let answer = RejoinAnswer { has_diverged: self.has_diverged_from(log), ..self.describe_disk(nonce) };
+        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(answer)))]);
     }
 
     pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
@@ -203,6 +211,13 @@ impl Group {
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
         if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
             return;
+        }
+        let incarnation = Incarnation::from_number(own_disk.epoch.0);
+        let is_overridden =
+            rejoin.answers.values().any(|answer| Incarnation::from_number(answer.epoch.0) > incarnation);
+        if !is_overridden && rejoin.answers.values().any(|answer| answer.has_diverged) {
+            rejoin.obstacle = Some(Obstacle::Diverged);
+            return rejoin.answers.clear();
         }
         let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
         let has_entries = has_moved || disks().any(|disk| disk.position.index > 0);
@@ -248,6 +263,10 @@ impl Group {
     pub(crate) fn has_seen_loss(&self, context: &Context) -> bool {
         self.rejoin.as_ref().is_some_and(|rejoin| rejoin.obstacle.is_some())
             && self.configurations.committed.has_member(context.node)
+    }
+
+    pub(crate) fn holds_lost_entries(&self) -> bool {
+        matches!(self.rejoin, Some(Rejoin { obstacle: Some(Obstacle::Diverged), .. }))
     }
 
     /// Gives up the log and all promises for the snapshot at `applied`, whose epoch is later than any that was used.
@@ -314,7 +333,8 @@ impl Group {
                  of the lost data directories back, or accept the loss with `meshvm cluster recover`"
                     .to_owned(),
             ),
-            Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
+            Some(Rejoin { obstacle: Some(Obstacle::Diverged), .. }) => Some("its disk has committed writes that the other replicas have lost, so it waits for `meshvm cluster recover`".to_owned()),
+Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
                 "no replica has any data; if the cluster is new, run `meshvm cluster init`; otherwise put the lost data \
                  directories back, or accept the loss with `meshvm cluster recover`"
                     .to_owned(),

@@ -18,7 +18,7 @@ const COMMAND_BYTES_MAX: usize = 1 << 30;
 pub(crate) struct LogSlice {
     pub position: LogPosition,
     length: u32,
-    checksum: u32,
+    pub checksum: u32,
 }
 
 impl LogSlice {

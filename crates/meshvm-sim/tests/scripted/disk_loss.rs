@@ -168,3 +168,37 @@ fn old_copies_of_the_metadata_shard_are_detected_by_a_later_map() {
     });
     check_scenarios(scenarios, &["regressions_detected", "recovered"]);
 }
+
+/// Returns the audit messages that a power cut of the whole cluster causes, without those that relays forward.
+fn count_audit_messages(node_count: u32, data_shard_count: u32) -> u64 {
+    let power_cut = build_fault(500, Target::AllNodes, FaultKind::Crash, 100);
+    let mut scenario = Scenario { node_count, data_shard_count, ..build_scenario(4, [power_cut]) };
+    scenario.config.relay_threshold = node_count.try_into().unwrap();
+    let totals = check_scenarios([scenario], &[]);
+    assert!(totals["shards_confirmed"] > data_shard_count.into());
+    totals["audit"]
+}
+
+#[test]
+fn audit_traffic_follows_the_node_count_and_not_the_shard_count() {
+    // Each pass is a request and a response per pair of nodes. One pass per pair of shards would be 51,200 messages.
+    let message_count = count_audit_messages(10, 160);
+    assert!(message_count <= 10 * 2 * 10 * 10, "{message_count} messages");
+}
+
+#[test]
+#[ignore = "takes minutes; run it with --release --nocapture to measure"]
+fn audit_traffic_of_a_large_cluster_is_a_few_passes() {
+    for node_count in [100, 400] {
+        let message_count = count_audit_messages(node_count, 4 * node_count);
+        println!("{node_count} nodes: {message_count} messages");
+        assert!(message_count <= 5 * 2 * u64::from(node_count).pow(2));
+    }
+}
+
+#[test]
+fn new_cluster_and_single_restart_need_no_audit() {
+    let totals =
+        check_scenarios([build_scenario(4, [build_node_fault(500, 2, FaultKind::WipeDisk, 100)])], &["fault WipeDisk"]);
+    assert_eq!(totals.get("audit"), None);
+}

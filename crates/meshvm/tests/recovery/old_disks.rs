@@ -22,7 +22,9 @@ fn lose_finished_job(node_count: usize, copied_nodes: &[u32]) -> TestCluster {
     }
     run_job(&test, "lost").assert_success();
     test.cluster.kill().unwrap();
-    (1..=2).for_each(|id| get_node(id).wipe().unwrap());
+    for id in 1..=2 {
+        std::fs::rename(&get_node(id).data_directory, test.sandbox.get_path(&format!("original-{id}"))).unwrap();
+    }
     for &id in copied_nodes {
         std::fs::rename(get_copy_path(id), &get_node(id).data_directory).unwrap();
     }
@@ -76,7 +78,7 @@ fn check_late_witness(copied_nodes: &[u32]) {
 
     start_nodes(test);
     test.wait_for_health("node 4 proves the loss", |health| {
-        [0, 4].into_iter().all(|shard| has_problem(&health.shards[shard], "other shards prove"))
+        [0, 4].into_iter().all(|shard| has_problem(&health.shards[shard], "other nodes prove"))
     });
     test.run_client(&ACCEPT_DISKS).assert_error("cannot be accepted");
     assert_eq!(sum_counter(test, "leaderships_gained"), 0);
@@ -143,4 +145,25 @@ fn forced_acceptance_does_not_wait_for_a_node_that_stays_down() {
     test.wait_for_health("shard 4 serves", |health| health.shards[4].is_healthy());
     test.cluster.start(TIMEOUT).unwrap();
     assert_job_finishes(test);
+}
+
+/// The stalled shards have elected leaders, whose first entries replace some that the directory has applied.
+#[test]
+fn directory_that_is_put_back_proves_the_loss() {
+    let test = &lose_finished_job(3, &[2]);
+    start_nodes(test);
+    wait_for_operator_request(test);
+    let node = test.cluster.get_node(NodeId(1));
+    node.wipe().unwrap();
+    std::fs::rename(test.sandbox.get_path("original-1"), &node.data_directory).unwrap();
+    start_nodes(test);
+    test.wait_for_health("every shard knows of the loss", |health| {
+        health
+            .shards
+            .iter()
+            .all(|shard| has_problem(shard, "other nodes prove") && has_problem(shard, "its disk has committed"))
+    });
+    test.run_client(&ACCEPT_DISKS).assert_error("cannot be accepted");
+    test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
+    assert_eq!(count_records(test)["lost"], WRITE_COUNT);
 }
