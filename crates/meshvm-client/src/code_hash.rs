@@ -104,6 +104,8 @@ impl Traversal {
         }
         let mut description = json!(function);
         description["lines"].take();
+        // Earlier compilers did not qualify the names of nested functions.
+        description["name"] = json!(function.name.rsplit('.').next());
         for instruction in description["instructions"].as_array_mut()? {
             for (opcode, fields) in instruction.as_object_mut()? {
                 self.renumber_fields(opcode, fields)?;

@@ -3,8 +3,8 @@
 use indexmap::IndexMap;
 use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{
-    Alias, Comprehension, ExceptHandler, Expr, ExprContext, Identifier, Pattern, Stmt, StmtFunctionDef, StmtImport,
-    StmtImportFrom,
+    Alias, CmpOp, Comprehension, ExceptHandler, Expr, ExprContext, Identifier, Pattern, Stmt, StmtFunctionDef,
+    StmtImport, StmtImportFrom,
 };
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,27 @@ pub(crate) fn get_bound_name(alias: &Alias) -> &str {
     name.split('.').next().unwrap_or(name)
 }
 
+/// Returns the condition of an `if` without `elif` and `else`.
+fn get_sole_condition(statement: &Stmt) -> Option<&Expr> {
+    statement.as_if_stmt().filter(|guard| guard.elif_else_clauses.is_empty()).map(|guard| &*guard.test)
+}
+
+/// Whether `statement` is `if __name__ == "__main__":`, which never runs in a launched program.
+pub(crate) fn is_script_guard(statement: &Stmt) -> bool {
+    let Some(Expr::Compare(test)) = get_sole_condition(statement) else { return false };
+    test.left.as_name_expr().is_some_and(|name| name.id == "__name__")
+        && matches!((&*test.ops, &*test.comparators), ([CmpOp::Eq], [Expr::StringLiteral(s)]) if s.value == *"__main__")
+}
+
+/// Whether `statement` is `if TYPE_CHECKING:`, whose names exist only for annotations.
+pub(crate) fn is_type_checking_block(statement: &Stmt) -> bool {
+    match get_sole_condition(statement) {
+        Some(Expr::Name(name)) => name.id == "TYPE_CHECKING",
+        Some(Expr::Attribute(attribute)) => attribute.attr.as_str() == "TYPE_CHECKING",
+        _ => false,
+    }
+}
+
 /// The names of one function or module body, without those of nested scopes.
 #[derive(Default)]
 pub(crate) struct Bindings<'a> {
@@ -32,9 +53,11 @@ pub(crate) struct Bindings<'a> {
     /// The number of assignments and deletions of each name, in the order of first appearance.
     pub(crate) binding_counts: IndexMap<&'a str, usize>,
     pub(crate) imports: Vec<&'a Stmt>,
+    /// The names that `if TYPE_CHECKING:` blocks bind.
+    pub(crate) annotation_names: Vec<&'a str>,
     pub(crate) globals: Vec<&'a Identifier>,
     pub(crate) nonlocals: Vec<&'a Identifier>,
-    /// The bodies of the functions that this scope defines.
+    /// The bodies of the functions and classes that this scope defines.
     pub(crate) function_bodies: Vec<&'a [Stmt]>,
 }
 
@@ -68,7 +91,15 @@ impl<'a> Visitor<'a> for Bindings<'a> {
                 function.decorator_list.iter().for_each(|decorator| self.visit_decorator(decorator));
                 self.visit_parameters(&function.parameters);
             }
-            Stmt::ClassDef(class) => self.bind_name(&class.name),
+            Stmt::ClassDef(class) => {
+                self.bind_name(&class.name);
+                self.function_bodies.push(&class.body);
+                class.decorator_list.iter().for_each(|decorator| self.visit_decorator(decorator));
+                class.arguments.iter().for_each(|arguments| self.visit_arguments(arguments));
+            }
+            Stmt::If(block) if is_type_checking_block(statement) => {
+                self.annotation_names.extend(Self::of_statements(&block.body).binding_counts.keys())
+            }
             Stmt::Import(StmtImport { names, .. }) | Stmt::ImportFrom(StmtImportFrom { names, .. }) => {
                 names.iter().for_each(|alias| self.bind_name(get_bound_name(alias)));
                 self.imports.push(statement);
@@ -101,7 +132,16 @@ impl<'a> Visitor<'a> for Bindings<'a> {
         visitor::walk_except_handler(self, handler);
     }
 
-    fn visit_pattern(&mut self, _: &'a Pattern) {}
+    fn visit_pattern(&mut self, pattern: &'a Pattern) {
+        let name = match pattern {
+            Pattern::MatchAs(pattern) => &pattern.name,
+            Pattern::MatchStar(pattern) => &pattern.name,
+            Pattern::MatchMapping(pattern) => &pattern.rest,
+            _ => &None,
+        };
+        name.iter().for_each(|name| self.bind_name(name));
+        visitor::walk_pattern(self, pattern);
+    }
 }
 
 /// Returns, for each name, the index of the first of `statements` that may read it, directly or through calls.
@@ -131,14 +171,14 @@ pub(crate) fn get_defaults(function: &StmtFunctionDef) -> impl Iterator<Item = &
 }
 
 /// Returns every name that `statement` reads outside annotations, in nested scopes too.
-pub(crate) fn collect_statement_names(statement: &Stmt) -> Vec<&str> {
+fn collect_statement_names(statement: &Stmt) -> Vec<&str> {
     let mut collector = NameCollector::default();
     collector.visit_stmt(statement);
     collector.names
 }
 
 /// Returns every name that `expression` reads, in nested scopes too.
-fn collect_expression_names(expression: &Expr) -> Vec<&str> {
+pub(crate) fn collect_expression_names(expression: &Expr) -> Vec<&str> {
     let mut collector = NameCollector::default();
     collector.visit_expr(expression);
     collector.names
@@ -158,6 +198,4 @@ impl<'a> Visitor<'a> for NameCollector<'a> {
     }
 
     fn visit_annotation(&mut self, _: &'a Expr) {}
-
-    fn visit_pattern(&mut self, _: &'a Pattern) {}
 }

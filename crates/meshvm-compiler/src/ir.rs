@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use meshvm_vm::bytecode::{BinaryOperator, Collection, CompareOperator, Conversion, UnaryOperator};
 use ruff_text_size::TextSize;
 
@@ -23,8 +23,8 @@ pub(crate) struct Module {
     /// Function 0 is the entry point.
     pub(crate) functions: Vec<Function>,
     pub(crate) variables: Vec<Variable>,
-    /// The prelude functions that replace native functions, by the name of the native function.
-    pub(crate) fallbacks: Vec<(String, FunctionId)>,
+    /// The library functions that the VM calls, by the name under which it finds them.
+    pub(crate) fallbacks: IndexMap<String, FunctionId>,
     /// Whether `main` is decorated with `@atomic`.
     pub(crate) is_atomic: bool,
 }
@@ -44,6 +44,8 @@ pub(crate) struct Variable {
     pub(crate) is_deleted: bool,
     /// Whether `:=` can change it while an enclosing expression still needs its previous value.
     pub(crate) is_assigned_inline: bool,
+    /// Whether a top-level `class` statement is its only assignment.
+    pub(crate) is_class: bool,
 }
 
 impl Variable {
@@ -55,7 +57,8 @@ impl Variable {
 #[derive(Default)]
 pub(crate) struct Function {
     pub(crate) name: String,
-    /// The position reported when the function exceeds a limit.
+    /// The file and the offset reported when the function exceeds a limit.
+    pub(crate) file: usize,
     pub(crate) offset: TextSize,
     pub(crate) line: u32,
     pub(crate) signature: Signature,
@@ -112,7 +115,7 @@ pub(crate) enum Constant {
 
 pub(crate) struct Statement {
     pub(crate) kind: StatementKind,
-    /// 0 in the prelude.
+    /// 0 in the library.
     pub(crate) line: u32,
 }
 
@@ -169,6 +172,11 @@ pub(crate) enum StatementKind {
         body: Vec<Statement>,
         finalizer: Vec<Statement>,
     },
+    /// Runs `body`. `locals` exist only in it and start unbound.
+    Scope {
+        locals: Vec<VariableId>,
+        body: Vec<Statement>,
+    },
 }
 
 impl StatementKind {
@@ -181,6 +189,11 @@ impl Statement {
     pub(crate) fn assign(variable: VariableId, value: Expression) -> Self {
         let line = value.line;
         StatementKind::Assign { targets: vec![Target::Variable(variable)], value }.at_line(line)
+    }
+
+    pub(crate) fn evaluate(expression: Expression) -> Self {
+        let line = expression.line;
+        StatementKind::Evaluate(expression).at_line(line)
     }
 
     pub(crate) fn run_if(condition: Expression, body: Vec<Self>) -> Self {
@@ -197,6 +210,7 @@ impl Statement {
 pub(crate) enum Target {
     Variable(VariableId),
     Subscript(Box<Subscript>),
+    Attribute(Box<Expression>, Rc<str>),
     Unpack { targets: Vec<Target>, starred: Option<usize> },
 }
 
@@ -213,7 +227,7 @@ pub(crate) enum Index {
 
 pub(crate) struct Expression {
     pub(crate) kind: ExpressionKind,
-    /// 0 in the prelude.
+    /// 0 in the library.
     pub(crate) line: u32,
 }
 
@@ -257,6 +271,8 @@ pub(crate) enum ExpressionKind {
         keywords: Vec<Item>,
     },
     MatchException(VariableId, Box<Expression>),
+    /// Yields the item, and evaluates to what the generator is sent.
+    Yield(Box<Expression>),
     /// Runs `body` and evaluates to the variable `result`. `locals` exist only in the block and start unbound.
     Block {
         locals: Vec<VariableId>,
@@ -294,6 +310,11 @@ impl Expression {
     pub(crate) fn call_with(self, values: Vec<Self>) -> Self {
         let line = self.line;
         ExpressionKind::Call(Box::new(self), Arguments { values, keywords: Vec::new() }).at_line(line)
+    }
+
+    pub(crate) fn compare_with(self, operator: CompareOperator, right: Self) -> Self {
+        let line = self.line;
+        ExpressionKind::Compare(Box::new(self), vec![(operator, right)]).at_line(line)
     }
 
     pub(crate) fn negate(self) -> Self {

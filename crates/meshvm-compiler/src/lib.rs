@@ -1,33 +1,54 @@
 //! Compiles meshvm's Python subset to register bytecode.
 //!
 //! `parse` builds a syntax tree of bounded depth. `lower` refuses what is outside the subset, resolves names, folds
-//! constants, turns comprehensions into loops and links the prelude; its output is the tree of `ir`. `codegen`
+//! constants, turns comprehensions into loops and links the library; its output is the tree of `ir`. `codegen`
 //! allocates registers and emits instructions.
 
 mod bindings;
 mod codegen;
 mod error;
+mod files;
 mod fold;
 mod ir;
 mod lower;
 mod parse;
 mod source;
+mod survey;
 
-pub use error::CompileError;
+pub use error::{CompileError, CompileErrors};
+pub use files::{Modules, collect_modules, read_modules, read_source};
 pub use parse::{NESTING_DEPTH_MAX, SOURCE_BYTES_MAX};
 
-use source::Source;
+/// Like [`compile_with_modules`] for a program of one file, with only the first error.
+pub fn compile(source: &str) -> Result<Vec<u8>, CompileError> {
+    compile_with_modules(source, &Modules::new()).map_err(|errors| errors.get_first().clone())
+}
 
-/// Compiles `source` to the bytes that `meshvm_vm::Module::load` accepts. The output is deterministic.
+/// Compiles the main file `source`, and those of `modules` that it imports, to the bytes that
+/// `meshvm_vm::Module::load` accepts. The output is deterministic.
 ///
 /// # Errors
-/// The first construct that is invalid, outside the subset or over a limit.
-pub fn compile(source: &str) -> Result<Vec<u8>, CompileError> {
-    parse::check_source_size(source.len()).map_err(|refusal| Source::new("").locate_refusal(refusal))?;
-    let source = Source::new(source);
-    stacker::grow(parse::compute_stack_bytes(source.text().len()), || {
-        let statements = parse::parse_program(source.text())?;
-        codegen::generate_program(&lower::lower_module(&source, &statements)?)
+/// The syntax errors if there are any, and otherwise every construct that is invalid, outside the subset or over a limit.
+pub fn compile_with_modules(source: &str, modules: &Modules) -> Result<Vec<u8>, CompileErrors> {
+    parse::run_on_large_stack(|| {
+        let files = files::parse_files(source, &mut |path| modules.get(path).cloned());
+        compile_files(&files).map_err(|mut refusals| {
+            refusals.sort();
+            CompileErrors::new(
+                refusals.into_iter().map(|refusal| files[refusal.file].locate_refusal(refusal)).collect(),
+            )
+        })
     })
-    .map_err(|refusal| source.locate_refusal(refusal))
+}
+
+fn compile_files(files: &[files::SourceFile]) -> Result<Vec<u8>, Vec<source::Refusal>> {
+    let syntax_errors = files
+        .iter()
+        .enumerate()
+        .flat_map(|(index, file)| file.syntax_errors.iter().map(move |refusal| refusal.clone().in_file(index)));
+    let syntax_errors: Vec<_> = syntax_errors.collect();
+    if !syntax_errors.is_empty() {
+        return Err(syntax_errors);
+    }
+    codegen::generate_program(&lower::lower_program(files)?).map_err(|refusal| vec![refusal])
 }

@@ -6,9 +6,9 @@ use ruff_python_ast::{Expr, Pattern, PythonVersion, Stmt, Suite};
 use ruff_python_parser::{Mode, ParseOptions, lexer};
 use ruff_text_size::{Ranged, TextSize};
 
-use crate::source::{Refusal, Result};
+use crate::source::{REFUSAL_COUNT_MAX, Refusal, Result};
 
-/// The maximum length of a program, in UTF-8 bytes.
+/// The maximum total length of the files of a program, in UTF-8 bytes.
 pub const SOURCE_BYTES_MAX: usize = 512 << 10;
 /// The maximum depth of the syntax tree, statements and expressions together.
 pub const NESTING_DEPTH_MAX: usize = 400;
@@ -17,12 +17,12 @@ const OPEN_TOKEN_COUNT_MAX: usize = 10 * NESTING_DEPTH_MAX;
 
 const NESTING_HINT: &str = "assign parts of the expression to variables, or move inner blocks into functions";
 
-/// Returns a stack size that suffices to compile `source_bytes` of source.
+/// Runs `compile` on a stack that suffices for `SOURCE_BYTES_MAX` of source.
 ///
 /// The constant term covers the passes, which recurse to `NESTING_DEPTH_MAX`. The linear term covers dropping a tree
 /// that was refused, which can be as deep as the source is long. Untouched pages cost no memory.
-pub(crate) fn compute_stack_bytes(source_bytes: usize) -> usize {
-    (32 << 20) + 256 * source_bytes.min(SOURCE_BYTES_MAX)
+pub(crate) fn run_on_large_stack<T>(compile: impl FnOnce() -> T) -> T {
+    stacker::grow((32 << 20) + 256 * SOURCE_BYTES_MAX, compile)
 }
 
 pub(crate) fn check_source_size(source_bytes: usize) -> Result<()> {
@@ -34,8 +34,7 @@ pub(crate) fn check_source_size(source_bytes: usize) -> Result<()> {
     Ok(())
 }
 
-/// Parses `text` as Python 3.11. The result is at most `NESTING_DEPTH_MAX` deep.
-pub(crate) fn parse_program(text: &str) -> Result<Suite> {
+fn check_text(text: &str) -> Result<()> {
     if let Some(offset) = text.find('\0') {
         return Err(Refusal::at_offset(TextSize::new(offset as u32), "the source contains a NUL character")
             .with_help("save the file as UTF-8"));
@@ -44,16 +43,39 @@ pub(crate) fn parse_program(text: &str) -> Result<Suite> {
         let message = format!("the expression has more than {OPEN_TOKEN_COUNT_MAX} chained or nested operators");
         return Err(Refusal::at_offset(find_excess_token(text), message).with_help(NESTING_HINT));
     }
+    Ok(())
+}
+
+/// Parses `text` as Python 3.11. The result is at most `NESTING_DEPTH_MAX` deep.
+pub(crate) fn parse_program(text: &str) -> std::result::Result<Suite, Vec<Refusal>> {
+    check_text(text).map_err(|refusal| vec![refusal])?;
     let options = ParseOptions::from(Mode::Module).with_target_version(PythonVersion::PY311);
-    let parsed = ruff_python_parser::parse(text, options)
-        .map_err(|error| Refusal::new(error.location, format!("invalid syntax: {}", error.error)))?;
-    if let Some(error) = parsed.unsupported_syntax_errors().first() {
-        return Err(Refusal::new(error.range, error.to_string()).with_help("use the syntax of Python 3.11"));
+    let parsed = ruff_python_parser::parse_unchecked(text, options);
+    let (mut refusals, mut resume_offset) = (Vec::new(), 0);
+    for error in parsed.errors() {
+        // Up to the next top-level definition, further errors are usually consequences of the first.
+        let offset = text.floor_char_boundary(error.location.start().to_usize());
+        if offset >= resume_offset {
+            refusals.push(Refusal::new(error.location, format!("invalid syntax: {}", error.error)));
+            let mut line_starts = text[offset..].match_indices('\n').map(|(index, _)| offset + index + 1);
+            resume_offset = line_starts
+                .find(|start| ["def ", "class "].iter().any(|keyword| text[*start..].starts_with(keyword)))
+                .map_or(usize::MAX, |start| start + 1);
+        }
+    }
+    let newer_constructs = parsed.unsupported_syntax_errors().iter();
+    refusals.extend(
+        newer_constructs
+            .map(|error| Refusal::new(error.range, error.to_string()).with_help("use the syntax of Python 3.11")),
+    );
+    if !refusals.is_empty() {
+        refusals.truncate(REFUSAL_COUNT_MAX);
+        return Err(refusals);
     }
     let suite = parsed.try_into_module().expect("the mode is Module").into_suite();
     let mut checker = DepthChecker::default();
     checker.visit_body(&suite);
-    checker.excess_offset.map_or(Ok(suite), |offset| Err(refuse_nesting(offset)))
+    checker.excess_offset.map_or(Ok(suite), |offset| Err(vec![refuse_nesting(offset)]))
 }
 
 fn refuse_nesting(offset: TextSize) -> Refusal {
@@ -130,7 +152,9 @@ impl DepthChecker {
 
 impl<'a> Visitor<'a> for DepthChecker {
     fn visit_stmt(&mut self, statement: &'a Stmt) {
-        self.descend(statement, 1, |checker| visitor::walk_stmt(checker, statement));
+        // Each item of `with` becomes a nested block.
+        let level_count = statement.as_with_stmt().map_or(1, |statement| statement.items.len());
+        self.descend(statement, level_count, |checker| visitor::walk_stmt(checker, statement));
     }
 
     fn visit_expr(&mut self, expression: &'a Expr) {
@@ -139,6 +163,7 @@ impl<'a> Visitor<'a> for DepthChecker {
         self.descend(expression, level_count, |checker| visitor::walk_expr(checker, expression));
     }
 
-    // `match` is refused later, so no pass enters a pattern.
-    fn visit_pattern(&mut self, _: &'a Pattern) {}
+    fn visit_pattern(&mut self, pattern: &'a Pattern) {
+        self.descend(pattern, 1, |checker| visitor::walk_pattern(checker, pattern));
+    }
 }

@@ -10,6 +10,8 @@ The compiler links a function only if the program can reach it. The prefix of it
 from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
+from _native import get_attributes, get_return_value, iterate
+
 if TYPE_CHECKING:
 
     def __sort_by_keys(items: list[Any], keys: list[Any], reverse: bool) -> None:
@@ -55,7 +57,8 @@ def fallback_next(iterator: Iterator[Any], /, *default: Any) -> Any:
         return item
     if default:
         return default[0]
-    raise StopIteration
+    value = get_return_value(iterator)
+    raise StopIteration if value is None else StopIteration(value)
 
 
 def fallback_any(iterable: Iterable[Any], /) -> bool:
@@ -76,7 +79,7 @@ def fallback_sum(iterable: Iterable[Any], /, start: Any = 0) -> Any:
 
 
 def fallback_enumerate(iterable: Iterable[Any], start: int = 0) -> Iterator[tuple[int, Any]]:
-    return helper_enumerate(range(start, 0).start, iter(iterable))
+    return helper_enumerate(range(start, 0).start, iterate(iterable))
 
 
 def helper_enumerate(index: int, iterator: Iterator[Any]) -> Iterator[tuple[int, Any]]:
@@ -86,7 +89,7 @@ def helper_enumerate(index: int, iterator: Iterator[Any]) -> Iterator[tuple[int,
 
 
 def fallback_zip(*iterables: Iterable[Any], strict: bool = False) -> Iterator[tuple[Any, ...]]:
-    return helper_zip([iter(iterable) for iterable in iterables], strict)
+    return helper_zip([iterate(iterable) for iterable in iterables], strict)
 
 
 def helper_zip(iterators: list[Iterator[Any]], strict: bool) -> Iterator[tuple[Any, ...]]:
@@ -156,12 +159,12 @@ def fallback_sorted(
     return items
 
 
-def fallback_list_sort(target: list[Any], /, *, key: Callable[[Any], Any], reverse: bool = False) -> None:
+def fallback_list_sort(target: list[Any], /, *, key: Any = None, reverse: bool = False) -> None:
     # As in CPython, `key` sees an empty list.
     items = target.copy()
     target.clear()
     try:
-        __sort_by_keys(items, [key(item) for item in items], reverse)
+        __sort_by_keys(items, items if key is None else [key(item) for item in items], reverse)
     finally:
         is_modified = len(target) > 0
         target[:] = items
@@ -201,14 +204,18 @@ def fallback_dict_update(target: dict[Any, Any], pairs: Iterable[Any], /, **entr
 
 
 def helper_chain_exception(exception: Any, cause: Any) -> Any:
-    """Check the operands of `raise exception from cause`. The VM does not keep the cause."""
-    if cause is not None and not isinstance(cause, BaseException):
-        try:
-            raise cause
-        except BaseException as error:
-            if type(error) is not cause:
-                raise TypeError("exception causes must derive from BaseException") from None
+    """Return the exception of `raise exception from cause`. Only a module with classes can read the cause."""
+    exception, cause = helper_instantiate(exception), helper_instantiate(cause)
+    if isinstance(exception, BaseException):
+        if cause is not None and not isinstance(cause, BaseException):
+            raise TypeError("exception causes must derive from BaseException")
+        if (attributes := get_attributes(exception)) is not None:
+            attributes["__cause__"] = cause
     return exception
+
+
+def helper_instantiate(exception: Any) -> Any:
+    return exception() if isinstance(exception, type) and issubclass(exception, BaseException) else exception
 
 
 def helper_substitute(pattern: Any, repl: Callable[[Any], Any], string: str, count: int, flags: int) -> tuple[str, int]:

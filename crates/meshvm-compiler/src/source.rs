@@ -4,6 +4,9 @@ use ruff_text_size::{Ranged, TextSize};
 
 use crate::error::CompileError;
 
+/// Further errors are not reported, because each costs time in proportion to the size of the program.
+pub(crate) const REFUSAL_COUNT_MAX: usize = 200;
+
 /// Removes a byte order mark and converts CRLF and CR to LF, as CPython does before it tokenizes.
 pub(crate) fn normalize_source(source: &str) -> String {
     source.strip_prefix('\u{feff}').unwrap_or(source).replace("\r\n", "\n").replace('\r', "\n")
@@ -35,13 +38,15 @@ impl Source {
         let line = self.find_line(refusal.offset);
         let end = self.text.floor_char_boundary(refusal.offset.to_usize());
         let column = self.text[self.line_starts[line as usize - 1]..end].chars().count() as u32 + 1;
-        CompileError { line, column, message: refusal.message, help: refusal.help }
+        CompileError { file: None, line, column, message: refusal.message, help: refusal.help }
     }
 }
 
 /// A compile error whose position is still a byte offset.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Refusal {
+    /// An index into the files of the program.
+    pub(crate) file: usize,
     offset: TextSize,
     message: String,
     help: Option<String>,
@@ -51,7 +56,7 @@ pub(crate) type Result<T> = std::result::Result<T, Refusal>;
 
 impl Refusal {
     pub(crate) fn at_offset(offset: TextSize, message: impl Into<String>) -> Self {
-        Self { offset, message: message.into(), help: None }
+        Self { file: 0, offset, message: message.into(), help: None }
     }
 
     pub(crate) fn new(node: impl Ranged, message: impl Into<String>) -> Self {
@@ -61,6 +66,10 @@ impl Refusal {
     /// Refuses valid Python that is outside the subset.
     pub(crate) fn unsupported(node: impl Ranged, feature: &str, alternative: impl Into<String>) -> Self {
         Self::new(node, format!("{feature} is not supported")).with_help(alternative)
+    }
+
+    pub(crate) fn in_file(self, file: usize) -> Self {
+        Self { file, ..self }
     }
 
     pub(crate) fn with_help(self, help: impl Into<String>) -> Self {

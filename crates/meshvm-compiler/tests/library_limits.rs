@@ -113,13 +113,13 @@ fn gas_does_not_depend_on_cached_patterns() {
 #[test]
 fn unsupported_operations_cannot_be_caught() {
     for (expression, expected_text) in [
-        (r"re.compile(r'(a)\1')", "backreference"),
-        ("re.compile('a(?=b)')", "lookahead"),
-        ("re.compile('(?<!a)b')", "lookbehind"),
-        ("re.compile('(a*)*')", "empty string"),
-        ("re.compile('(a{1000}){1000}')", "automaton"),
-        ("re.compile('(' * 1000 + ')' * 1000)", "nesting"),
-        ("re.compile(b'a')", "bytes patterns"),
+        (r"re.compile(r'(a)\1'[:])", "backreference"),
+        ("re.compile('a(?=b)'[:])", "lookahead"),
+        ("re.compile('(?<!a)b'[:])", "lookbehind"),
+        ("re.compile('(a*)*'[:])", "empty string"),
+        ("re.compile('(a{1000}){1000}'[:])", "automaton"),
+        ("re.compile('('[:] * 1000 + ')' * 1000)", "nesting"),
+        ("re.compile(b'a'[:])", "bytes patterns"),
         ("'a'.encode('utf-16')", "utf-16"),
         ("chr(0xd800)", "surrogate"),
         ("(-8) ** 0.5", "complex"),

@@ -1,6 +1,6 @@
 //! What the compiler refuses, where it points, and which alternative it offers.
 
-use meshvm_compiler::{CompileError, NESTING_DEPTH_MAX, SOURCE_BYTES_MAX, compile};
+use meshvm_compiler::{CompileError, Modules, NESTING_DEPTH_MAX, SOURCE_BYTES_MAX, compile, compile_with_modules};
 use meshvm_vm::Module;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -30,22 +30,24 @@ fn check_accepted(source: &str) {
 #[test]
 fn unsupported_python_is_refused_with_an_alternative() {
     for (source, expected_message, expected_help) in [
-        ("class §Parcel:\n    pass", "`class`", "dict"),
-        ("class §Failure(Exception):\n    code = 1", "`class`", "dict"),
-        ("class §Parcels(list): pass", "`class`", "dict"),
-        ("def f():\n    class §Failure(Exception): pass", "`class`", "top-level"),
-        ("def f():\n    §yield 1", "`yield`", "generator expression"),
-        ("§with open('f') as file:\n    pass", "`with`", "`finally`"),
+        ("class Parcel:\n    def §__del__(self): pass", "`__del__`", "`with`"),
+        ("class Meta(§type): pass", "subclass of `type`", "__init_subclass__"),
+        ("from datetime import date\nclass Day(§date): pass", "subclass of `datetime.date`", "attribute"),
+        ("class Parcel:\n    weight = 1\nParcel().§wieght", "`wieght`", "`weight`"),
+        ("x = main.§__annotations__", "`__annotations__`", "variable"),
+        ("x = §hash('a')", "`hash`", "`__hash__`"),
+        ("import re\nre.compile(§'a(?=b)')", "regular expression", "library.md"),
+        ("from re import sub, I\nP = r'(a)\\1'\nsub(§P, '', 'aa', flags=I)", "backreference", "library.md"),
+        ("from collections import §UserDict", "`collections.UserDict`", "`Counter`"),
+        ("import §_native", "`_native`", "`math`"),
         ("§async def f():\n    pass", "asynchronous", "hop()"),
         ("def f(x):\n    return [y §async for y in x]", "asynchronous", "hop()"),
-        ("§match 1:\n    case 1:\n        pass", "`match`", "`elif`"),
         ("§try:\n    pass\nexcept* ValueError:\n    pass", "`except*`", "`except`"),
         ("import §os.path", "`os.path`", "no I/O"),
         ("import math, §random", "`random`", "no randomness"),
-        ("from §collections import Counter, defaultdict", "`collections`", "counts.get(key, 0) + 1"),
         ("from §time import time", "`time`", "no clock"),
         ("def f():\n    import §numpy", "`numpy`", "`meshvm`"),
-        ("from .§sibling import f", "`.sibling`", "one file"),
+        ("from .§sibling import f", "outside a package", "leading dots"),
         ("from math import §*", "`import *`", "list the names"),
         ("from meshvm import §fetch", "`meshvm.fetch`", "`scan`"),
         ("import math\nmath.§square_root(2)", "`math.square_root`", "`sqrt`"),
@@ -69,7 +71,6 @@ fn unsupported_python_is_refused_with_an_alternative() {
         ("§__sort_by_keys([], [], False)", "not defined", "define"),
         ("[].§apend(1)", "`apend`", "`append`"),
         ("{}.§tracking", "`tracking`", "[\"tracking\"]"),
-        ("x = {}\nx.§total = 1", "attribute", "[\"total\"]"),
         ("x = §1j", "complex", "floats"),
         ("x = §[] @ []", "`@`", "loops"),
         ("x = §...", "`...`", "`None`"),
@@ -92,6 +93,13 @@ fn invalid_python_is_refused() {
         ("x = 1\n§    y = 2", "indentation"),
         ("§f() = 3", "invalid syntax"),
         ("x = '§\0'", "NUL"),
+        ("§yield 1", "`yield`"),
+        ("def f():\n    [(§yield) for x in []]", "`yield`"),
+        ("class A:\n    §return 1", "outside a function"),
+        ("def f():\n    §super()", "method"),
+        ("match 1:\n    case §x: pass\n    case 2: pass", "unreachable"),
+        ("match 1:\n    case [x, §x]: pass", "more than once"),
+        ("match 1:\n    case [x] | §[]: pass", "different names"),
         ("§return 1", "outside a function"),
         ("for x in []:\n    def f():\n        §break", "outside a loop"),
         ("for x in []:\n    pass\nelse:\n    §continue", "outside a loop"),
@@ -110,6 +118,38 @@ fn invalid_python_is_refused() {
     ] {
         check_refusal(source, expected_message);
     }
+}
+
+fn locate_errors(source: &str, modules: &[(&str, &str)]) -> Vec<String> {
+    let modules: Modules = modules.iter().map(|(path, text)| (path.to_string(), text.to_string())).collect();
+    let locate =
+        |error: &CompileError| format!("{}:{}:{}", error.file.as_deref().unwrap_or_default(), error.line, error.column);
+    compile_with_modules(source, &modules).unwrap_err().as_slice().iter().map(locate).collect()
+}
+
+#[test]
+fn one_run_reports_every_error_once() {
+    let source = "\
+import random, re
+from helpers import rate, ratio
+def main(request):
+    async def f(): return first(second)
+    return random.random(), [].apend, re.search('(?<=a)b', ''), ratio
+";
+    let helpers = [("helpers.py", "def rate():\n    return open\n"), ("unused.py", "not Python!")];
+    assert_eq!(
+        locate_errors(source, &helpers),
+        [":1:8", ":2:27", ":4:5", ":4:27", ":4:33", ":5:32", ":5:49", "helpers.py:2:12"]
+    );
+    let source = "import helpers\ndef f(:\n    pass\ndef g():\n    return 1 +\n";
+    assert_eq!(locate_errors(source, &[]), [":2:7", ":5:15"]);
+    assert_eq!(locate_errors("import a.b", &[("a/b.py", "\nx = = 1")]), ["a/b.py:2:5"]);
+}
+
+#[test]
+fn circular_import_of_a_missing_name_is_refused() {
+    let modules = [("a.py", "from b import x"), ("b.py", "from a import x")];
+    assert_eq!(locate_errors(&format!("import a{MAIN}"), &modules), ["b.py:1:15"]);
 }
 
 #[test]
@@ -220,7 +260,12 @@ fn size_limits_are_named() {
 
 #[test]
 fn mutated_source_is_refused_or_loads() {
-    let sources = [RECONCILE, include_str!("cases/exceptions.py"), include_str!("cases/scopes.py")];
+    let sources = [
+        RECONCILE,
+        include_str!("cases/exceptions.py"),
+        include_str!("cases/scopes.py"),
+        include_str!("cases/language/statements.py"),
+    ];
     let mut rng = StdRng::seed_from_u64(1);
     let mut accepted_count = 0;
     for _ in 0..3_000 {
@@ -229,7 +274,7 @@ fn mutated_source_is_refused_or_loads() {
             let index = rng.random_range(0..tokens.len());
             tokens[index] = tokens.choose(&mut rng).unwrap();
         }
-        let source = tokens.concat();
+        let source = tokens.concat() + MAIN;
         match compile(&source) {
             Ok(bytes) => {
                 Module::load(&bytes).unwrap_or_else(|error| panic!("{error}\n{source}"));

@@ -8,7 +8,7 @@ use axum::http::header::WWW_AUTHENTICATE;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use meshvm_client::ClientError;
-use meshvm_compiler::CompileError;
+use meshvm_compiler::CompileErrors;
 use meshvm_protocol::RequestError;
 use serde_json::{Value, json};
 
@@ -82,12 +82,15 @@ impl From<ClientError> for ApiError {
     }
 }
 
-impl From<CompileError> for ApiError {
-    fn from(error: CompileError) -> Self {
+impl From<CompileErrors> for ApiError {
+    fn from(errors: CompileErrors) -> Self {
+        let error = errors.get_first().clone();
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "compile_error", error.message)
             .with_field("line", error.line)
             .with_field("column", error.column)
             .with_field("help", error.help)
+            .with_field("file", error.file)
+            .with_field("errors", json!(errors.as_slice()))
     }
 }
 

@@ -9,6 +9,7 @@ use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use meshvm_client::{Inputs, JobStatus, OutputFormat, ProgramTrace, RunOptions, TableKind, parse_variant};
+use meshvm_compiler::{Modules, compile_with_modules};
 use meshvm_protocol::{Budget, JobDefinition, Placement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -24,12 +25,16 @@ type JobId = Result<Path<String>, PathRejection>;
 #[serde(deny_unknown_fields)]
 struct CheckRequest {
     source: String,
+    #[serde(default)]
+    modules: Modules,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LaunchRequest<'a> {
     source: String,
+    #[serde(default)]
+    modules: Modules,
     #[serde(borrow)]
     inputs: Vec<InputRow<'a>>,
     /// Required, because a caller whose response is lost could not otherwise repeat the request safely.
@@ -78,7 +83,7 @@ async fn process_body<T: Send + 'static>(
 pub(crate) async fn check_program(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
     let compile_body = |body: &[u8]| {
         let request: CheckRequest = serde_json::from_slice(body).map_err(ApiError::invalid)?;
-        Ok(meshvm_compiler::compile(&request.source)?)
+        Ok(compile_with_modules(&request.source, &request.modules)?)
     };
     let (module, _) = process_body(&api, request, compile_body).await?;
     Ok(Json(json!({"module_bytes": module.len()})))
@@ -93,12 +98,12 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
 }
 
 fn prepare_run(body: &[u8]) -> Result<(JobDefinition, Inputs, RunOptions), ApiError> {
-    let LaunchRequest { source, inputs, job_id, gas, max_hops, max_attempts, placement, rate } =
+    let LaunchRequest { source, modules, inputs, job_id, gas, max_hops, max_attempts, placement, rate } =
         serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let defaults = Budget::default();
     let budget = Budget { gas: gas.unwrap_or(defaults.gas), hops: max_hops.unwrap_or(defaults.hops) };
     let definition =
-        JobDefinition { module: meshvm_compiler::compile(&source)?.into(), budget, placement, max_attempts };
+        JobDefinition { module: compile_with_modules(&source, &modules)?.into(), budget, placement, max_attempts };
     let inputs = Inputs::from_json(inputs.into_iter().map(|row| (row.id, row.input.get())))?;
     Ok((definition, inputs, RunOptions { job_id: Some(job_id), is_detached: true, rate, ..Default::default() }))
 }

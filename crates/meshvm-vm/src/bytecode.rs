@@ -29,6 +29,10 @@
 //!
 //! `map` and `filter` are not native: they are generator functions of the compiler's prelude. The prelude may use the
 //! builtin `__sort_by_keys(items, keys, reverse)`, which stably sorts the list `items` in place by the list `keys`.
+//!
+//! # Classes
+//! A class is an ordinary value, which the compiler's library builds at run time. In a module with classes,
+//! [`Program::fallbacks`] also names the functions through which instructions and builtins reach special methods.
 
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +101,7 @@ pub enum Constant {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Function {
+    /// The `__qualname__`, after `path.py:` for a function of an imported module.
     pub name: String,
     /// Positional-only parameters, then positional-or-keyword parameters, then keyword-only parameters.
     pub parameters: Vec<Parameter>,
@@ -405,11 +410,11 @@ pub enum Instruction {
         positional: Register,
         keywords: Option<Register>,
     },
-    /// In a generator, ends the iteration and ignores `source`.
+    /// In a generator, ends the iteration.
     Return {
         source: Operand,
     },
-    /// Suspends a generator. Generators have no `send`, `throw` or `close`, and an abandoned one runs no `finally`.
+    /// Suspends a generator. Raises what is thrown into it.
     Yield {
         source: Operand,
     },
@@ -428,5 +433,19 @@ pub enum Instruction {
         destination: Register,
         exception: Register,
         classes: Operand,
+    },
+    /// `object.name = source`. `name` is a `Str`.
+    SetAttribute {
+        object: Operand,
+        name: ConstantIndex,
+        source: Operand,
+    },
+    DeleteAttribute {
+        object: Operand,
+        name: ConstantIndex,
+    },
+    /// Directly after `Yield`: stores what is sent to the generator, or `None`.
+    Receive {
+        destination: Register,
     },
 }

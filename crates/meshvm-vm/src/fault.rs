@@ -1,5 +1,6 @@
 //! The reasons for which an operation does not return a value.
 
+use crate::classes::Call;
 use crate::objects::ExceptionClass;
 use crate::value::Value;
 
@@ -23,8 +24,12 @@ pub(crate) enum Fault {
     HopsExhausted,
     /// A native function needs the items of this generator. It has had no effect, and is called again.
     PendingGenerator(Value),
-    /// A native function got a `key`, which only its fallback can call.
+    /// A native function got a `key` or an object, whose code only its fallback can call.
     NeedsFallback,
+    /// Native code needs the results of these calls. It has had no effect, and runs again.
+    PendingCalls(Vec<Call>),
+    /// The result of this call is the result of the instruction.
+    TailCall(Call),
 }
 
 /// Builds a catchable exception: `exception!(ValueError, "invalid width {width}")`.

@@ -24,6 +24,7 @@ pub(crate) struct Symbols {
     pub function_names: Vec<String>,
     /// The name and the base of each exception class.
     pub exception_classes: Vec<(String, Value)>,
+    pub runtime: crate::classes::Runtime,
 }
 
 #[derive(Debug, Default)]
@@ -38,6 +39,8 @@ pub(crate) struct Heap {
     pub gas_remaining: Cell<u64>,
     pub symbols: Arc<Symbols>,
     pub patterns: crate::library::PatternCache,
+    pub members: crate::classes::MemberCache,
+    pub replies: crate::classes::Replies,
 }
 
 #[cold]

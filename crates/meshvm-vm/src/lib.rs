@@ -2,6 +2,7 @@
 
 mod builtins;
 pub mod bytecode;
+mod classes;
 mod collector;
 mod document;
 mod fault;
@@ -26,7 +27,8 @@ mod value;
 pub use fingerprint::EXECUTION_FINGERPRINT;
 pub use host::{Host, KEY_BYTES_MAX, PARTITION_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 pub use input::{InputPart, MissingInput};
+pub use library::find_unsupported_pattern_feature;
 pub use machine::{Machine, StateError, Summary, read_output, read_summary};
 pub use module::{LoadError, Module};
 pub use outcome::{AttemptSummary, Budget, Outcome, ProgramError, State, Status, Step, TracebackFrame, Usage};
-pub use registry::{attribute_names, builtin_names, is_attribute, is_builtin};
+pub use registry::{attribute_names, builtin_names, is_attribute, is_builtin, is_exception_class};

@@ -36,24 +36,50 @@ fn is_derived_from(heap: &Heap, class: Value, base: ExceptionClass) -> bool {
     heap.is_subclass(class, base.to_value()).unwrap_or(true)
 }
 
+/// The special attributes of every class or instance in CPython that the class runtime lacks.
+const OBJECT_ATTRIBUTES: &str = "__abstractmethods__ __annotations__ __base__ __dataclass_fields__ __dataclass_params__ \
+    __dir__ __getattribute__ __getstate__ __reduce__ __reduce_ex__ __sizeof__ __subclasses__ __subclasshook__ __weakref__";
+/// The special attributes that the class runtime gives to every builtin type that has them in CPython.
+const COMPLETE_SPECIAL_ATTRIBUTES: &str = "__call__ __contains__ __delitem__ __dict__ __enter__ __exit__ __getitem__ \
+    __isabstractmethod__ __iter__ __len__ __match_args__ __post_init__ __next__ __setitem__ __wrapped__";
+
+/// The error for reading the attribute `name`, which `object` does not have.
+#[cold]
+pub(crate) fn new_missing_attribute_error(heap: &Heap, object: Value, name: &str) -> Box<Fault> {
+    let (class_name, type_name) = (heap.get_name_of_type(object), heap.get_type_name(object));
+    match class_name {
+        _ if is_omitted_attribute(heap, object, name) => {
+            unsupported!("'{}' object has no attribute '{name}' in meshvm", class_name.unwrap_or(type_name))
+        }
+        Some(class_name) => exception!(AttributeError, "type object '{class_name}' has no attribute '{name}'"),
+        None => exception!(AttributeError, "'{type_name}' object has no attribute '{name}'"),
+    }
+}
+
 /// Whether CPython may find the attribute `name` of `object`, which the VM has not found.
-pub(crate) fn is_omitted_attribute(heap: &Heap, object: Value, name: &str) -> bool {
+fn is_omitted_attribute(heap: &Heap, object: Value, name: &str) -> bool {
     let is_exception_attribute = |class| {
         let mut owners = EXCEPTION_ATTRIBUTES.iter().filter(|(_, names)| names.split(' ').any(|other| other == name));
         owners.any(|(base, _)| is_derived_from(heap, class, *base))
     };
     match object.kind() {
+        Kind::Class if name == "mro" => true,
+        Kind::Class | Kind::Instance | Kind::Super if !heap.has_builtin_base(object) => {
+            OBJECT_ATTRIBUTES.split(' ').any(|other| other == name)
+        }
+        Kind::Function | Kind::Closure | Kind::Builtin | Kind::ExceptionClass if name == "__dict__" => true,
+        _ if heap.has_classes() && COMPLETE_SPECIAL_ATTRIBUTES.split(' ').any(|other| other == name) => false,
         _ if name.starts_with("__") && name != "__name__" => true,
         Kind::Extension => true,
         Kind::Generator => name.starts_with("gi_") || matches!(name, "__name__" | "close" | "send" | "throw"),
-        // The result of `isocalendar()`.
+        // The result of `isocalendar()` in bytecode without classes.
         _ if (object.has_tag(Kind::Tuple) && object.to_block().length == 3) || object == get_builtin_value("tuple") => {
             matches!(name, "mro" | "year" | "week" | "weekday")
         }
         Kind::BoundMethod => name == "__name__",
         Kind::DictKeys | Kind::DictValues | Kind::DictItems => name == "mapping",
         Kind::Exception => heap.get_exception_parts(object).is_ok_and(|(class, _)| is_exception_attribute(class)),
-        Kind::ExceptionClass => name == "mro" || is_exception_attribute(object),
+        Kind::ExceptionClass | Kind::Class => name == "mro" || is_exception_attribute(object),
         Kind::Builtin => get_type_value_name(object).map_or(name == "mro", |type_name| {
             let owner = if type_name == "bool" { get_builtin_value("int") } else { object };
             name == "mro" || type_name.contains('.') || get_attributes(name).iter().any(|(other, _)| *other == owner)

@@ -2,7 +2,7 @@
 
 use crate::builtins::{combine_sets, combine_views, extend_list, update_dict};
 use crate::bytecode::{BinaryOperator, UnaryOperator};
-use crate::fault::{Result, exception, unsupported};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library;
 use crate::objects::{Number, is_set_like};
@@ -43,6 +43,7 @@ pub(crate) fn apply_unary(heap: &mut Heap, operator: UnaryOperator, operand: Val
         (UnaryOperator::Plus, _) if operand.is_int() => return Ok(operand),
         (UnaryOperator::Negate, _) if operand.is_int() => return heap.new_big_int(&-heap.get_big_int(operand)?),
         (UnaryOperator::Invert, _) if operand.is_int() => return heap.new_big_int(&!heap.get_big_int(operand)?),
+        _ if heap.is_object(operand) => return Err(Fault::NeedsFallback.into()),
         _ if let Some(result) = library::extension::apply_unary(heap, operator, operand)? => return Ok(result),
         (UnaryOperator::Plus, _) => '+',
         (UnaryOperator::Negate, _) => '-',
@@ -51,7 +52,22 @@ pub(crate) fn apply_unary(heap: &mut Heap, operator: UnaryOperator, operand: Val
     Err(exception!(TypeError, "bad operand type for unary {symbol}: '{}'", heap.get_type_name(operand)))
 }
 
+#[inline]
 pub(crate) fn apply_binary(
+    heap: &mut Heap,
+    operator: BinaryOperator,
+    in_place: bool,
+    left: Value,
+    right: Value,
+) -> Result<Value> {
+    if heap.has_classes() && heap.needs_binary_hook(operator, left, right) {
+        return Err(Fault::NeedsFallback.into());
+    }
+    apply_builtin_operator(heap, operator, in_place, left, right)
+}
+
+/// Like [`apply_binary`], but ignores special methods.
+pub(crate) fn apply_builtin_operator(
     heap: &mut Heap,
     operator: BinaryOperator,
     in_place: bool,

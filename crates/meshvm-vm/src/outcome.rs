@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::module::QualifiedName;
+
 /// The limits of one program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Budget {
@@ -107,7 +109,44 @@ pub struct ProgramError {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TracebackFrame {
     pub function: String,
     pub line: u32,
+    /// The path of the imported module; `None` for the main file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
+}
+
+impl TracebackFrame {
+    /// `name` is that of a function in bytecode.
+    pub(crate) fn new(name: &str, line: u32) -> Self {
+        let name = QualifiedName::parse(name);
+        Self { function: name.get_name().to_owned(), line, file: name.file.map(str::to_owned) }
+    }
+
+    /// `line 7`, or `line 7 of helpers.py`.
+    pub fn format_location(&self) -> String {
+        format!("line {}{}", self.line, self.file.as_ref().map_or_else(String::new, |file| format!(" of {file}")))
+    }
+}
+
+/// Stored results have two fields, so the binary form is `(file:function, line)`.
+impl Serialize for TracebackFrame {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.file {
+            _ if serializer.is_human_readable() => Self::serialize(self, serializer),
+            Some(file) => (format!("{file}:{}", self.function), self.line).serialize(serializer),
+            None => (&self.function, self.line).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TracebackFrame {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        <(String, u32)>::deserialize(deserializer).map(|(name, line)| Self::new(&name, line))
+    }
 }

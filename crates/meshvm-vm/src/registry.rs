@@ -20,6 +20,8 @@ pub(crate) enum Implementation {
     /// An attribute of an instance (parameters `@property`) or of a type (`@constant`).
     Property(NativeFunction),
     Hop,
+    /// The end of the `Reply` hook.
+    RepeatInstruction,
     /// A type without a constructor.
     Abstract,
 }
@@ -81,6 +83,7 @@ impl Registry {
             registry.add_builtin(name, parameters, Implementation::StopFunction(*function));
         }
         registry.add_builtin("meshvm.hop", "partition", Implementation::Hop);
+        registry.add_builtin("_native.repeat_instruction", "replies", Implementation::RepeatInstruction);
         for name in type_names {
             if !registry.builtins.contains_key(&get_builtin_value(name)) {
                 registry.add_builtin(name, "", Implementation::Abstract);
@@ -131,7 +134,9 @@ impl Registry {
     /// `type(value)`.
     pub(crate) fn get_type(&self, heap: &Heap, value: Value) -> Value {
         match value.kind() {
-            Kind::Exception | Kind::Extension => heap.try_read_fields(value).map_or(Value::UNBOUND, |[class]| class),
+            Kind::Exception | Kind::Extension | Kind::Class | Kind::Instance => {
+                heap.try_read_fields(value).map_or(Value::UNBOUND, |[class]| class)
+            }
             Kind::Builtin if get_type_value_name(value).is_some() => self.type_by_kind[Kind::ExceptionClass as usize],
             kind => self.type_by_kind[kind as usize],
         }
@@ -159,6 +164,10 @@ pub fn is_builtin(name: &str) -> bool {
     find_builtin(name).is_some()
         || library::get_constant(name).is_some()
         || library::find_object_constant(name).is_some()
+}
+
+pub fn is_exception_class(name: &str) -> bool {
+    ExceptionClass::from_name(name).is_some()
 }
 
 /// Whether any type has a method or attribute `name`.

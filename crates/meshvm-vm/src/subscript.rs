@@ -1,5 +1,6 @@
 //! Indexing, slicing and unpacking.
 
+use crate::classes::{SubscriptOperation, apply_subscript, involves_object};
 use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::Heap;
 use crate::objects::{ExceptionClass, IntRange};
@@ -47,6 +48,10 @@ fn new_type_error(heap: &Heap, object: Value, problem: &str) -> Box<Fault> {
 
 pub(crate) fn get_item(heap: &mut Heap, object: Value, key: Value) -> Result<Value> {
     match object.kind() {
+        _ if involves_object(heap, object, key) => {
+            let result = apply_subscript(heap, SubscriptOperation::Get, [object, key, Value::NONE]);
+            heap.resolve_tail_call(result)
+        }
         Kind::Dict => heap.get_dict_item(object, key)?.ok_or_else(|| heap.raise(ExceptionClass::KeyError, &[key])),
         Kind::List | Kind::Tuple => {
             let items = heap.get_item_block(object)?;
@@ -102,6 +107,7 @@ fn resolve_slice(heap: &Heap, [start, stop, step]: SliceBounds, length: i64) -> 
     let get_bound = |bound: Value| match heap.get_saturated_int(bound) {
         Some(index) => Ok(Some(index)),
         _ if bound == Value::NONE => Ok(None),
+        _ if heap.is_object(bound) => heap.get_int(bound).map(Some),
         _ => Err(exception!(TypeError, "slice indices must be integers or None or have an __index__ method")),
     };
     let step = get_bound(step)?.unwrap_or(1);

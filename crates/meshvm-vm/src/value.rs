@@ -27,6 +27,7 @@ pub(crate) enum Kind {
     ExceptionClass = 4,
     /// A constant function. The payload is its index.
     Function = 5,
+    NotImplemented = 6,
 
     Str = 16,
     Bytes = 17,
@@ -63,9 +64,9 @@ pub(crate) enum Kind {
     Cell = 36,
     /// `[function index, computed defaults.., captures..]`.
     Closure = 37,
-    /// `[Builtin, receiver]`.
+    /// `[function, receiver]`.
     BoundMethod = 38,
-    /// `[class, args, traceback]`.
+    /// `[class, args, traceback]`, followed by its attributes in a module with classes.
     Exception = 39,
     /// `[function index, address or status, buffered items, registers..]`.
     Generator = 40,
@@ -73,9 +74,16 @@ pub(crate) enum Kind {
     Iterator = 41,
     /// `[Builtin that is its type, ..]`: an object of a library type.
     Extension = 42,
+    /// A class that the program defines. See `classes`.
+    Class = 43,
+    Instance = 44,
+    /// `[class, receiver]`.
+    Super = 45,
+    /// `[dict]`: the last capture of a function that can have attributes.
+    FunctionAttributes = 46,
 }
 
-pub(crate) const KINDS: [Kind; 32] = {
+pub(crate) const KINDS: [Kind; 37] = {
     use Kind::*;
     [
         Unbound,
@@ -110,6 +118,11 @@ pub(crate) const KINDS: [Kind; 32] = {
         Generator,
         Iterator,
         Extension,
+        NotImplemented,
+        Class,
+        Instance,
+        Super,
+        FunctionAttributes,
     ]
 };
 

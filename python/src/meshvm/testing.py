@@ -8,9 +8,11 @@ import itertools
 import json
 import os
 import runpy
+import sys
 import traceback
-from collections.abc import Callable, Mapping
-from contextlib import redirect_stdout
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, redirect_stdout
+from pathlib import Path
 from typing import Any
 
 from meshvm._origin import ConflictError
@@ -57,9 +59,10 @@ class Store:
         value = None
         backup = None
         failure: BaseException | None = None
+        program_path = None if callable(program) else Path(program).resolve()
         token = current_execution.set(execution)
         try:
-            with redirect_stdout(output):
+            with redirect_stdout(output), _isolate_modules(program_path):
                 main = program if callable(program) else runpy.run_path(os.fspath(program), BUILTINS)["main"]
                 if hasattr(main, ATOMIC_ATTRIBUTE):
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
@@ -81,7 +84,7 @@ class Store:
             status=status,
             aborted=failure is not None and backup is not None,
             value=None if failure else value,
-            error=_describe_failure(failure, execution) if failure else None,
+            error=_describe_failure(failure, execution, program_path) if failure else None,
             gas_used=0,
             hop_count=execution.hop_count,
             write_count=execution.write_count,
@@ -91,7 +94,42 @@ class Store:
         )
 
 
-def _describe_failure(failure: BaseException, execution: Execution) -> dict[str, Any]:
+@contextmanager
+def _isolate_modules(program_path: Path | None) -> Iterator[None]:
+    """Let a program import the modules in its directory, each with fresh globals as on a cluster."""
+    if program_path is None:
+        yield
+        return
+    directory = program_path.parent
+    packages = {path.stem for path in directory.iterdir()} - {"meshvm", "__main__"}
+
+    def remove_own_modules() -> dict[str, Any]:
+        def is_own(name: str) -> bool:
+            module = sys.modules[name]
+            locations = [getattr(module, "__file__", None) or "", *getattr(module, "__path__", ())]
+            return any(Path(location).is_relative_to(directory) for location in locations)
+
+        names = [name for name in list(sys.modules) if name.partition(".")[0] in packages and is_own(name)]
+        return {name: sys.modules.pop(name) for name in names}
+
+    callers_modules = remove_own_modules()
+    sys.path.insert(0, str(directory))
+    try:
+        yield
+    finally:
+        remove_own_modules()
+        sys.path.remove(str(directory))
+        sys.modules.update(callers_modules)
+
+
+def _describe_frame(frame: traceback.FrameSummary, program_path: Path | None) -> dict[str, Any]:
+    description, path = {"function": frame.name, "line": frame.lineno}, Path(frame.filename).resolve()
+    if program_path is not None and path != program_path and path.is_relative_to(program_path.parent):
+        description["file"] = path.relative_to(program_path.parent).as_posix()
+    return description
+
+
+def _describe_failure(failure: BaseException, execution: Execution, program_path: Path | None) -> dict[str, Any]:
     def is_program_frame(frame: traceback.FrameSummary) -> bool:
         return os.path.dirname(frame.filename) != os.path.dirname(__file__)
 
@@ -100,7 +138,9 @@ def _describe_failure(failure: BaseException, execution: Execution) -> dict[str,
     return {
         "type": type(failure).__name__,
         "message": str(failure),
-        "traceback": [{"function": frame.name, "line": frame.lineno} for frame in frames],
+        "traceback": [
+            _describe_frame(frame, program_path) for frame in frames if not frame.filename.startswith("<frozen")
+        ],
         "limit": execution.max_hops if execution.exhaustion else None,
         "partition": execution.partition,
         "hop": execution.hop_count,

@@ -120,8 +120,13 @@ impl Assembler {
             addresses.push(addresses[addresses.len() - 1] + Address::from(entry.is_some()));
         }
         let resolve = |label: &mut Address| *label = addresses[self.labels[*label as usize].position];
-        let (mut instructions, lines): (Vec<_>, _) = self.entries.iter().flatten().copied().unzip();
+        let (mut instructions, mut lines): (Vec<_>, Vec<_>) = self.entries.iter().flatten().copied().unzip();
         instructions.iter_mut().filter_map(get_jump_target).for_each(resolve);
+        // The VM calls the constructor of a raised class only from an instruction that has a successor.
+        if let Some(&Instruction::Raise { source }) = instructions.last() {
+            instructions.push(Instruction::Return { source });
+            lines.push(0);
+        }
         let mut handlers = self.handlers;
         handlers.iter_mut().flat_map(|entry| [&mut entry.start, &mut entry.end, &mut entry.target]).for_each(resolve);
         handlers.retain(|handler| handler.start < handler.end);

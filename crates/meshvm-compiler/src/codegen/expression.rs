@@ -135,10 +135,21 @@ impl Generator<'_> {
                 let (arguments, keywords) = self.emit_arguments(arguments);
                 Instruction::Call { destination, callee, arguments, keywords }
             }
-            ExpressionKind::CallMethod(receiver, name, arguments) => {
-                let (receiver, name) = (self.emit_operand(receiver), self.pool.intern_name(name));
-                // CPython raises `AttributeError` before it evaluates the arguments.
+            ExpressionKind::CallMethod(receiver, text, arguments) => {
+                let (receiver, name) = (self.emit_operand(receiver), self.pool.intern_name(text));
+                // CPython looks the method up before it evaluates the arguments.
                 if !arguments.values.iter().all(|value| self.is_inert(value)) {
+                    if !meshvm_vm::is_attribute(text) {
+                        let method = self.allocate_register();
+                        self.emit(Instruction::GetAttribute { destination: method, object: receiver, name });
+                        let (arguments, keywords) = self.emit_arguments(arguments);
+                        return Some(Instruction::Call {
+                            destination,
+                            callee: Operand::Register(method),
+                            arguments,
+                            keywords,
+                        });
+                    }
                     self.emit(Instruction::CheckAttribute { object: receiver, name });
                 }
                 let (arguments, keywords) = self.emit_arguments(arguments);
@@ -152,8 +163,16 @@ impl Generator<'_> {
                 Instruction::MatchException { destination, exception: self.registers[exception], classes }
             }
             ExpressionKind::Block { locals, body, result } => {
-                self.emit_block(locals, body, *result, destination);
+                self.emit_scope(locals, |generator| {
+                    generator.emit_statements(body);
+                    generator.emit_load(*result, destination);
+                });
                 return None;
+            }
+            ExpressionKind::Yield(item) => {
+                let source = self.emit_operand(item);
+                self.emit(Instruction::Yield { source });
+                Instruction::Receive { destination }
             }
         })
     }

@@ -77,7 +77,8 @@ fn generate_function(module: &Module, function: &Function, pool: &mut Pool) -> R
         registers: FxHashMap::default(),
         checked_variables: FxHashSet::default(),
         next_register: 0,
-        register_count: 0,
+        // A generator keeps its return value in its first register.
+        register_count: function.is_generator.into(),
         enclosures: Vec::new(),
     };
     generator.emit_prologue(function);
@@ -92,6 +93,7 @@ fn generate_function(module: &Module, function: &Function, pool: &mut Pool) -> R
             function.name
         );
         return Err(Refusal::at_offset(function.offset, message)
+            .in_file(function.file)
             .with_help("split the function, or keep the values in a list or dict"));
     }
     Ok(bytecode::Function {

@@ -73,6 +73,9 @@ impl Generator<'_> {
                 self.emit_try(body, *exception, handler, otherwise);
             }
             StatementKind::Finally { body, finalizer } => self.emit_finally(body, finalizer),
+            StatementKind::Scope { locals, body } => {
+                self.emit_scope(locals, |generator| generator.emit_statements(body))
+            }
         }
     }
 
@@ -117,6 +120,10 @@ impl Generator<'_> {
                 let (object, index) = generator.emit_mutable_subscript(subscript);
                 generator.emit(index.build_store(object, source));
             }
+            Target::Attribute(object, name) => {
+                let (object, name) = (generator.emit_operand(object), generator.pool.intern_name(name));
+                generator.emit(Instruction::SetAttribute { object, name, source });
+            }
             Target::Unpack { targets, starred } => {
                 let window = Self::find_window(targets.iter().map(|target| generator.find_target_register(target)))
                     .unwrap_or_else(|| generator.allocate_window(targets.len()));
@@ -151,6 +158,12 @@ impl Generator<'_> {
                 emit_operation(self, updated);
                 self.emit(index.build_store(object, updated));
             }
+            Target::Attribute(object, name) => {
+                let (object, name) = (self.emit_operand(object), self.pool.intern_name(name));
+                self.emit(Instruction::GetAttribute { destination, object, name });
+                emit_operation(self, updated);
+                self.emit(Instruction::SetAttribute { object, name, source: updated });
+            }
             Target::Unpack { .. } => unreachable!("the parser refuses an augmented assignment to a tuple"),
         }
     }
@@ -164,6 +177,10 @@ impl Generator<'_> {
             Target::Subscript(subscript) => {
                 let (object, index) = self.emit_mutable_subscript(subscript);
                 self.emit(index.build_deletion(object));
+            }
+            Target::Attribute(object, name) => {
+                let (object, name) = (self.emit_operand(object), self.pool.intern_name(name));
+                self.emit(Instruction::DeleteAttribute { object, name });
             }
             Target::Unpack { .. } => unreachable!("lowering flattens the targets of `del`"),
         }

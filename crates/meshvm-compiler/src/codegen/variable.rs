@@ -3,7 +3,7 @@
 use meshvm_vm::bytecode::{GlobalIndex, Instruction, Operand, Register, Window};
 
 use super::Generator;
-use crate::ir::{Function, Statement, VariableId};
+use crate::ir::{Function, VariableId};
 
 enum Storage {
     Register(Register),
@@ -69,14 +69,8 @@ impl Generator<'_> {
         }
     }
 
-    /// Runs `body` with new variables `locals`, and copies `result` to `destination`.
-    pub(super) fn emit_block(
-        &mut self,
-        locals: &[VariableId],
-        body: &[Statement],
-        result: VariableId,
-        destination: Register,
-    ) {
+    /// Runs `emit_body` with new variables `locals`.
+    pub(super) fn emit_scope(&mut self, locals: &[VariableId], emit_body: impl FnOnce(&mut Self)) {
         let mut optional_clears = Vec::new();
         for &id in locals {
             let register = self.allocate_variable(id);
@@ -86,8 +80,7 @@ impl Generator<'_> {
                 _ => optional_clears.extend(position.map(|position| (id, position))),
             }
         }
-        self.emit_statements(body);
-        self.emit_load(result, destination);
+        emit_body(self);
         for (id, position) in optional_clears {
             if !self.checked_variables.contains(&id) {
                 self.assembler.remove_instruction(position);

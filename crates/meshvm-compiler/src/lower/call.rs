@@ -1,5 +1,6 @@
 //! Calls, and the choice of those whose generator argument is inlined.
 
+use meshvm_vm::find_unsupported_pattern_feature;
 use ruff_python_ast::{self as ast, Expr, ExprCall, ExprGenerator, Operator};
 use rustc_hash::FxHashSet;
 
@@ -9,6 +10,8 @@ use super::expression::build_tuple;
 use super::scope::Symbol;
 use crate::ir::{Arguments, Constant, Expression, ExpressionKind, Item};
 use crate::source::{Refusal, Result};
+
+const VERBOSE_FLAG: i64 = 64;
 
 fn has_spread(arguments: &ast::Arguments) -> bool {
     arguments.args.iter().any(Expr::is_starred_expr) || arguments.keywords.iter().any(|keyword| keyword.arg.is_none())
@@ -31,19 +34,26 @@ impl<'a> Lowerer<'a> {
         let mut keyword_names = FxHashSet::default();
         let mut keywords = arguments.keywords.iter().filter_map(|keyword| keyword.arg.as_ref());
         if let Some(name) = keywords.find(|name| !keyword_names.insert(name.as_str())) {
-            return Err(Refusal::new(name, format!("keyword argument `{name}` is repeated")));
+            self.record_refusal(Refusal::new(name, format!("keyword argument `{name}` is repeated")));
         }
         if has_spread(arguments) {
             return Ok(self.lower_starred_call(call)?.at_line(line));
         }
 
         let mut materializes_first_argument = false;
-        match (self.resolve_path(&call.func)?, &*call.func) {
+        match (
+            self.recover_from(|lowerer| lowerer.resolve_path(&call.func)).unwrap_or(Some(Symbol::Invalid)),
+            &*call.func,
+        ) {
             (Some(Symbol::Cast), _) if arguments.args.len() == 2 && arguments.keywords.is_empty() => {
-                self.check_annotation(&arguments.args[0])?;
+                self.check_annotation(&arguments.args[0]);
                 return self.lower_expression(&arguments.args[1]);
             }
             (Some(Symbol::Constant(Constant::Builtin(name))), _) => {
+                if &*name == "super" && arguments.is_empty() {
+                    return self.lower_implicit_super(call);
+                }
+                self.check_literal_pattern(&name, arguments);
                 if let Some((generator, reduction)) = self.find_reduction(&name, arguments)? {
                     return self.lower_reduction(generator, reduction);
                 }
@@ -57,7 +67,7 @@ impl<'a> Lowerer<'a> {
             }
             (None, Expr::Attribute(method)) => {
                 let receiver = self.lower_boxed(&method.value)?;
-                let name = self.link_attribute(&method.attr)?;
+                let name = self.link_attribute(&method.attr);
                 let is_join = &*name == "join" && matches!(receiver.as_constant(), Some(Constant::Str(_)));
                 let arguments = self.lower_arguments(arguments, is_join)?;
                 return Ok(ExpressionKind::CallMethod(receiver, name, arguments).at_line(self.find_line(&method.attr)));
@@ -66,6 +76,32 @@ impl<'a> Lowerer<'a> {
         }
         let callee = self.lower_boxed(&call.func)?;
         Ok(ExpressionKind::Call(callee, self.lower_arguments(arguments, materializes_first_argument)?).at_line(line))
+    }
+
+    /// Refuses a call of the builtin `name` with a constant regular expression that the VM does not support.
+    fn check_literal_pattern(&mut self, name: &str, arguments: &'a ast::Arguments) {
+        let flags_index = match name {
+            "re.compile" => 1,
+            "re.search" | "re.match" | "re.fullmatch" | "re.findall" | "re.finditer" => 2,
+            "re.split" => 3,
+            "re.sub" | "re.subn" => 4,
+            _ => return,
+        };
+        // Of the flags, which are not known here, only `VERBOSE` changes the syntax.
+        let flags_max = if arguments.find_argument_value("flags", flags_index).is_some() { VERBOSE_FLAG } else { 0 };
+        if let Some(argument) = arguments.find_argument_value("pattern", 0)
+            && let Some(pattern) = self.evaluate_constant_of_any_size(argument)
+            && let Some(reason) = match pattern {
+                Constant::Str(pattern) => find_unsupported_pattern_feature(&pattern, 0)
+                    .and_then(|_| find_unsupported_pattern_feature(&pattern, flags_max)),
+                Constant::Bytes(_) => Some("a bytes pattern is not supported".to_owned()),
+                _ => None,
+            }
+        {
+            self.record_refusal(
+                Refusal::new(argument, reason).with_help("docs/library.md lists the alternatives, under `re`"),
+            );
+        }
     }
 
     /// Lowers the second argument of `isinstance`, where a tuple replaces a union such as `int | None`.
@@ -129,13 +165,17 @@ impl<'a> Lowerer<'a> {
     fn lower_starred_call(&mut self, call: &'a ExprCall) -> Result<ExpressionKind> {
         let callee = self.lower_boxed(&call.func)?;
         let positional = self.lower_items(&call.arguments.args)?;
-        let keywords = call.arguments.keywords.iter().map(|keyword| {
+        Ok(ExpressionKind::CallStarred { callee, positional, keywords: self.lower_keywords(&call.arguments.keywords)? })
+    }
+
+    pub(super) fn lower_keywords(&mut self, keywords: &'a [ast::Keyword]) -> Result<Vec<Item>> {
+        let items = keywords.iter().map(|keyword| {
             let value = self.lower_expression(&keyword.value)?;
             Ok(match &keyword.arg {
                 Some(name) => Item::Pair(Constant::Str(name.as_str().into()).at_line(value.line), value),
                 None => Item::Spread(value),
             })
         });
-        Ok(ExpressionKind::CallStarred { callee, positional, keywords: keywords.collect::<Result<_>>()? })
+        items.collect()
     }
 }

@@ -125,7 +125,9 @@ impl<'a> Lowerer<'a> {
         locals.push(result);
 
         let mut body = Vec::new();
-        if self.may_raise_stop_iteration {
+        let may_raise_stop_iteration =
+            !self.is_in_library() && self.survey.mentions_any(&["next", "__next__", "send", "StopIteration"]);
+        if may_raise_stop_iteration {
             // The first iterable is evaluated outside the generator, and so outside the guard.
             let source = self.create_temporary("iterable");
             locals.push(source);
@@ -173,7 +175,7 @@ impl<'a> Lowerer<'a> {
         };
         body.push(Statement::assign(result, initial_value));
         let loops = self.lower_clauses(&generator.generators, id, iterable, step)?;
-        body.push(if self.may_raise_stop_iteration { self.guard_inlined_generator(vec![loops], line) } else { loops });
+        body.push(if may_raise_stop_iteration { self.guard_inlined_generator(vec![loops], line) } else { loops });
         body.extend(epilogue);
         self.scopes.pop();
         Ok(ExpressionKind::Block { locals, body, result }.at_line(line))

@@ -1,11 +1,8 @@
 //! Expressions other than literals, calls and comprehensions.
 
-use std::rc::Rc;
-
 use meshvm_vm::bytecode::{BinaryOperator, Collection, CompareOperator, UnaryOperator};
 use ruff_python_ast::{
-    BoolOp, CmpOp, Expr, ExprBinOp, ExprCompare, ExprDict, ExprNamed, ExprSubscript, ExprUnaryOp, Identifier, Operator,
-    UnaryOp,
+    BoolOp, CmpOp, Expr, ExprBinOp, ExprCompare, ExprDict, ExprNamed, ExprSubscript, ExprUnaryOp, Operator, UnaryOp,
 };
 use ruff_text_size::{Ranged, TextRange};
 
@@ -78,7 +75,13 @@ impl<'a> Lowerer<'a> {
         self.lower_expression(expression).map(Box::new)
     }
 
+    /// An invalid expression is recorded and becomes `None`, so that its siblings are checked too.
     pub(super) fn lower_expression(&mut self, expression: &'a Expr) -> Result<Expression> {
+        let lowered = self.recover_from(|lowerer| lowerer.try_lower_expression(expression));
+        Ok(lowered.unwrap_or(Constant::None.at_line(0)))
+    }
+
+    fn try_lower_expression(&mut self, expression: &'a Expr) -> Result<Expression> {
         let line = self.find_line(expression);
         if let Some(symbol) = self.resolve_path(expression)? {
             return Ok(Self::convert_symbol(symbol, expression.range())?.at_line(line));
@@ -117,11 +120,12 @@ impl<'a> Lowerer<'a> {
             Expr::Dict(dict) => self.lower_dict(dict)?,
             Expr::Subscript(subscript) => ExpressionKind::Subscript(self.lower_subscript(subscript)?),
             Expr::Attribute(attribute) => {
-                ExpressionKind::Attribute(self.lower_boxed(&attribute.value)?, self.link_attribute(&attribute.attr)?)
+                ExpressionKind::Attribute(self.lower_boxed(&attribute.value)?, self.link_attribute(&attribute.attr))
             }
             Expr::Starred(_) => return Err(Refusal::new(expression, "a starred expression is not allowed here")),
             Expr::Await(_) => return Err(hints::refuse_async(expression.range())),
-            Expr::Yield(_) | Expr::YieldFrom(_) => return refuse("`yield`", "return a list or a generator expression"),
+            Expr::Yield(expression) => ExpressionKind::Yield(Box::new(self.lower_yield(expression)?)),
+            Expr::YieldFrom(expression) => return self.lower_delegation(expression),
             Expr::Slice(_) => return refuse("a slice in a tuple", "index one dimension at a time"),
             Expr::EllipsisLiteral(_) => return refuse("`...` as a value", "use `None`"),
             Expr::TString(_) => return refuse("a t-string", "use an f-string"),
@@ -135,6 +139,7 @@ impl<'a> Lowerer<'a> {
         let (feature, alternative) = match symbol {
             Symbol::Variable(variable) => return Ok(ExpressionKind::Variable(variable)),
             Symbol::Constant(constant) => return Ok(ExpressionKind::Constant(constant)),
+            Symbol::Invalid => return Ok(ExpressionKind::Constant(Constant::None)),
             Symbol::Module(_) => ("a module as a value", "refer to its members, as in `math.sqrt`"),
             Symbol::Annotation => ("this name outside an annotation", "test types with `isinstance(value, dict)`"),
             Symbol::Cast => ("`cast` as a value", "call it as `cast(type, value)`"),
@@ -146,14 +151,6 @@ impl<'a> Lowerer<'a> {
         Err(Refusal::unsupported(range, feature, alternative))
     }
 
-    pub(super) fn link_attribute(&mut self, name: &Identifier) -> Result<Rc<str>> {
-        if !meshvm_vm::is_attribute(name) {
-            return Err(hints::refuse_attribute(name));
-        }
-        self.link_method_fallbacks(name);
-        Ok(name.as_str().into())
-    }
-
     fn lower_inline_assignment(&mut self, assignment: &'a ExprNamed) -> Result<ExpressionKind> {
         let Expr::Name(name) = &*assignment.target else {
             return Err(Refusal::new(assignment, "the target of `:=` must be a name"));
@@ -162,9 +159,18 @@ impl<'a> Lowerer<'a> {
         if comprehensions.any(|scope| scope.symbols.contains_key(name.id.as_str())) {
             return Err(Refusal::new(name, format!("`:=` cannot rebind the comprehension variable `{}`", name.id)));
         }
-        let variable = self.resolve_target(&name.id, name)?;
+        if self.get_scope().kind == ScopeKind::Comprehension
+            && self
+                .scopes
+                .iter()
+                .rfind(|scope| scope.kind != ScopeKind::Comprehension)
+                .is_some_and(|scope| scope.kind == ScopeKind::Class)
+        {
+            return Err(Refusal::new(name, "`:=` is not allowed in a comprehension of a class body"));
+        }
+        let (value, variable) = (self.lower_boxed(&assignment.value)?, self.resolve_target(&name.id, name)?);
         self.get_variable(variable).is_assigned_inline = true;
-        Ok(ExpressionKind::Assign(variable, self.lower_boxed(&assignment.value)?))
+        Ok(ExpressionKind::Assign(variable, value))
     }
 
     fn lower_unary(&mut self, operation: &'a ExprUnaryOp) -> Result<ExpressionKind> {
@@ -238,6 +244,12 @@ impl<'a> Lowerer<'a> {
                 self.lower_optional(slice.upper.as_deref(), object.line)?,
                 self.lower_optional(slice.step.as_deref(), object.line)?,
             ])),
+            // The parameters of a generic class, as in `Generic[T]`, have no value.
+            key if self.is_type_alias(key)
+                || key.as_tuple_expr().is_some_and(|tuple| tuple.iter().any(|item| self.is_type_alias(item))) =>
+            {
+                Index::Key(Constant::Builtin("object".into()).at_line(object.line))
+            }
             key => Index::Key(self.lower_expression(key)?),
         };
         Ok(Box::new(Subscript { object, index }))

@@ -1,16 +1,23 @@
 //! Function definitions and lambdas.
 
+use meshvm_vm::bytecode::Collection;
 use ruff_python_ast::{Expr, ExprLambda, Parameters, Stmt, StmtFunctionDef};
 use ruff_text_size::TextRange;
 
 use super::module::get_simple_assignment;
 use super::scope::{Scope, ScopeKind, Symbol};
+use super::unit::{MAIN_FILE, Origin};
 use super::{FunctionContext, Lowerer, hints};
 use crate::bindings::Bindings;
 use crate::ir::{
-    Expression, ExpressionKind, Function, FunctionId, ParameterDefault, Signature, Statement, StatementKind,
+    Constant, Expression, ExpressionKind, Function, FunctionId, Item, ParameterDefault, Signature, Statement,
+    StatementKind,
 };
 use crate::source::{Refusal, Result};
+
+pub(super) fn get_docstring(body: &[Stmt]) -> Option<&str> {
+    Some(body.first()?.as_expr_stmt()?.value.as_string_literal_expr()?.value.to_str())
+}
 
 impl<'a> Lowerer<'a> {
     pub(super) fn reserve_function(&mut self) -> FunctionId {
@@ -18,11 +25,20 @@ impl<'a> Lowerer<'a> {
         FunctionId(self.module.functions.len() - 1)
     }
 
+    /// Returns the name in the bytecode of a function or class `name` that is defined here: `file.py:Class.name`.
+    pub(super) fn qualify_name(&mut self, name: &str) -> String {
+        let path =
+            self.get_file().and_then(|file| file.path.as_ref()).map_or_else(String::new, |path| format!("{path}:"));
+        format!("{path}{}{name}", self.get_context().name_prefix)
+    }
+
     pub(super) fn enter_function(&mut self, id: FunctionId, name: &str, range: TextRange, signature: Signature) {
         let (offset, line) = (range.start(), self.find_line(range));
+        let (qualified_name, file) = (self.qualify_name(name), self.get_file_index().unwrap_or(MAIN_FILE));
         self.module.functions[id.0] =
-            Function { name: name.to_owned(), offset, line, signature, ..Function::default() };
-        self.contexts.push(FunctionContext { id, current_loop: None, current_exception: None });
+            Function { name: qualified_name, file, offset, line, signature, ..Function::default() };
+        let name_prefix = format!("{}{name}.<locals>.", self.get_context().name_prefix);
+        self.contexts.push(FunctionContext::new(id, name_prefix));
     }
 
     /// Ends the current function and its scope.
@@ -34,42 +50,87 @@ impl<'a> Lowerer<'a> {
     }
 
     /// Returns the decorators of `definition`, without the `@atomic` of the program's `main`.
-    pub(super) fn select_runtime_decorators(&mut self, definition: &'a StmtFunctionDef) -> Result<Vec<&'a Expr>> {
+    pub(super) fn select_runtime_decorators(&mut self, definition: &'a StmtFunctionDef) -> Vec<&'a Expr> {
+        let is_main = self.origin == Origin::File(MAIN_FILE) && self.main_range == Some(definition.range);
         let mut decorators = Vec::new();
         for decorator in definition.decorator_list.iter().map(|entry| &entry.expression) {
-            if self.main_range == Some(definition.range) && self.resolve_path(decorator)? == Some(Symbol::Atomic) {
+            if is_main && self.resolve_path(decorator) == Ok(Some(Symbol::Atomic)) {
                 self.module.is_atomic = true;
             } else {
                 decorators.push(decorator);
             }
         }
-        Ok(decorators)
+        decorators
+    }
+
+    /// Returns the docstring of `definition` if the program can read it.
+    fn select_docstring(&self, definition: &'a StmtFunctionDef) -> Option<&'a str> {
+        get_docstring(&definition.body).filter(|_| !self.is_in_library() && self.survey.mentions_any(&["__doc__"]))
+    }
+
+    /// Whether the function of `definition`, which is in the current scope, needs room for attributes.
+    pub(super) fn needs_attributes(&mut self, definition: &'a StmtFunctionDef) -> bool {
+        let is_passed_on = !self.select_runtime_decorators(definition).is_empty()
+            || self.survey.value_names.contains(definition.name.as_str());
+        match self.origin {
+            Origin::Library(_) => self.get_scope().kind == ScopeKind::Function,
+            Origin::File(_) => {
+                (is_passed_on && self.survey.may_set_function_attributes())
+                    || self.select_docstring(definition).is_some()
+            }
+        }
+    }
+
+    /// Gives the function `id`, which `closure` creates, a last capture that holds its attributes.
+    fn attach_attributes(&mut self, id: FunctionId, closure: Expression, docstring: Option<&str>) -> Expression {
+        let line = closure.line;
+        let [attributes, result] = ["attributes", "function"].map(|name| self.create_temporary(name));
+        self.module.functions[id.0].captures.insert(attributes);
+        let build_text = |text: &str| Constant::Str(text.into()).at_line(line);
+        let entries = docstring.map(|text| {
+            ExpressionKind::Collection(Collection::Dict, vec![Item::Pair(build_text("__doc__"), build_text(text))])
+                .at_line(line)
+        });
+        let creation = Constant::Builtin("_native.new_function_attributes".into())
+            .at_line(line)
+            .call_with(Vec::from_iter(entries));
+        let body = vec![Statement::assign(attributes, creation), Statement::assign(result, closure)];
+        ExpressionKind::Block { locals: vec![attributes, result], body, result }.at_line(line)
     }
 
     /// Returns the value that `def` binds: the function, passed through its decorators.
     pub(super) fn lower_decorated_definition(&mut self, definition: &'a StmtFunctionDef) -> Result<Expression> {
-        let decorators = self.select_runtime_decorators(definition)?;
+        let decorators = self.select_runtime_decorators(definition);
         let decorators = self.lower_expressions(decorators)?;
         let id = self.reserve_function();
-        let function = self.lower_definition(id, definition)?;
+        let mut function = self.lower_definition(id, definition)?;
+        if self.needs_attributes(definition) {
+            function = self.attach_attributes(id, function, self.select_docstring(definition));
+        } else if self.scopes[1..].iter().all(|scope| scope.kind == ScopeKind::Class)
+            && self.get_scope().kind == ScopeKind::Class
+            && self.module.functions[id.0].captures.is_empty()
+            && matches!(&function.kind, ExpressionKind::Closure { computed_defaults, .. } if computed_defaults.is_empty())
+        {
+            function = Constant::Function(id).at_line(function.line);
+        }
         Ok(decorators.into_iter().rfold(function, |function, decorator| decorator.call_with(vec![function])))
     }
 
     /// Lowers `definition` into the function `id`, and returns the expression that creates it.
     pub(super) fn lower_definition(&mut self, id: FunctionId, definition: &'a StmtFunctionDef) -> Result<Expression> {
         if definition.is_async {
-            return Err(hints::refuse_async(definition.range));
+            self.record_refusal(hints::refuse_async(definition.range));
         }
         let annotations = definition.parameters.iter().filter_map(|parameter| parameter.annotation());
         for annotation in annotations.chain(definition.returns.as_deref()) {
-            self.check_annotation(annotation)?;
+            self.check_annotation(annotation);
         }
         let bindings = Bindings::of_statements(&definition.body);
         let parameters = Some(&*definition.parameters);
         let closure = self.open_function(id, &definition.name, definition.name.range, parameters, &bindings)?;
         let mut body = Vec::new();
         for statement in &definition.body {
-            self.lower_statement(statement, &mut body)?;
+            self.lower_statement(statement, &mut body);
             self.mark_final_variable(statement, &bindings);
         }
         self.leave_function(body);
@@ -122,7 +183,7 @@ impl<'a> Lowerer<'a> {
             locals.push(variable);
         }
         self.declare_outer_names(bindings)?;
-        self.declare_imports(bindings)?;
+        self.declare_imports(bindings);
         for name in bindings.binding_counts.keys() {
             if !self.get_scope().symbols.contains_key(name) {
                 locals.push(self.declare_variable(name));

@@ -6,15 +6,11 @@ use ruff_python_ast::Identifier;
 use ruff_text_size::TextRange;
 
 use super::imports::list_modules;
+use super::library::list_public_members;
 use crate::source::Refusal;
 
-const RECORD_HINT: &str = "use a dict or a tuple for a record, and functions for its behavior";
 const INPUT_HINT: &str = "programs have no I/O: pass data in the request, or read records with `get` and `scan`";
 
-const COLLECTIONS_HINT: &str = "use a dict: `counts[key] = counts.get(key, 0) + 1` for `Counter` and `defaultdict(int)`, \
-    `groups.setdefault(key, []).append(item)` for `defaultdict(list)`, \
-    `sorted(counts.items(), key=lambda item: -item[1])[:n]` for `most_common(n)`; \
-    a list with `pop(0)`, which takes constant time, for `deque`";
 /// The minimum Jaro-Winkler similarity of a suggested name.
 const SIMILARITY_MIN: f64 = 0.85;
 
@@ -35,18 +31,17 @@ pub(super) fn refuse_undefined_name<'a>(
     let alternative = match name {
         "open" | "input" | "breakpoint" | "help" => INPUT_HINT,
         "eval" | "exec" | "compile" | "__import__" => "write the code as a function, and select functions with a dict",
-        "globals" | "locals" | "vars" | "dir" => "keep the values in a dict",
-        "getattr" | "setattr" | "hasattr" | "delattr" => "use a dict, or test the type with `isinstance`",
-        "super" | "property" | "staticmethod" | "classmethod" => RECORD_HINT,
-        "id" | "hash" => "its value differs between runs of CPython: use the value itself as a dict key",
+        "globals" | "locals" | "dir" => "keep the values in a dict",
+        "id" => "its value differs between runs of CPython: use the value itself as a dict key",
+        "hash" => "its values differ from CPython's: use it only in `__hash__`, or as in `hash(a) == hash(b)`",
         "bytearray" | "memoryview" => "use `bytes` or a list of ints",
         "complex" => "use a pair of floats",
-        "slice" => "write the slice in the subscript: `items[start:stop]`",
         "exit" | "quit" => "return from `main`, or raise an exception",
         "__name__" | "__file__" => "only a top-level `if __name__ == \"__main__\":` is accepted, and it is skipped",
         _ => {
             let builtins = meshvm_vm::builtin_names()
                 .filter(|builtin| !builtin.starts_with('_'))
+                .chain(list_public_members("builtins"))
                 .map(|builtin| -> &str { builtin });
             let help = if meshvm_vm::is_builtin(&format!("meshvm.{name}")) {
                 format!("add `from meshvm import {name}`")
@@ -62,11 +57,11 @@ pub(super) fn refuse_undefined_name<'a>(
     Refusal::unsupported(range, &format!("`{name}`"), alternative)
 }
 
-pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
+pub(super) fn refuse_attribute<'a>(name: &Identifier, defined_names: impl Iterator<Item = &'a str>) -> Refusal {
     Refusal::unsupported(
         name,
         &format!("the attribute `{name}`"),
-        match suggest_name(name, meshvm_vm::attribute_names()) {
+        match suggest_name(name, defined_names.chain(meshvm_vm::attribute_names().map(|name| -> &str { name }))) {
             Some(suggestion) => format!("{suggestion} For a field of a dict, write `record[\"{name}\"]`"),
             None => format!("for a field of a dict, write `record[\"{name}\"]`"),
         },
@@ -75,7 +70,10 @@ pub(super) fn refuse_attribute(name: &Identifier) -> Refusal {
 
 pub(super) fn refuse_module_member(module: &str, name: &Identifier) -> Refusal {
     let members = meshvm_vm::builtin_names().filter_map(|builtin| builtin.strip_prefix(module)?.strip_prefix('.'));
-    let alternative = format!("`{module}` has `{}`", Vec::from_iter(members.collect::<BTreeSet<_>>()).join("`, `"));
+    let alternative = format!(
+        "`{module}` has `{}`",
+        Vec::from_iter(members.chain(list_public_members(module)).collect::<BTreeSet<_>>()).join("`, `")
+    );
     Refusal::unsupported(name, &format!("`{module}.{name}`"), alternative)
 }
 
@@ -87,20 +85,24 @@ pub(super) fn refuse_module(module: &str, range: TextRange) -> Refusal {
             INPUT_HINT
         }
 
-        "collections" => COLLECTIONS_HINT,
-        "itertools" | "functools" | "operator" => "use a loop, a comprehension or a lambda",
         "fractions" => "use `decimal.Decimal`, or ints of the smallest unit, such as cents",
-        "dataclasses" | "enum" => RECORD_HINT,
-
         "logging" => "use `print`: its output is part of the program's result",
-        _ => &format!("a program is one file, which can import `{}`", list_modules().join("`, `")),
+        _ => &format!(
+            "the program's directory has no `{}.py`; the library has `{}`",
+            module.replace('.', "/"),
+            list_modules().join("`, `")
+        ),
     };
     Refusal::unsupported(range, &format!("the module `{module}`"), alternative)
 }
 
-pub(super) fn refuse_class(range: TextRange) -> Refusal {
-    let alternative = format!("{RECORD_HINT}; only a top-level `class Name(Exception): pass` is accepted");
-    Refusal::unsupported(range, "`class`", alternative)
+/// `is_circular` tells that `module` is still being imported.
+pub(super) fn refuse_own_member(module: &str, name: &Identifier, members: &[&str], is_circular: bool) -> Refusal {
+    let help = match suggest_name(name, members.iter().copied()) {
+        _ if is_circular => "the modules import each other: move one import into the function that needs it".to_owned(),
+        suggestion => suggestion.unwrap_or_else(|| "define it at the top level of that module".to_owned()),
+    };
+    Refusal::new(name, format!("the module `{module}` has no member `{name}`")).with_help(help)
 }
 
 pub(super) fn refuse_async(range: TextRange) -> Refusal {

@@ -1,108 +1,185 @@
-//! Imports and annotations. Modules and types exist only at compile time.
+//! Imports. A module is not a value: its members are resolved at compile time.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use ruff_python_ast::helpers::any_over_expr;
-use ruff_python_ast::{Alias, Expr, Identifier, Operator, Stmt};
+use ruff_python_ast::{Alias, Expr, Identifier, Stmt, StmtImportFrom};
 use ruff_text_size::Ranged;
 
-use super::scope::Symbol;
+use super::library::list_public_modules;
+use super::scope::{ScopeKind, Symbol};
+use super::unit::{Origin, Phase};
 use super::{Lowerer, hints};
 use crate::bindings::{Bindings, find_first_reads, get_bound_name};
-use crate::ir::{Constant, Statement};
+use crate::files::list_module_chain;
+use crate::ir::{Constant, FunctionId, Statement, StatementKind};
 use crate::source::{Refusal, Result};
 
 /// The modules whose members have no value at run time.
-const ANNOTATION_MODULES: [&str; 3] = ["typing", "collections.abc", "__future__"];
+const ANNOTATION_MODULES: [&str; 2] = ["collections.abc", "__future__"];
 
-/// Builtin names that are valid in annotations even if the VM has no such value.
-const ANNOTATION_BUILTINS: [&str; 3] = ["bytearray", "complex", "slice"];
-const TYPE_NAMES: [&str; 11] =
-    ["list", "dict", "set", "frozenset", "type", "tuple", "int", "float", "str", "bytes", "bool"];
-
-/// Returns the names of the modules that a program can import.
+/// Returns the names of the library modules that a program can import.
 pub(super) fn list_modules() -> Vec<&'static str> {
     let native_modules = meshvm_vm::builtin_names().filter_map(|builtin| Some(builtin.split_once('.')?.0));
-    native_modules.chain(ANNOTATION_MODULES).collect::<BTreeSet<_>>().into_iter().collect()
-}
-
-fn find_module(name: &str, node: impl Ranged) -> Result<&'static str> {
-    list_modules().into_iter().find(|module| *module == name).ok_or_else(|| hints::refuse_module(name, node.range()))
+    let modules = native_modules.filter(|name| !name.starts_with('_')).chain(list_public_modules());
+    modules.chain(ANNOTATION_MODULES).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 impl<'a> Lowerer<'a> {
-    /// Returns what each alias of the import `statement` refers to.
-    pub(super) fn resolve_import(&mut self, statement: &'a Stmt) -> Result<Vec<(&'a Alias, Symbol)>> {
-        match statement {
-            Stmt::Import(import) => (import.names.iter())
-                .map(|alias| match find_module(&alias.name, alias)? {
-                    module if module.contains('.') => {
-                        Err(Refusal::unsupported(alias, "a dotted import", format!("use `from {module} import ...`")))
-                    }
-                    module => Ok((alias, Symbol::Module(module))),
-                })
-                .collect(),
-            Stmt::ImportFrom(import) => {
-                let dots = ".".repeat(import.level as usize);
-                let name = format!("{dots}{}", import.module.as_ref().map_or("", Identifier::as_str));
-                let module = find_module(&name, import.module.as_ref().map_or(import.range, Ranged::range))?;
-                import.names.iter().map(|alias| Ok((alias, self.resolve_member(module, &alias.name)?))).collect()
-            }
-            _ => Ok(Vec::new()),
+    /// Returns the index of the file of the program's own module `name`.
+    fn find_file(&self, name: &str) -> Option<usize> {
+        self.files.iter().position(|file| file.path.is_some() && file.name == name)
+    }
+
+    /// Whether `name` is a file of the program, or a directory with such a file.
+    pub(super) fn is_own_module(&self, name: &str) -> bool {
+        self.files.iter().any(|file| file.path.is_some() && list_module_chain(&file.name).any(|module| module == name))
+    }
+
+    fn check_module(&self, name: &str, node: impl Ranged) -> Result<()> {
+        if self.is_own_module(name) || list_modules().contains(&name) {
+            Ok(())
+        } else {
+            Err(hints::refuse_module(name, node.range()))
         }
     }
 
-    pub(super) fn resolve_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
+    fn resolve_source_module(&self, import: &StmtImportFrom) -> Result<String> {
+        let range = import.module.as_ref().map_or(import.range, Ranged::range);
+        let name = self.get_file().and_then(|file| file.resolve_module_name(import)).ok_or_else(|| {
+            Refusal::new(range, "the relative import is outside a package")
+                .with_help("name the module from the program's directory, without leading dots")
+        })?;
+        self.check_module(&name, range).map(|()| name)
+    }
+
+    /// Returns what each alias of the import `statement` refers to.
+    pub(super) fn resolve_import(&mut self, statement: &'a Stmt) -> Vec<(&'a Alias, Symbol)> {
+        let mut symbols = Vec::new();
+        match statement {
+            Stmt::Import(import) => {
+                for alias in &import.names {
+                    let module = if alias.asname.is_some() { &alias.name } else { get_bound_name(alias) };
+                    let outcome = self.recover_from(|lowerer| lowerer.check_module(&alias.name, alias));
+                    symbols.push((alias, outcome.map_or(Symbol::Invalid, |()| Symbol::Module(module.into()))));
+                }
+            }
+            Stmt::ImportFrom(import) => {
+                let module = self.recover_from(|lowerer| lowerer.resolve_source_module(import));
+                for alias in &import.names {
+                    let symbol = module
+                        .as_ref()
+                        .and_then(|module| self.recover_from(|lowerer| lowerer.resolve_member(module, &alias.name)));
+                    symbols.push((alias, symbol.unwrap_or(Symbol::Invalid)));
+                }
+            }
+            _ => {}
+        }
+        symbols
+    }
+
+    fn resolve_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
         match (module, name.as_str()) {
             (_, "*") => Err(Refusal::unsupported(name, "`import *`", "list the names to import")),
-            ("__future__", "annotations") => {
-                self.evaluates_annotations = false;
+            (_, "__name__") => Ok(Symbol::Constant(Constant::Str(module.into()))),
+            _ if self.is_own_module(module) => self.resolve_own_member(module, name),
+            ("__future__", "annotations") if let Some(index) = self.get_file_index() => {
+                self.units[index].evaluates_annotations = false;
                 Ok(Symbol::Annotation)
             }
-            ("typing", "TYPE_CHECKING") => Ok(Symbol::Constant(Constant::Bool(false))),
             ("typing", "cast") => Ok(Symbol::Cast),
-            ("typing" | "collections.abc", _) => Ok(Symbol::Annotation),
             ("meshvm", "atomic") => Ok(Symbol::Atomic),
-            _ => (self.link_builtin(&format!("{module}.{name}")).map(Symbol::Constant))
-                .ok_or_else(|| hints::refuse_module_member(module, name)),
+            ("collections", "abc") => Ok(Symbol::Module("collections.abc".into())),
+            _ if let Some(symbol) = self.link_member(module, name) => Ok(symbol),
+            ("typing" | "collections.abc", _) => Ok(Symbol::Annotation),
+            _ => Err(hints::refuse_module_member(module, name)),
         }
+    }
+
+    fn resolve_own_member(&mut self, module: &str, name: &Identifier) -> Result<Symbol> {
+        let (mut members, mut is_circular) = (Vec::new(), false);
+        if let Some(index) = self.find_file(module) {
+            self.declare_file(index);
+            is_circular = self.units[index].phase == Phase::Declaring;
+            if let Some(symbol) = self.enter_unit(Origin::File(index), |lowerer| lowerer.find_symbol(name).cloned()) {
+                self.units[index].is_read_early |= is_circular && matches!(symbol, Symbol::Variable(_));
+                return Ok(symbol);
+            }
+            members =
+                self.enter_unit(Origin::File(index), |lowerer| lowerer.get_scope().symbols.keys().copied().collect());
+        }
+        let submodule = format!("{module}.{name}");
+        if self.is_own_module(&submodule) {
+            return Ok(Symbol::Module(submodule.into()));
+        }
+        Err(hints::refuse_own_member(module, name, &members, is_circular))
     }
 
     /// Binds the modules and types that `bindings` imports in the current scope. Imported values are variables.
-    pub(super) fn declare_imports(&mut self, bindings: &Bindings<'a>) -> Result<()> {
+    pub(super) fn declare_imports(&mut self, bindings: &Bindings<'a>) {
         let body = &bindings.statements;
         let first_reads = LazyCell::new(|| find_first_reads(body));
+        for name in bindings.annotation_names.iter().filter(|name| !bindings.binding_counts.contains_key(*name)) {
+            self.get_scope().symbols.entry(name).or_insert(Symbol::Annotation);
+        }
         for statement in &bindings.imports {
-            for (alias, symbol) in self.resolve_import(statement)? {
+            for (alias, symbol) in self.resolve_import(statement) {
                 let name = get_bound_name(alias);
-                let previous_symbol = self.get_scope().symbols.get(name);
-                if matches!(symbol, Symbol::Constant(_)) || previous_symbol == Some(&symbol) {
-                    continue;
+                let previous_symbol = self.get_scope().symbols.get(name).cloned();
+                match (&symbol, previous_symbol) {
+                    // A later import may lead back to this module, and read the name.
+                    (Symbol::Constant(_) | Symbol::Variable(_), None) if self.get_scope().kind == ScopeKind::Module => {
+                        let variable = self.declare_variable(name);
+                        self.get_variable(variable).is_class =
+                            matches!(symbol, Symbol::Variable(id) if self.get_variable(id).is_class);
+                    }
+                    (Symbol::Constant(_) | Symbol::Variable(_), _) | (Symbol::Invalid, Some(_)) => {}
+                    (_, Some(previous_symbol)) if previous_symbol == symbol => {}
+                    (_, Some(_)) => self.record_refusal(Refusal::unsupported(
+                        alias,
+                        &format!("rebinding `{name}`"),
+                        "use another name",
+                    )),
+                    (_, None) => {
+                        if let Symbol::Module(_) = symbol
+                            && let Some(&first_read) = first_reads.get(name)
+                            && !body[..first_read].iter().any(|earlier| std::ptr::eq(*earlier, *statement))
+                        {
+                            let feature = "an import that may not run before its use";
+                            self.record_refusal(Refusal::unsupported(
+                                alias,
+                                feature,
+                                "move it to the start of the file",
+                            ));
+                        }
+                        self.get_scope().symbols.insert(name, symbol);
+                    }
                 }
-                if previous_symbol.is_some() {
-                    return Err(Refusal::unsupported(alias, &format!("rebinding `{name}`"), "use another name"));
-                }
-                if let Symbol::Module(_) = symbol
-                    && let Some(&first_read) = first_reads.get(name)
-                    && !body[..first_read].iter().any(|earlier| std::ptr::eq(*earlier, *statement))
-                {
-                    let feature = "an import that may not run before its use";
-                    return Err(Refusal::unsupported(alias, feature, "move it to the start of the file"));
-                }
-                self.get_scope().symbols.insert(name, symbol);
             }
         }
-        Ok(())
     }
 
     pub(super) fn lower_import(&mut self, statement: &'a Stmt, output: &mut Vec<Statement>) -> Result<()> {
-        for (alias, symbol) in self.resolve_import(statement)? {
+        let line = self.find_line(statement);
+        for (alias, symbol) in self.resolve_import(statement) {
+            let module = match (statement, &symbol) {
+                (_, Symbol::Invalid) => continue,
+                (Stmt::ImportFrom(import), Symbol::Module(_)) => {
+                    format!("{}.{}", self.resolve_source_module(import)?, alias.name)
+                }
+                (Stmt::ImportFrom(import), _) => self.resolve_source_module(import)?,
+                _ => alias.name.to_string(),
+            };
+            for name in list_module_chain(&module) {
+                if let Some(index) = self.find_file(name) {
+                    self.declare_file(index);
+                    let top_level = Constant::Function(FunctionId(index)).at_line(line);
+                    output.push(StatementKind::Evaluate(top_level.call_with(Vec::new())).at_line(line));
+                }
+            }
             let name = get_bound_name(alias);
-            if let Symbol::Constant(constant) = &symbol
-                && self.find_symbol(name) != Some(&symbol)
-            {
-                let value = constant.clone().at_line(self.find_line(alias));
+            if matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)) && self.find_symbol(name) != Some(&symbol) {
+                let value = Self::convert_symbol(symbol, alias.range)?.at_line(line);
                 output.push(Statement::assign(self.resolve_target(name, alias)?, value));
             }
         }
@@ -113,61 +190,12 @@ impl<'a> Lowerer<'a> {
     pub(super) fn resolve_path(&mut self, expression: &'a Expr) -> Result<Option<Symbol>> {
         match expression {
             Expr::Name(name) => self.resolve_name(&name.id, name.range).map(Some),
-            Expr::Attribute(attribute) => match attribute.value.as_name_expr().and_then(|n| self.find_symbol(&n.id)) {
-                Some(&Symbol::Module(module)) => self.resolve_member(module, &attribute.attr).map(Some),
+            Expr::Attribute(attribute) => match self.resolve_path(&attribute.value)? {
+                Some(Symbol::Module(module)) => self.resolve_member(&module, &attribute.attr).map(Some),
+                Some(Symbol::Invalid) => Ok(Some(Symbol::Invalid)),
                 _ => Ok(None),
             },
             _ => Ok(None),
-        }
-    }
-
-    /// Checks that skipping `annotation`, which CPython evaluates, hides neither an effect nor an undefined name.
-    pub(super) fn check_annotation(&mut self, annotation: &Expr) -> Result<()> {
-        if !self.evaluates_annotations {
-            return Ok(());
-        }
-        let mut refusal = None;
-        any_over_expr(annotation, |expression| {
-            refusal = match expression {
-                Expr::Call(_) | Expr::Named(_) => Some(Refusal::unsupported(
-                    expression,
-                    "a call or an assignment in an annotation",
-                    "put the annotation in quotes",
-                )),
-                Expr::Name(name)
-                    if self.find_symbol(&name.id).is_none()
-                        && !meshvm_vm::is_builtin(&name.id)
-                        && !ANNOTATION_BUILTINS.contains(&name.id.as_str()) =>
-                {
-                    Some(self.refuse_undefined_name(&name.id, name.range))
-                }
-                _ => None,
-            };
-            refusal.is_some()
-        });
-        refusal.map_or(Ok(()), Err)
-    }
-
-    /// Whether assigning `value` defines a type alias, such as `dict[str, int]`, `int | None` or `TypeVar("T")`.
-    pub(super) fn is_type_alias(&self, value: &Expr) -> bool {
-        let is_type = |expression: &Expr| match expression {
-            Expr::Name(name) if self.find_symbol(&name.id).is_none() => TYPE_NAMES.contains(&name.id.as_str()),
-            _ => self.is_type_alias(expression),
-        };
-        let find_symbol = |expression: &Expr| self.find_symbol(&expression.as_name_expr()?.id);
-        match value {
-            Expr::Name(_) => find_symbol(value) == Some(&Symbol::Annotation),
-            Expr::Attribute(attribute) => {
-                find_symbol(&attribute.value) == Some(&Symbol::Module("typing"))
-                    && attribute.attr.starts_with(char::is_uppercase)
-                    && attribute.attr.as_str() != "TYPE_CHECKING"
-            }
-            Expr::Subscript(subscript) => is_type(&subscript.value),
-            Expr::BinOp(union) => union.op == Operator::BitOr && (is_type(&union.left) || is_type(&union.right)),
-            Expr::Call(call) => {
-                call.func.as_name_expr().is_some_and(|name| name.id == "TypeVar") && self.is_type_alias(&call.func)
-            }
-            _ => false,
         }
     }
 }

@@ -72,7 +72,7 @@ impl<'a> Lowerer<'a> {
     /// Returns `value`, the decoded literal at `range`, unless the parser replaced a surrogate in it.
     pub(super) fn check_text(&self, value: &'a str, range: TextRange) -> Result<&'a str> {
         if value.contains(char::REPLACEMENT_CHARACTER)
-            && self.source.is_some_and(|source| has_surrogate_escape(&source.text()[range]))
+            && self.get_file().is_some_and(|file| has_surrogate_escape(&file.source.text()[range]))
         {
             return Err(Refusal::unsupported(range, "a surrogate code point", "write the character as `\\U0001F600`"));
         }

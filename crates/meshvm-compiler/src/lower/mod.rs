@@ -1,77 +1,104 @@
-//! Lowers the syntax tree to the intermediate representation and refuses what is outside the subset.
+//! Lowers the syntax trees to the intermediate representation and refuses what is outside the subset.
 
+mod annotation;
+mod attribute;
 mod call;
+mod class;
 mod comprehension;
 mod exception;
 mod expression;
 mod function;
+mod generator;
 mod hints;
 mod imports;
+mod library;
 mod literal;
 mod module;
-mod prelude;
+mod pattern;
 mod scope;
 mod statement;
+mod unit;
 
-use ruff_python_ast::Stmt;
+use ruff_python_ast::Identifier;
+use ruff_python_ast::visitor::Visitor;
 use ruff_text_size::{Ranged, TextRange};
+use rustc_hash::FxHashSet;
 
-use crate::ir::{FunctionId, LoopId, Module, VariableId};
-use crate::source::{Result, Source};
-use prelude::Linker;
-use scope::Scope;
+use crate::files::SourceFile;
+use crate::ir::{Function, FunctionId, LoopId, Module, VariableId};
+use crate::source::{REFUSAL_COUNT_MAX, Refusal, Result};
+use crate::survey::Survey;
+use library::Linker;
+use scope::{Scope, ScopeKind};
+use unit::{MAIN_FILE, Origin, Unit};
 
-/// Lowers a parsed program together with the prelude functions that it needs.
-pub(crate) fn lower_module(source: &Source, statements: &[Stmt]) -> Result<Module> {
+/// Lowers the parsed `files` of a program together with the parts of the library that they need.
+pub(crate) fn lower_program(files: &[SourceFile]) -> std::result::Result<Module, Vec<Refusal>> {
+    let mut survey = Survey::default();
+    files.iter().for_each(|file| survey.visit_body(&file.statements));
     let mut lowerer = Lowerer {
-        source: Some(source),
-        module: Module::default(),
-        scopes: Vec::new(),
-        contexts: Vec::new(),
+        files,
+        units: files.iter().map(|_| Unit::new()).collect(),
+        origin: Origin::File(MAIN_FILE),
+        survey,
+        module: Module { functions: files.iter().map(|_| Function::default()).collect(), ..Module::default() },
+        scopes: vec![Scope::new(ScopeKind::Module)],
+        contexts: vec![FunctionContext::new(FunctionId(MAIN_FILE), String::new())],
         loop_count: 0,
         main_range: None,
-        may_raise_stop_iteration: false,
-        evaluates_annotations: true,
         linker: Linker::default(),
+        cleanup_generators: FxHashSet::default(),
+        unknown_attributes: Vec::new(),
+        refusals: Vec::new(),
     };
-    lowerer.lower_top_level(statements)?;
-    lowerer.lower_linked_functions()?;
-    Ok(lowerer.module)
+    lowerer.lower_entry_point();
+    lowerer.check_unknown_attributes();
+    if lowerer.refusals.is_empty() { Ok(lowerer.module) } else { Err(lowerer.refusals) }
 }
 
 struct Lowerer<'a> {
-    /// `None` while lowering the prelude.
-    source: Option<&'a Source>,
+    files: &'a [SourceFile],
+    /// One for each of `files`.
+    units: Vec<Unit<'a>>,
+    origin: Origin,
+    survey: Survey<'a>,
     module: Module,
     /// The module's scope first.
     scopes: Vec<Scope<'a>>,
-    /// The functions that enclose the current node, the outermost first.
+    /// The functions and class bodies that enclose the current node, the outermost first.
     contexts: Vec<FunctionContext>,
     loop_count: usize,
     /// The top-level definition of `main`, if nothing else assigns that name.
     main_range: Option<TextRange>,
-    /// Whether the program mentions `next` or `StopIteration`.
-    may_raise_stop_iteration: bool,
-    /// False after `from __future__ import annotations`.
-    evaluates_annotations: bool,
     linker: Linker,
+    /// The generator functions that have cleanup code around a `yield`.
+    cleanup_generators: FxHashSet<FunctionId>,
+    /// The uses of attributes that no builtin type has, with the index of their file.
+    unknown_attributes: Vec<(usize, &'a Identifier)>,
+    refusals: Vec<Refusal>,
 }
 
 struct FunctionContext {
     id: FunctionId,
+    /// What precedes the name in the `__qualname__` of a function or class that is defined here.
+    name_prefix: String,
     /// The loop that `break` and `continue` refer to.
     current_loop: Option<LoopId>,
     /// The exception that a bare `raise` refers to.
     current_exception: Option<VariableId>,
+    /// For a class body, the name of the class and the variable that will hold it.
+    class: Option<(String, VariableId)>,
+}
+
+impl FunctionContext {
+    fn new(id: FunctionId, name_prefix: String) -> Self {
+        Self { id, name_prefix, current_loop: None, current_exception: None, class: None }
+    }
 }
 
 impl Lowerer<'_> {
     fn find_line(&self, node: impl Ranged) -> u32 {
-        self.source.map_or(0, |source| source.find_line(node.start()))
-    }
-
-    fn is_in_prelude(&self) -> bool {
-        self.source.is_none()
+        self.get_file().map_or(0, |file| file.source.find_line(node.start()))
     }
 
     fn get_context(&mut self) -> &mut FunctionContext {
@@ -81,5 +108,27 @@ impl Lowerer<'_> {
     fn create_loop(&mut self) -> LoopId {
         self.loop_count += 1;
         LoopId(self.loop_count)
+    }
+
+    fn has_room_for_refusals(&self) -> bool {
+        self.refusals.len() < REFUSAL_COUNT_MAX
+    }
+
+    fn record_refusal(&mut self, refusal: Refusal) {
+        let file =
+            self.get_file_index().unwrap_or_else(|| panic!("{}.py is invalid: {refusal:?}", self.get_module_name()));
+        let refusal = refusal.in_file(file);
+        if self.has_room_for_refusals() && !self.refusals.contains(&refusal) {
+            self.refusals.push(refusal);
+        }
+    }
+
+    /// Records the error of `lower`, if any, and leaves the scopes that it entered, so that lowering can continue.
+    fn recover_from<T>(&mut self, lower: impl FnOnce(&mut Self) -> Result<T>) -> Option<T> {
+        let (scope_count, context_count) = (self.scopes.len(), self.contexts.len());
+        let result = lower(self);
+        self.scopes.truncate(scope_count);
+        self.contexts.truncate(context_count);
+        result.map_err(|refusal| self.record_refusal(refusal)).ok()
     }
 }

@@ -1,33 +1,21 @@
-//! The top level of a program: its globals, the constants among them, and the entry point.
+//! The top level of each file: its globals, the constants among them, and the entry point.
 
 use indexmap::IndexMap;
 use ruff_python_ast::helpers::any_over_expr;
-use ruff_python_ast::{CmpOp, Expr, Stmt, StmtClassDef, StmtFunctionDef};
+use ruff_python_ast::{Expr, Stmt, StmtFunctionDef};
 use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::FxHashSet;
 
-use super::scope::{Scope, ScopeKind, Symbol};
-use super::{Lowerer, hints};
-use crate::bindings::{Bindings, collect_statement_names, find_first_reads, get_bound_name, get_clauses, get_defaults};
+use super::Lowerer;
+use super::generator::has_cleanup_around_yield;
+use super::scope::Symbol;
+use super::unit::{MAIN_FILE, Origin, Phase};
+use crate::bindings::{Bindings, find_first_reads, get_bound_name, get_clauses, get_defaults, is_script_guard};
 use crate::fold::is_worth_propagating;
-use crate::ir::{Constant, Signature, Statement, StatementKind};
+use crate::ir::{Constant, ExpressionKind, Function, Signature, Statement, StatementKind, VariableId};
 use crate::source::{Refusal, Result};
 
 const MAIN_HINT: &str = "define `def main(request):` at the top level; its return value is the program's result";
-
-/// Whether `statement` is `if __name__ == "__main__":`, which never runs in a launched program.
-fn is_script_guard(statement: &Stmt) -> bool {
-    let Stmt::If(guard) = statement else { return false };
-    let Expr::Compare(test) = &*guard.test else { return false };
-    guard.elif_else_clauses.is_empty()
-        && test.left.as_name_expr().is_some_and(|name| name.id == "__name__")
-        && matches!((&*test.ops, &*test.comparators), ([CmpOp::Eq], [Expr::StringLiteral(s)]) if s.value == *"__main__")
-}
-
-/// Whether `statement` is `pass`, `...` or a docstring.
-fn is_placeholder(statement: &Stmt) -> bool {
-    statement.is_pass_stmt() || statement.as_expr_stmt().is_some_and(|statement| statement.value.is_literal_expr())
-}
 
 /// Adds the assignments that the functions of `bindings`, at any depth, make to `global` names.
 fn count_global_assignments<'a>(bindings: &Bindings<'a>, counts: &mut IndexMap<&'a str, usize>) {
@@ -53,141 +41,222 @@ pub(super) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
 }
 
 impl<'a> Lowerer<'a> {
-    /// Lowers the entry point, which runs `statements` and returns `main(request)`.
-    pub(super) fn lower_top_level(&mut self, statements: &'a [Stmt]) -> Result<()> {
-        let statements: Vec<_> = statements.iter().filter(|statement| !is_script_guard(statement)).collect();
-        let mentioned_names: FxHashSet<_> = statements.iter().copied().flat_map(collect_statement_names).collect();
-        self.may_raise_stop_iteration = mentioned_names.contains("next") || mentioned_names.contains("StopIteration");
-
-        let entry_point = self.reserve_function();
-        self.enter_function(entry_point, "<module>", TextRange::default(), Signature::unary());
-        self.scopes.push(Scope::new(ScopeKind::Module));
+    /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
+    pub(super) fn lower_entry_point(&mut self) {
+        self.declare_file(MAIN_FILE);
+        let mut body = self.lower_top_level(MAIN_FILE);
         let request = self.create_temporary("request");
-        self.module.functions[entry_point.0].locals.push(request);
+        // Line 0 keeps this frame out of the tracebacks of `main`.
+        if let Some(main) = self.recover_from(Self::resolve_main) {
+            body.push(StatementKind::Return(main.at_line(0).call_with(vec![request.read_at(0)])).at_line(0));
+        }
+        let mut flag_initializers = Vec::new();
+        while let Some(index) = self.units.iter().position(|unit| unit.phase == Phase::Declared) {
+            flag_initializers
+                .extend(self.enter_unit(Origin::File(index), |lowerer| lowerer.lower_imported_file(index)));
+        }
+        if !self.cleanup_generators.is_empty()
+            && let Some(Statement { kind: StatementKind::Return(result), .. }) = body.pop()
+        {
+            body.push(
+                StatementKind::Return(self.call_library("_generators", "check_pending_cleanup", vec![result], 0))
+                    .at_line(0),
+            );
+        }
+        self.lower_linked_definitions();
+        if self.linker.has_class_runtime {
+            let exception = self.create_temporary("exception");
+            let description = self.call_library("_conversions", "record_message", vec![exception.read_at(0)], 0);
+            let handler = vec![Statement::evaluate(description), StatementKind::Reraise(exception).at_line(0)];
+            body = vec![StatementKind::Try { body, exception, handler, otherwise: Vec::new() }.at_line(0)];
+        }
+        self.lower_linked_definitions();
+        let library_initializers = std::mem::take(&mut self.linker.initializers).into_values().collect();
+        let body = [library_initializers, flag_initializers, body].into_iter().flatten().collect();
+        let (name, signature) = ("<module>".to_owned(), Signature::unary());
+        self.module.functions[MAIN_FILE] =
+            Function { name, line: 1, signature, locals: vec![request], body, ..Function::default() };
+    }
 
-        let binding_counts = self.declare_globals(&statements)?;
-        let mut functions = statements.iter().filter_map(|statement| statement.as_function_def_stmt());
-        let main = functions.rfind(|function| function.name.as_str() == "main");
-        self.main_range = main.filter(|_| binding_counts["main"] == 1).map(Ranged::range);
-        let first_reads = find_first_reads(&statements);
-        let mut definitions = Vec::new();
-        for (index, statement) in statements.iter().enumerate() {
+    /// Lowers the current file to a function that does nothing from its second call on. Returns the statement that
+    /// initializes the flag for that, if there is one.
+    fn lower_imported_file(&mut self, index: usize) -> Option<Statement> {
+        let body = self.lower_top_level(index);
+        self.module.functions[index] =
+            Function { name: self.qualify_name("<module>"), file: index, line: 1, ..Function::default() };
+        if body.is_empty() {
+            return None;
+        }
+        let (is_imported, exception) =
+            (self.create_variable(self.get_module_name(), None), self.create_temporary("exception"));
+        let set_flag = |value| Statement::assign(is_imported, Constant::Bool(value).at_line(0));
+        let handler = vec![set_flag(false), StatementKind::Reraise(exception).at_line(0)];
+        let attempt = StatementKind::Try { body, exception, handler, otherwise: Vec::new() }.at_line(0);
+        self.module.functions[index].body =
+            vec![Statement::run_if(is_imported.read_at(0).negate(), vec![set_flag(true), attempt])];
+        Some(set_flag(false))
+    }
+
+    fn lower_top_level(&mut self, index: usize) -> Vec<Statement> {
+        self.units[index].phase = Phase::Lowered;
+        let mut body = self.initialize_shadowed_builtins();
+        for (statement, definition) in std::mem::take(&mut self.units[index].statements) {
+            match (statement, definition) {
+                (Stmt::FunctionDef(function), Some(Symbol::Constant(Constant::Function(id)))) => {
+                    self.recover_from(|lowerer| lowerer.lower_definition(id, function));
+                }
+                (Stmt::AnnAssign(assignment), Some(_)) => self.check_annotation(&assignment.annotation),
+                (_, Some(_)) => {}
+                (Stmt::ClassDef(class), None)
+                    if let Some(&Symbol::Variable(variable)) = self.find_symbol(&class.name)
+                        && self.get_variable(variable).is_class
+                        && let Some(constant) = self.evaluate_exception_class(class) =>
+                {
+                    body.push(Statement::assign(variable, constant.at_line(self.find_line(class))));
+                }
+                (_, None) => self.lower_statement(statement, &mut body),
+            }
+        }
+        body
+    }
+
+    /// Gives each top-level name of the file `index` its symbol, unless that has already begun.
+    pub(super) fn declare_file(&mut self, index: usize) {
+        if self.units[index].phase == Phase::Parsed {
+            self.units[index].phase = Phase::Declaring;
+            self.enter_unit(Origin::File(index), |lowerer| lowerer.declare_top_level(index));
+            self.units[index].phase = Phase::Declared;
+        }
+    }
+
+    fn declare_top_level(&mut self, file_index: usize) {
+        let statements: Vec<_> =
+            self.files[file_index].statements.iter().filter(|statement| !is_script_guard(statement)).collect();
+        let binding_counts = self.declare_globals(&statements);
+        if file_index == MAIN_FILE {
+            self.main_range = self.find_main().filter(|_| binding_counts["main"] == 1).map(Ranged::range);
+        }
+        let (first_reads, is_read_early) = (find_first_reads(&statements), self.units[file_index].is_read_early);
+        for (index, statement) in statements.into_iter().enumerate() {
             let is_constant = |name: &str| {
                 binding_counts.get(name) == Some(&1) && first_reads.get(name).is_none_or(|&first| first > index)
             };
-            definitions.push(self.declare_constants(statement, is_constant)?);
+            let definition = self.declare_constants(statement, is_constant, is_read_early);
+            self.units[file_index].statements.push((statement, definition));
         }
-
-        let mut body = self.initialize_shadowed_builtins();
-        for (statement, definition) in statements.iter().zip(definitions) {
-            match (statement, definition) {
-                (Stmt::FunctionDef(function), Some(Symbol::Constant(Constant::Function(id)))) => {
-                    self.lower_definition(id, function)?;
-                }
-                (Stmt::AnnAssign(assignment), Some(_)) => self.check_annotation(&assignment.annotation)?,
-                (_, Some(_)) => {}
-                (Stmt::ClassDef(class), None) if binding_counts[class.name.as_str()] == 1 => {
-                    let value = self.lower_exception_class(class)?.at_line(self.find_line(class));
-                    body.push(Statement::assign(self.resolve_target(&class.name, class)?, value));
-                }
-                (_, None) => self.lower_statement(statement, &mut body)?,
-            }
-        }
-
-        // Line 0 keeps this frame out of the tracebacks of `main`.
-        let main = self.resolve_main(main)?;
-        let main = Self::convert_symbol(main, TextRange::default())?.at_line(0);
-        body.push(StatementKind::Return(main.call_with(vec![request.read_at(0)])).at_line(0));
-        self.leave_function(body);
-        Ok(())
     }
 
     /// Declares the module's names and returns the number of assignments to each.
-    fn declare_globals(&mut self, statements: &[&'a Stmt]) -> Result<IndexMap<&'a str, usize>> {
+    fn declare_globals(&mut self, statements: &[&'a Stmt]) -> IndexMap<&'a str, usize> {
         let bindings = Bindings::of_statements(statements.iter().copied());
         if let Some(name) = bindings.nonlocals.first() {
-            return Err(Refusal::new(name, "`nonlocal` is not allowed at the top level"));
+            self.record_refusal(Refusal::new(name, "`nonlocal` is not allowed at the top level"));
         }
         let mut binding_counts = bindings.binding_counts.clone();
         count_global_assignments(&bindings, &mut binding_counts);
-        self.declare_imports(&bindings)?;
-        for name in binding_counts.keys() {
-            if self.find_symbol(name).is_none() {
-                self.declare_variable(name);
+        let imported_names = Bindings::of_statements(bindings.imports.iter().copied()).binding_counts;
+        let class_names: FxHashSet<_> =
+            statements.iter().filter_map(|statement| Some(statement.as_class_def_stmt()?.name.as_str())).collect();
+        for (name, count) in &mut binding_counts {
+            // Another file may assign to `module.name`.
+            *count +=
+                usize::from(self.origin != Origin::File(MAIN_FILE) && self.survey.foreign_attributes.contains(name));
+            if !imported_names.contains_key(name) {
+                let variable = self.declare_variable(name);
+                self.get_variable(variable).is_class = *count == 1 && class_names.contains(name);
             }
         }
-        Ok(binding_counts)
+        self.declare_imports(&bindings);
+        binding_counts
     }
 
     /// Binds the names that `statement` defines at compile time. Returns the symbol if that replaces the statement.
-    fn declare_constants(&mut self, statement: &'a Stmt, is_constant: impl Fn(&str) -> bool) -> Result<Option<Symbol>> {
-        for (alias, symbol) in self.resolve_import(statement)? {
+    fn declare_constants(
+        &mut self,
+        statement: &'a Stmt,
+        is_constant: impl Fn(&str) -> bool,
+        keeps_variables: bool,
+    ) -> Option<Symbol> {
+        for (alias, symbol) in self.resolve_import(statement) {
             let name = get_bound_name(alias);
-            if is_constant(name) && matches!(self.find_symbol(name), Some(Symbol::Variable(_))) {
+            let is_stable = match symbol {
+                Symbol::Variable(variable) => self.get_variable(variable).is_class,
+                _ => true,
+            };
+            if is_stable
+                && is_constant(name)
+                && !keeps_variables
+                && matches!(self.find_symbol(name), Some(Symbol::Variable(_)))
+            {
                 self.get_scope().symbols.insert(name, symbol);
             }
         }
         let (name, value) = match (statement, get_simple_assignment(statement)) {
             (Stmt::FunctionDef(function), _) => (function.name.as_str(), None),
             (Stmt::ClassDef(class), _) => (class.name.as_str(), None),
-            (_, Some((name, value))) => (name, Some(value)),
-            _ => return Ok(None),
+            (_, assignment) => assignment.map(|(name, value)| (name, Some(value)))?,
         };
-        if !is_constant(name) || !matches!(self.find_symbol(name), Some(Symbol::Variable(_))) {
-            return Ok(None);
-        }
+        self.find_symbol(name).filter(|symbol| is_constant(name) && matches!(symbol, Symbol::Variable(_)))?;
         let symbol = match (statement, value) {
-            (Stmt::FunctionDef(function), _) => (self.select_runtime_decorators(function)?.is_empty()
-                && get_defaults(function).all(|default| self.evaluate_constant(default).is_some()))
-            .then(|| Symbol::Constant(Constant::Function(self.reserve_function()))),
-            (Stmt::ClassDef(class), _) => Some(Symbol::Constant(self.lower_exception_class(class)?)),
-            (_, Some(value)) if self.is_type_alias(value) => Some(Symbol::Annotation),
-            (_, value) => value.and_then(|value| self.evaluate_constant(value)).map(Symbol::Constant),
+            (_, Some(value)) if self.is_type_alias(value) => Symbol::Annotation,
+            _ if keeps_variables => return None,
+            (Stmt::FunctionDef(function), _) => Symbol::Constant(self.declare_constant_function(function)?),
+            (Stmt::ClassDef(class), _) => Symbol::Constant(self.evaluate_exception_class(class)?),
+            (_, value) => Symbol::Constant(self.evaluate_constant(value?)?),
         };
-        if let Some(symbol) = &symbol {
-            self.get_scope().symbols.insert(name, symbol.clone());
-        }
-        Ok(symbol)
+        self.get_scope().symbols.insert(name, symbol.clone());
+        Some(symbol)
     }
 
-    /// Returns the value of `expression` if it folds to a small constant. An invalid expression is refused when its
-    /// statement is lowered.
-    fn evaluate_constant(&mut self, expression: &'a Expr) -> Option<Constant> {
-        let opens_scope = any_over_expr(expression, |part| part.is_lambda_expr() || !get_clauses(part).is_empty());
-        if opens_scope {
-            None
-        } else {
-            self.lower_expression(expression).ok()?.as_constant().cloned().filter(is_worth_propagating)
+    fn declare_constant_function(&mut self, function: &'a StmtFunctionDef) -> Option<Constant> {
+        let is_constant = self.select_runtime_decorators(function).is_empty()
+            && !self.needs_attributes(function)
+            && get_defaults(function).all(|default| self.evaluate_constant(default).is_some());
+        let id = is_constant.then(|| self.reserve_function())?;
+        if has_cleanup_around_yield(&function.body) {
+            self.cleanup_generators.insert(id);
         }
+        Some(Constant::Function(id))
+    }
+
+    /// Returns the value of `expression` if it folds to a small constant.
+    pub(super) fn evaluate_constant(&mut self, expression: &'a Expr) -> Option<Constant> {
+        self.evaluate_constant_of_any_size(expression).filter(is_worth_propagating)
+    }
+
+    pub(super) fn evaluate_constant_of_any_size(&mut self, expression: &'a Expr) -> Option<Constant> {
+        if any_over_expr(expression, |part| {
+            part.is_lambda_expr() || part.is_call_expr() || !get_clauses(part).is_empty()
+        }) {
+            return None;
+        }
+        self.lower_expression(expression).ok()?.as_constant().cloned()
     }
 
     /// An unassigned global falls back to the builtin of the same name, as in `max = max(limits)`.
     fn initialize_shadowed_builtins(&mut self) -> Vec<Statement> {
         let symbols = self.get_scope().symbols.clone();
         let initializations = symbols.into_iter().filter_map(|(name, symbol)| match symbol {
-            Symbol::Variable(variable) => Some(Statement::assign(variable, self.link_builtin(name)?.at_line(0))),
+            Symbol::Variable(variable) if !self.get_variable(variable).is_class => self.assign_builtin(variable, name),
             _ => None,
         });
         initializations.collect()
     }
 
-    fn lower_exception_class(&mut self, class: &'a StmtClassDef) -> Result<Constant> {
-        if let ([base], [], []) = (class.bases(), class.keywords(), &*class.decorator_list)
-            && class.body.iter().all(is_placeholder)
-            && let Some(base) = self.evaluate_constant(base)
-            && match &base {
-                Constant::Builtin(name) => name.starts_with(char::is_uppercase),
-                _ => matches!(base, Constant::ExceptionClass { .. }),
-            }
-        {
-            return Ok(Constant::ExceptionClass { name: class.name.as_str().into(), base: base.into() });
-        }
-        Err(hints::refuse_class(class.name.range()))
+    /// Returns the statement that assigns the builtin `name`, if there is one, to `variable`.
+    pub(super) fn assign_builtin(&mut self, variable: VariableId, name: &str) -> Option<Statement> {
+        let builtin = Self::convert_symbol(self.link_builtin(name)?, TextRange::default()).ok()?;
+        Some(Statement::assign(variable, builtin.at_line(0)))
     }
 
-    fn resolve_main(&mut self, definition: Option<&'a StmtFunctionDef>) -> Result<Symbol> {
-        if let Some(main) = definition
-            && self.select_runtime_decorators(main)?.is_empty()
+    fn find_main(&self) -> Option<&'a StmtFunctionDef> {
+        let mut functions = self.files[MAIN_FILE].statements.iter().filter_map(Stmt::as_function_def_stmt);
+        functions.rfind(|function| function.name.as_str() == "main")
+    }
+
+    fn resolve_main(&mut self) -> Result<ExpressionKind> {
+        if let Some(main) = self.find_main()
+            && self.select_runtime_decorators(main).is_empty()
         {
             let parameters = &main.parameters;
             let mut positional = parameters.posonlyargs.iter().chain(&parameters.args);
@@ -196,8 +265,9 @@ impl<'a> Lowerer<'a> {
                 return Err(Refusal::new(&main.name, "`main` must take exactly one argument").with_help(MAIN_HINT));
             }
         }
-        (self.find_symbol("main").cloned()).ok_or_else(|| {
+        let main = self.find_symbol("main").cloned().ok_or_else(|| {
             Refusal::new(TextRange::default(), "the program has no function `main`").with_help(MAIN_HINT)
-        })
+        })?;
+        Self::convert_symbol(main, TextRange::default())
     }
 }

@@ -1,10 +1,13 @@
 //! Scopes and name resolution.
 
+use std::rc::Rc;
+
 use indexmap::IndexMap;
 use ruff_python_ast::Identifier;
 use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::FxHashSet;
 
+use super::unit::{MAIN_FILE, Origin};
 use super::{Lowerer, hints};
 use crate::bindings::Bindings;
 use crate::ir::{Constant, FunctionId, Variable, VariableId};
@@ -16,19 +19,24 @@ pub(super) enum Symbol {
     Variable(VariableId),
     /// A builtin, or a global that has one constant value whenever it can be read.
     Constant(Constant),
-    Module(&'static str),
+    /// A module or package, by its dotted name.
+    Module(Rc<str>),
     /// A name from `typing`, or a type alias.
     Annotation,
     /// `typing.cast`.
     Cast,
     /// `meshvm.atomic`.
     Atomic,
+    /// A name whose import was refused. Its uses cause no further errors.
+    Invalid,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ScopeKind {
     Module,
     Function,
+    /// Its variables exist from their first assignment on, and nested scopes do not see them.
+    Class,
     Comprehension,
 }
 
@@ -50,7 +58,7 @@ impl<'a> Lowerer<'a> {
         self.scopes.last_mut().expect("the module's scope is never removed")
     }
 
-    fn create_variable(&mut self, name: &str, owner: Option<FunctionId>) -> VariableId {
+    pub(super) fn create_variable(&mut self, name: &str, owner: Option<FunctionId>) -> VariableId {
         self.module.variables.push(Variable { name: name.to_owned(), owner, ..Variable::default() });
         VariableId(self.module.variables.len() - 1)
     }
@@ -80,14 +88,19 @@ impl<'a> Lowerer<'a> {
         for &name in &bindings.globals {
             // An undefined global is refused where it is read.
             let symbol = self.scopes[0].symbols.get(name.as_str()).cloned();
-            declared.insert(name.as_str(), (name, symbol.or_else(|| self.link_builtin(name).map(Symbol::Constant))));
+            declared.insert(name.as_str(), (name, symbol.or_else(|| self.link_builtin(name))));
         }
         for &name in &bindings.nonlocals {
             if bindings.globals.iter().any(|global| global.id == name.id) {
                 return Err(Refusal::new(name, format!("name `{name}` is both nonlocal and global")));
             }
             let enclosing_scopes = &self.scopes[1..self.scopes.len() - 1];
-            match enclosing_scopes.iter().rev().find_map(|scope| scope.symbols.get(name.as_str())) {
+            match enclosing_scopes
+                .iter()
+                .rev()
+                .filter(|scope| scope.kind != ScopeKind::Class)
+                .find_map(|scope| scope.symbols.get(name.as_str()))
+            {
                 Some(&Symbol::Variable(variable)) if self.module.variables[variable.0].owner.is_some() => {
                     self.get_variable(variable).is_nonlocal = true;
                     declared.insert(name.as_str(), (name, Some(Symbol::Variable(variable))));
@@ -117,12 +130,28 @@ impl<'a> Lowerer<'a> {
 
     /// Returns what `name` refers to in the program, ignoring builtins and without capturing it.
     pub(super) fn find_symbol(&self, name: &str) -> Option<&Symbol> {
-        self.scopes.iter().rev().find_map(|scope| scope.symbols.get(name))
+        let mut scopes = self.scopes.iter().rev().enumerate();
+        scopes
+            .find_map(|(depth, scope)| scope.symbols.get(name).filter(|_| depth == 0 || scope.kind != ScopeKind::Class))
     }
 
     pub(super) fn resolve_name(&mut self, name: &'a str, range: TextRange) -> Result<Symbol> {
         self.get_scope().used_names.insert(name);
-        let symbol = self.find_symbol(name).cloned().or_else(|| self.link_builtin(name).map(Symbol::Constant));
+        let symbol = self.find_symbol(name).cloned().or_else(|| match name {
+            "__class__" => self.find_enclosing_class().map(Symbol::Variable),
+            "__name__" if self.origin != Origin::File(MAIN_FILE) => {
+                Some(Symbol::Constant(Constant::Str(self.get_module_name().into())))
+            }
+            // Its values are not CPython's.
+            "hash"
+                if !self.is_in_library()
+                    && !self.get_context().name_prefix.contains("__hash__.")
+                    && !self.survey.unobserved_callees.contains(&range) =>
+            {
+                None
+            }
+            _ => self.link_builtin(name),
+        });
         if let Some(Symbol::Variable(variable)) = symbol {
             self.capture_variable(variable);
         }
@@ -131,14 +160,19 @@ impl<'a> Lowerer<'a> {
 
     /// Returns the variable that an assignment to `name` changes.
     pub(super) fn resolve_target(&mut self, name: &'a str, node: impl Ranged) -> Result<VariableId> {
+        if self.get_scope().kind == ScopeKind::Class && !self.get_scope().symbols.contains_key(name) {
+            let (variable, class_body) = (self.declare_variable(name), self.get_context().id);
+            self.module.functions[class_body.0].locals.push(variable);
+        }
         match self.resolve_name(name, node.range())? {
             Symbol::Variable(variable) => Ok(variable),
+            Symbol::Invalid => Ok(self.create_temporary(name)),
             _ => Err(Refusal::unsupported(node, &format!("rebinding `{name}`"), "use another name")),
         }
     }
 
     /// Adds `variable` to the captures of each function between its owner and the current one.
-    fn capture_variable(&mut self, variable: VariableId) {
+    pub(super) fn capture_variable(&mut self, variable: VariableId) {
         let Some(owner) = self.module.variables[variable.0].owner else { return };
         for context in self.contexts.iter().rev().take_while(|context| context.id != owner) {
             self.module.functions[context.id.0].captures.insert(variable);
@@ -147,7 +181,12 @@ impl<'a> Lowerer<'a> {
     }
 
     pub(super) fn refuse_undefined_name(&self, name: &str, range: TextRange) -> Refusal {
-        let visible_names = self.scopes.iter().rev().flat_map(|scope| scope.symbols.keys().copied());
+        let visible_names = self
+            .scopes
+            .iter()
+            .rev()
+            .filter(|_| self.has_room_for_refusals())
+            .flat_map(|scope| scope.symbols.keys().copied());
         hints::refuse_undefined_name(name, range, visible_names)
     }
 }

@@ -4,18 +4,25 @@ use ruff_python_ast::{Expr, Stmt, StmtAnnAssign, StmtIf};
 use ruff_text_size::Ranged;
 
 use super::expression::convert_operator;
+use super::scope::{ScopeKind, Symbol};
 use super::{Lowerer, hints};
+use crate::bindings::is_type_checking_block;
 use crate::ir::{Constant, LoopId, Statement, StatementKind, Target};
 use crate::source::{Refusal, Result};
 
 impl<'a> Lowerer<'a> {
-    pub(super) fn lower_block(&mut self, statements: &'a [Stmt]) -> Result<Vec<Statement>> {
+    pub(super) fn lower_block(&mut self, statements: &'a [Stmt]) -> Vec<Statement> {
         let mut output = Vec::new();
-        statements.iter().try_for_each(|statement| self.lower_statement(statement, &mut output))?;
-        Ok(output)
+        statements.iter().for_each(|statement| self.lower_statement(statement, &mut output));
+        output
     }
 
-    pub(super) fn lower_statement(&mut self, statement: &'a Stmt, output: &mut Vec<Statement>) -> Result<()> {
+    /// An invalid statement is recorded and skipped.
+    pub(super) fn lower_statement(&mut self, statement: &'a Stmt, output: &mut Vec<Statement>) {
+        self.recover_from(|lowerer| lowerer.try_lower_statement(statement, output));
+    }
+
+    fn try_lower_statement(&mut self, statement: &'a Stmt, output: &mut Vec<Statement>) -> Result<()> {
         let line = self.find_line(statement);
         let refuse = |feature, alternative| Err(Refusal::unsupported(statement, feature, alternative));
         let kind = match statement {
@@ -24,46 +31,58 @@ impl<'a> Lowerer<'a> {
             Stmt::Nonlocal(declaration) => return self.check_declarations_precede_uses(&declaration.names),
             Stmt::Import(_) | Stmt::ImportFrom(_) => return self.lower_import(statement, output),
             Stmt::Delete(deletion) => return self.lower_deletions(&deletion.targets, output),
-            Stmt::Try(statement) => return self.lower_try(statement, output),
+            Stmt::Try(block) => {
+                let body = self.lower_try(block)?;
+                self.count_pending_cleanup(statement, body)
+            }
+            Stmt::With(block) => {
+                let body = self.lower_with(block)?;
+                self.count_pending_cleanup(statement, body)
+            }
             Stmt::AnnAssign(assignment) => return self.lower_annotated_assignment(assignment, output),
             Stmt::Expr(statement) => match &*statement.value {
                 Expr::EllipsisLiteral(_) | Expr::StringLiteral(_) => return Ok(()),
-                Expr::Yield(expression) if self.is_in_prelude() => {
-                    let function = self.get_context().id;
-                    self.module.functions[function.0].is_generator = true;
-                    StatementKind::Yield(self.lower_optional(expression.value.as_deref(), line)?)
-                }
+                Expr::Yield(expression) => StatementKind::Yield(self.lower_yield(expression)?),
+                Expr::YieldFrom(expression) => self.lower_delegation_statement(expression)?,
                 expression => StatementKind::Evaluate(self.lower_expression(expression)?),
             },
             Stmt::FunctionDef(definition) => {
                 let value = self.lower_decorated_definition(definition)?;
                 Statement::assign(self.resolve_target(&definition.name, &definition.name)?, value).kind
             }
+            // In a class body, the value does not see a variable that the target declares.
             Stmt::Assign(assignment) => StatementKind::Assign {
-                targets: assignment.targets.iter().map(|target| self.lower_target(target)).collect::<Result<_>>()?,
                 value: self.lower_expression(&assignment.value)?,
+                targets: assignment.targets.iter().map(|target| self.lower_target(target)).collect::<Result<_>>()?,
             },
             Stmt::AugAssign(assignment) => StatementKind::Augment {
                 target: self.lower_target(&assignment.target)?,
                 operator: convert_operator(assignment.op, assignment)?,
                 value: self.lower_expression(&assignment.value)?,
             },
+            Stmt::If(block) if is_type_checking_block(statement) => {
+                self.check_type_checking_flag(&block.test)?;
+                Statement::run_if(Constant::Bool(false).at_line(line), Vec::new()).kind
+            }
             Stmt::If(statement) => self.lower_if(statement)?,
             Stmt::While(statement) => {
                 let condition = self.lower_expression(&statement.test)?;
                 let (id, body) = self.lower_loop_body(&statement.body)?;
-                StatementKind::While { id, condition, body, otherwise: self.lower_block(&statement.orelse)? }
+                StatementKind::While { id, condition, body, otherwise: self.lower_block(&statement.orelse) }
             }
             Stmt::For(statement) if statement.is_async => return Err(hints::refuse_async(statement.range)),
             Stmt::For(statement) => {
                 let target = self.lower_target(&statement.target)?;
                 let iterable = self.lower_iterable(&statement.iter)?;
                 let (id, body) = self.lower_loop_body(&statement.body)?;
-                StatementKind::For { id, target, iterable, body, otherwise: self.lower_block(&statement.orelse)? }
+                let otherwise = self.lower_block(&statement.orelse);
+                self.close_after_loop(iterable, |iterable| {
+                    StatementKind::For { id, target, iterable, body, otherwise }.at_line(line)
+                })
             }
             Stmt::Break(_) => StatementKind::Break(self.get_current_loop(statement, "break")?),
             Stmt::Continue(_) => StatementKind::Continue(self.get_current_loop(statement, "continue")?),
-            Stmt::Return(_) if self.scopes.len() == 1 => {
+            Stmt::Return(_) if self.get_scope().kind != ScopeKind::Function => {
                 return Err(Refusal::new(statement, "`return` is outside a function"));
             }
             Stmt::Return(statement) => StatementKind::Return(self.lower_optional(statement.value.as_deref(), line)?),
@@ -74,9 +93,11 @@ impl<'a> Lowerer<'a> {
                 Statement::run_if(failure_condition, vec![Statement::raise_builtin("AssertionError", message, line)])
                     .kind
             }
-            Stmt::ClassDef(class) => return Err(hints::refuse_class(class.name.range)),
-            Stmt::With(_) => return refuse("`with`", "use `try` and `finally`"),
-            Stmt::Match(_) => return refuse("`match`", "use `if` and `elif`"),
+            Stmt::ClassDef(class) => {
+                let value = self.lower_class(class)?;
+                Statement::assign(self.resolve_target(&class.name, &class.name)?, value).kind
+            }
+            Stmt::Match(statement) => self.lower_match(statement)?,
             Stmt::TypeAlias(_) => return refuse("the `type` statement", "write `Name = ...` at the top level"),
             Stmt::IpyEscapeCommand(_) => return refuse("an IPython command", "remove it"),
         };
@@ -86,17 +107,38 @@ impl<'a> Lowerer<'a> {
 
     fn lower_annotated_assignment(&mut self, assignment: &'a StmtAnnAssign, output: &mut Vec<Statement>) -> Result<()> {
         // CPython does not evaluate the annotations of local variables.
-        if self.scopes.len() == 1 {
-            self.check_annotation(&assignment.annotation)?;
+        if self.get_scope().kind != ScopeKind::Function {
+            self.check_annotation(&assignment.annotation);
         }
-        let targets = vec![self.lower_target(&assignment.target)?];
-        if let Some(value) = &assignment.value {
-            let value = self.lower_expression(value)?;
-            output.push(StatementKind::Assign { targets, value }.at_line(self.find_line(assignment)));
-        } else if !assignment.target.is_name_expr() {
-            return Err(Refusal::unsupported(assignment, "annotating an item without a value", "remove the statement"));
+        match (&assignment.value, &*assignment.target) {
+            (Some(value), target) => {
+                let (value, targets) = (self.lower_expression(value)?, vec![self.lower_target(target)?]);
+                output.push(StatementKind::Assign { targets, value }.at_line(self.find_line(assignment)));
+            }
+            (None, Expr::Name(_)) => {}
+            (None, Expr::Attribute(attribute)) => {
+                output.push(Statement::evaluate(self.lower_expression(&attribute.value)?))
+            }
+            (None, _) => {
+                return Err(Refusal::unsupported(
+                    assignment,
+                    "annotating an item without a value",
+                    "remove the statement",
+                ));
+            }
         }
         Ok(())
+    }
+
+    fn check_type_checking_flag(&mut self, flag: &'a Expr) -> Result<()> {
+        if matches!(self.resolve_path(flag)?, Some(Symbol::Constant(Constant::Bool(false)) | Symbol::Invalid)) {
+            return Ok(());
+        }
+        Err(Refusal::unsupported(
+            flag,
+            "a variable named `TYPE_CHECKING`",
+            "import it from `typing` at the start of the file",
+        ))
     }
 
     fn lower_if(&mut self, statement: &'a StmtIf) -> Result<StatementKind> {
@@ -104,8 +146,8 @@ impl<'a> Lowerer<'a> {
         let (mut branches, mut otherwise) = (Vec::new(), Vec::new());
         for (test, body) in std::iter::once((Some(&*statement.test), &statement.body)).chain(clauses) {
             match test {
-                Some(test) => branches.push((self.lower_expression(test)?, self.lower_block(body)?)),
-                None => otherwise = self.lower_block(body)?,
+                Some(test) => branches.push((self.lower_expression(test)?, self.lower_block(body))),
+                None => otherwise = self.lower_block(body),
             }
         }
         Ok(StatementKind::If { branches, otherwise })
@@ -114,7 +156,7 @@ impl<'a> Lowerer<'a> {
     fn lower_loop_body(&mut self, statements: &'a [Stmt]) -> Result<(LoopId, Vec<Statement>)> {
         let id = self.create_loop();
         let enclosing_loop = self.get_context().current_loop.replace(id);
-        let body = self.lower_block(statements)?;
+        let body = self.lower_block(statements);
         self.get_context().current_loop = enclosing_loop;
         Ok((id, body))
     }
@@ -137,8 +179,7 @@ impl<'a> Lowerer<'a> {
                 variable.is_deleted = true;
                 // Deleting a global uncovers the builtin of the same name.
                 let global_name = variable.owner.is_none().then(|| variable.name.clone());
-                let builtin: Option<Constant> = global_name.and_then(|name| self.link_builtin(&name));
-                restoration = builtin.map(|builtin| Statement::assign(id, builtin.at_line(line)));
+                restoration = global_name.and_then(|name| self.assign_builtin(id, &name));
             }
             output.push(StatementKind::Delete(target).at_line(line));
             output.extend(restoration);
@@ -163,11 +204,18 @@ impl<'a> Lowerer<'a> {
         match target {
             Expr::Name(name) => self.resolve_target(&name.id, name).map(Target::Variable),
             Expr::Subscript(subscript) => self.lower_subscript(subscript).map(Target::Subscript),
-            Expr::Attribute(attribute) => Err(Refusal::unsupported(
-                &attribute.attr,
-                "changing an attribute",
-                format!("use a dict: `record[\"{}\"]`", attribute.attr),
-            )),
+            Expr::Attribute(attribute) => match (self.resolve_path(&attribute.value)?, self.resolve_path(target)?) {
+                (Some(Symbol::Module(module)), Some(Symbol::Variable(variable))) if self.is_own_module(&module) => {
+                    Ok(Target::Variable(variable))
+                }
+                (Some(Symbol::Module(_)), _) => {
+                    Err(Refusal::unsupported(&attribute.attr, "changing this member of a module", "use a variable"))
+                }
+                _ => {
+                    self.link_class_runtime();
+                    Ok(Target::Attribute(self.lower_boxed(&attribute.value)?, self.link_attribute(&attribute.attr)))
+                }
+            },
             _ => Err(Refusal::new(target.range(), "a starred target must be in a list or tuple")),
         }
     }

@@ -3,14 +3,19 @@
 use std::fs;
 use std::path::Path;
 
+use meshvm_compiler::Modules;
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Case {
     pub(crate) name: String,
     pub(crate) source: String,
     /// JSON text.
     pub(crate) request: String,
+    pub(crate) modules: Modules,
+    /// If so, the hop count depends on how often containers call special methods, which Python leaves open.
+    pub(crate) has_inserted_hops: bool,
 }
 
 pub(crate) fn load_directory(directory: &Path) -> Vec<Case> {
@@ -22,10 +27,13 @@ pub(crate) fn load_directory(directory: &Path) -> Vec<Case> {
 fn load_file(path: &Path) -> Vec<Case> {
     let file_name = path.file_name().unwrap().to_str().unwrap();
     let text = fs::read_to_string(path).unwrap();
+    let modules = meshvm_compiler::read_modules(path, &text).unwrap();
     let build_case = |label: &str, source: String, request: &str| Case {
         name: format!("{file_name}: {label}"),
         source,
         request: request.to_owned(),
+        modules: modules.clone(),
+        has_inserted_hops: false,
     };
     let wrap_expression = |prefix: &str, expression: &str| {
         build_case(expression, format!("{prefix}\ndef main(request):\n    return repr((\n{expression}\n))\n"), "null")

@@ -50,6 +50,8 @@ def list_uses() -> Iterator[tuple[str, bool]]:
             for name in {*dir(value), "mro", "__name__"}:
                 if hasattr(value, name):
                     yield f"{owner}.{name}", True
+                # The signatures that CPython reports for special methods are not those that it accepts.
+                if hasattr(value, name) and not name.startswith("__"):
                     yield from list_keyword_calls(f"{owner}.{name}", getattr(value, name))
     for name in dir(builtins):
         yield from list_keyword_calls(name, getattr(builtins, name))

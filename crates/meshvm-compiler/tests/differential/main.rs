@@ -1,7 +1,7 @@
 //! Runs programs under CPython 3.11 (`python3`, or `$PYTHON`) and under the VM, and compares the result or the
 //! exception type and traceback, the printed output, the hop count and the final records.
 //!
-//! Every file in `tests/cases` and `tests/programs` is picked up:
+//! Every file in `tests/cases`, `tests/cases/language` and `tests/programs` is picked up:
 //!
 //! - `NAME.py` with `main`: runs once per line `# request: JSON`, or once with `null`.
 //! - `NAME.py` without `main`: each `def test_...():` is a case, and the `repr` of its return value is compared.
@@ -48,7 +48,14 @@ fn check_cases_with_refusals(mut cases: Vec<Case>, refused_percent_max: usize) {
                 );
                 None
             }
+            Ok(Ok(actual)) if case.has_inserted_hops => {
+                expected.describe_difference(&reference::Observation { hop_count: expected.hop_count, ..actual })
+            }
             Ok(Ok(actual)) => expected.describe_difference(&actual),
+            Ok(Err(message)) if message.contains("is not supported in a regular expression") => {
+                refusals.push(message);
+                None
+            }
             Ok(Err(message)) => Some(message),
             Err(_) => Some("panicked".to_owned()),
         };
@@ -69,6 +76,16 @@ fn cases_match_cpython() {
 }
 
 #[test]
+fn cases_match_cpython_with_a_hop_before_every_statement() {
+    check_cases(reference::insert_hops(&cases::load_directory(&get_test_path("cases/language"))));
+}
+
+#[test]
+fn language_cases_match_cpython() {
+    check_cases(cases::load_directory(&get_test_path("cases/language")));
+}
+
+#[test]
 fn realistic_programs_match_cpython() {
     check_cases(cases::load_directory(&get_test_path("programs")));
 }
@@ -80,7 +97,7 @@ fn documented_examples_match_cpython() {
         .flat_map(|page| page.split("```python\n").skip(1));
     let build_case = |text: &str| {
         let (source, _) = text.split_once("```").unwrap();
-        Case { name: source.to_owned(), source: source.to_owned(), request: "null".to_owned() }
+        Case { name: source.to_owned(), source: source.to_owned(), request: "null".to_owned(), ..Case::default() }
     };
     check_cases(examples.map(build_case).collect());
 }

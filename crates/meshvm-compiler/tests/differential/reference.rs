@@ -91,12 +91,20 @@ fn run_script<T: DeserializeOwned>(script: &str, arguments: &[&str], input: Stdi
 }
 
 pub(crate) fn run_cases(cases: &[Case]) -> Vec<Observation> {
+    process_cases("reference.py", cases)
+}
+
+pub(crate) fn insert_hops(cases: &[Case]) -> Vec<Case> {
+    process_cases("insert_hops.py", cases)
+}
+
+fn process_cases<T: DeserializeOwned>(script: &str, cases: &[Case]) -> Vec<T> {
     let mut input = tempfile::tempfile().unwrap();
     input.write_all(&serde_json::to_vec(cases).unwrap()).unwrap();
     input.rewind().unwrap();
-    let observations = run_script("reference.py", &[], input.into());
-    assert_eq!(observations.len(), cases.len());
-    observations
+    let results = run_script(script, &[], input.into());
+    assert_eq!(results.len(), cases.len());
+    results
 }
 
 pub(crate) fn generate_cases(script: &str) -> Vec<Case> {

@@ -91,7 +91,8 @@ fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome,
 }
 
 pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
-    let bytes = meshvm_compiler::compile(&case.source).map_err(|error| error.render("case.py", &case.source))?;
+    let bytes = meshvm_compiler::compile_with_modules(&case.source, &case.modules)
+        .map_err(|errors| errors.render("case.py", &case.source, &case.modules))?;
     let module = Arc::new(Module::load(&bytes).map_err(|error| error.to_string())?);
     let run = run_module(&module, &case.request, u64::MAX, false);
     let sliced_run = run_module(&module, &case.request, SHORT_SLICE_GAS, true);
@@ -111,7 +112,7 @@ pub(crate) fn run_case(case: &Case) -> Result<Observation, String> {
         error_type: outcome.error.as_ref().map(|error| error.type_name.clone()),
         traceback: (outcome.error.iter().flat_map(|error| &error.traceback))
             .filter(|frame| frame.function != "<genexpr>")
-            .map(|frame| (frame.function.clone(), frame.line))
+            .map(|frame| (format!("{}:{}", frame.file.as_deref().unwrap_or("case.py"), frame.function), frame.line))
             .collect(),
         error_message: outcome.error.map(|error| error.message),
         output: outcome.output,

@@ -83,6 +83,7 @@ impl Stop {
 }
 
 fn get_key<'a>(heap: &'a Heap, parameter: &str, key: Value) -> Result<&'a str> {
+    let key = heap.unwrap_instance(key);
     if !key.has_tag(Kind::Str) {
         return Err(exception!(TypeError, "{parameter} must be a str, not {}", heap.get_type_name(key)));
     }
@@ -182,6 +183,7 @@ fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, 
 }
 
 fn write_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value, value: Value) -> Result<Value> {
+    let value = heap.unwrap_instance(value);
     encode_record(heap, stop, key, value)?;
     check_conflict(heap, &stop.partition, host, &stop.key_buffer, value)?;
     let byte_count = stop.key_buffer.len() + stop.document_buffer.len();

@@ -65,6 +65,10 @@ fn update_from_arguments(heap: &mut Heap, dict: Value, source: Value, keywords: 
 
 /// `dict.update(source)`, where `source` is a dict or an iterable of pairs.
 pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result<()> {
+    let source = match heap.unwrap_instance(source) {
+        value if !heap.is_object(value) && heap.find_special(source, "__iter__")?.is_none() => value,
+        _ => return Err(Fault::NeedsFallback.into()),
+    };
     if source.has_tag(Kind::Dict) {
         heap.merge_origins(dict, source)?;
         return heap

@@ -29,7 +29,7 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("tuple.index", "self, value, start=, stop=, /", find_index),
 ];
 
-pub(super) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
+pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
     let items = match iterable.kind() {
         Kind::Tuple if kind == Kind::Tuple => return Ok(iterable),
         Kind::List | Kind::Tuple => {

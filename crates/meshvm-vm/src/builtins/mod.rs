@@ -10,7 +10,7 @@ mod types;
 
 pub(crate) use data::{STOP_FUNCTIONS, Stop, StopFunction};
 pub(crate) use dict::update_dict;
-pub(crate) use list::extend_list;
+pub(crate) use list::{copy_sequence, extend_list};
 pub(crate) use set::{combine_sets, combine_views};
 
 use crate::native::Native;
@@ -24,4 +24,6 @@ pub(crate) const NATIVES: &[&[Native]] = &[
     set::FROZENSET_QUERIES,
     sort::NATIVES,
     types::NATIVES,
+    crate::classes::NATIVES,
+    crate::machine::GENERATOR_NATIVES,
 ];

@@ -132,7 +132,9 @@ pub(crate) fn combine_sets(
     heap.require_drained(others)?;
     let kind = if left.has_tag(Kind::FrozenSet) { Kind::FrozenSet } else { Kind::Set };
     // An intersection builds a new set anyway, in time proportional to the smaller operand.
-    let needs_copy = !in_place && (operator != And || others.is_empty());
+    // A special method can interrupt the loop, after which it starts again. Only `^=` would notice.
+    let needs_copy =
+        if in_place { operator == Xor && heap.has_classes() } else { operator != And || others.is_empty() };
     let mut result = if needs_copy { new_set(heap, kind, left)? } else { convert_to_set(heap, left)? };
     for &other in others {
         if operator == And {

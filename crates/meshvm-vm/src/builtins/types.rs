@@ -33,9 +33,11 @@ pub(super) const NATIVES: &[Native] = &[
     Native::new("BaseException.args", "@property", |heap, &[exception, ..]| Ok(heap.get_exception_parts(exception)?.1)),
 ];
 
-fn is_callable(_: &mut Heap, &[value, ..]: &Arguments) -> Result<Value> {
-    use Kind::{BoundMethod, Builtin, Closure, ExceptionClass, Function};
-    Ok(Value::from_bool(matches!(value.kind(), Builtin | ExceptionClass | Function | Closure | BoundMethod)))
+fn is_callable(heap: &mut Heap, &[value, ..]: &Arguments) -> Result<Value> {
+    use Kind::{BoundMethod, Builtin, Class, Closure, ExceptionClass, Function};
+    let is_function_or_type =
+        matches!(value.kind(), Builtin | ExceptionClass | Function | Closure | BoundMethod | Class);
+    Ok(Value::from_bool(is_function_or_type || heap.find_special(value, "__call__")?.is_some()))
 }
 
 fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result<bool> {
@@ -54,9 +56,16 @@ fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result
         }
         return Err(exception!(TypeError, "isinstance() arg 2 must be a type, a tuple of types, or a union"));
     }
+    if heap.refuses_instance_checks(classes)? {
+        return Err(exception!(
+            TypeError,
+            "{} does not support instance and class checks",
+            heap.get_class_name(classes)
+        ));
+    }
     Ok(class == classes
         || classes == OBJECT_TYPE
         || (class, classes) == (BOOL_TYPE, INT_TYPE)
         || crate::library::is_derived_type(class, classes)
-        || (class.has_tag(Kind::ExceptionClass) && heap.is_subclass(class, classes)?))
+        || (matches!(class.kind(), Kind::ExceptionClass | Kind::Class) && heap.is_subclass(class, classes)?))
 }

@@ -63,6 +63,9 @@ impl Encoder<'_> {
                 }
             }
             (Kind::List | Kind::Tuple | Kind::Dict, _) => self.write_container(value, depth)?,
+            (Kind::Instance, _) if self.heap.unwrap_instance(value) != value => {
+                self.write_wrapped_value(value, depth)?
+            }
             _ => {
                 let name = self.heap.get_type_name(value);
                 return Err(exception!(
@@ -72,6 +75,11 @@ impl Encoder<'_> {
             }
         }
         Ok(())
+    }
+
+    #[cold]
+    fn write_wrapped_value(&mut self, instance: Value, depth: usize) -> Result<()> {
+        self.write_value(self.heap.unwrap_instance(instance), depth)
     }
 
     fn write_container(&mut self, container: Value, depth: usize) -> Result<()> {
@@ -135,6 +143,7 @@ impl Encoder<'_> {
     }
 
     fn convert_key(&mut self, key: Value) -> Result<Value> {
+        let key = self.heap.unwrap_instance(key);
         let mut text = String::new();
         match key.kind() {
             Kind::Str => return Ok(key),

@@ -17,12 +17,13 @@ pub(crate) use datetime::is_derived_type;
 pub(crate) use format::{format_field, format_percent, write_value};
 pub(crate) use number::apply_arithmetic;
 pub(crate) use regex::PatternCache;
+pub use regex::find_unsupported_pattern_feature;
 
 use crate::bytecode::Constant;
 use crate::fault::Result;
 use crate::heap::Heap;
 use crate::native::Native;
-use crate::value::Value;
+use crate::value::{Kind, Value};
 
 pub(crate) const NATIVES: &[&[Native]] = &[
     datetime::CONSTRUCTOR_NATIVES,
@@ -60,7 +61,11 @@ pub(crate) fn get_constant(name: &str) -> Option<Constant> {
 
 /// The constructor of a builtin that is an object of a library type.
 pub(crate) fn find_object_constant(name: &str) -> Option<fn(&mut Heap) -> Result<Value>> {
-    (name == "datetime.UTC").then_some(datetime::new_utc)
+    match name {
+        "datetime.UTC" => Some(datetime::new_utc),
+        "NotImplemented" => Some(|_| Ok(Value::from_payload(Kind::NotImplemented, 0))),
+        _ => None,
+    }
 }
 
 impl Heap {

@@ -3,11 +3,13 @@
 use smallvec::SmallVec;
 
 use super::attribute::find_method;
+use super::fast_path::get_callee;
 use super::instruction::{expect_kind, read_operand};
 use super::native_call::bind_native_arguments;
 use super::{FRAME_HEADER_LENGTH, Flow, Frame, Interpreter, WINDOW_LENGTH};
 use crate::Host;
 use crate::bytecode::{Instruction, ParameterDefault, Register};
+use crate::classes::Hook;
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
@@ -37,8 +39,17 @@ impl Interpreter {
                 (destination, read(callee), arguments, keywords)
             }
             Instruction::CallMethod { destination, receiver, name, arguments: window, keywords } => {
-                let (callee, receiver) = find_method(heap, module, read(receiver), name)?;
-                arguments.extend(receiver);
+                let callee = match find_method(heap, module, read(receiver), name) {
+                    Ok((callee, receiver)) => {
+                        arguments.extend(receiver);
+                        callee
+                    }
+                    Err(fault) => {
+                        let Fault::TailCall(lookup) = *fault else { return Err(fault) };
+                        arguments.extend([lookup.callee, heap.new_tuple(&lookup.arguments)?]);
+                        module.symbols.runtime.get_hook(Hook::CallResult)
+                    }
+                };
                 (destination, callee, window, keywords)
             }
             Instruction::CallStarred { destination, callee, positional, keywords } => {
@@ -78,7 +89,7 @@ impl Interpreter {
     }
 
     /// Calls `callee` for the current instruction, whose `result_register` is set.
-    fn call_value(
+    pub(super) fn call_value(
         &mut self,
         module: &Module,
         host: &mut dyn Host,
@@ -101,8 +112,19 @@ impl Interpreter {
             Kind::BoundMethod => {
                 let [method, receiver] = self.heap.read_fields(callee)?;
                 let arguments: ArgumentList = [receiver].iter().chain(positional).copied().collect();
-                self.call_builtin(module, host, get_builtin(method)?, &arguments, keywords)
+                if method.has_tag(Kind::BoundMethod) {
+                    return Err(unsupported!("a bound method cannot be bound again"));
+                }
+                self.call_value(module, host, method, &arguments, keywords)
             }
+            _ if let Some(method) = self.heap.find_special(callee, "__call__")? => {
+                if !matches!(method.kind(), Kind::Function | Kind::Closure) {
+                    return Err(unsupported!("__call__ must be a function"));
+                }
+                let arguments: ArgumentList = [callee].iter().chain(positional).copied().collect();
+                self.call_value(module, host, method, &arguments, keywords)
+            }
+            Kind::Class => self.call_class(module, host, callee, positional, keywords),
             Kind::ExceptionClass if keywords.is_empty() => {
                 let exception = self.heap.new_exception(callee, positional)?;
                 Ok(self.complete_call(exception))
@@ -112,8 +134,56 @@ impl Interpreter {
         }
     }
 
+    fn call_class(
+        &mut self,
+        module: &Module,
+        host: &mut dyn Host,
+        class: Value,
+        positional: &[Value],
+        keywords: &Keywords,
+    ) -> Result<Flow> {
+        let is_initializer = |method: &Value| {
+            get_callee(&self.heap, *method)
+                .and_then(|(index, _)| module.functions.get(index))
+                .is_some_and(|function| function.code.is_initializer())
+        };
+        let mut arguments: ArgumentList = [class].iter().chain(positional).copied().collect();
+        let Some(initializer) = self.heap.find_plain_initializer(class)?.filter(is_initializer) else {
+            return self.call_value(
+                module,
+                host,
+                module.symbols.runtime.get_hook(Hook::Construct),
+                &arguments,
+                keywords,
+            );
+        };
+        arguments[0] = self.heap.new_instance(class, None)?;
+        let flow = self.call_value(module, host, initializer, &arguments, keywords)?;
+        let base = self.get_frame().base;
+        self.stack[base - 1] = arguments[0];
+        Ok(flow)
+    }
+
     #[inline]
     fn call_builtin(
+        &mut self,
+        module: &Module,
+        host: &mut dyn Host,
+        builtin: &Builtin,
+        positional: &[Value],
+        keywords: &Keywords,
+    ) -> Result<Flow> {
+        match (builtin.implementation, positional) {
+            (Implementation::RepeatInstruction, &[replies]) => self.repeat_instruction(module, host, replies),
+            _ if self.heap.has_classes() => self.call_builtin_with_objects(module, host, builtin, positional, keywords),
+            _ => self
+                .call_native(module, host, builtin, positional, keywords)
+                .or_else(|fault| self.call_fallback(module, builtin, positional, keywords, *fault)),
+        }
+    }
+
+    #[inline]
+    pub(super) fn call_native(
         &mut self,
         module: &Module,
         host: &mut dyn Host,
@@ -126,21 +196,30 @@ impl Interpreter {
         let result = match builtin.implementation {
             Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
             Implementation::StopFunction(function) => function(heap, &mut self.stop, host, &arguments),
-            Implementation::Hop => return Ok(Flow::Hop { partition: arguments[0] }),
+            Implementation::Hop => return Ok(Flow::Hop { partition: heap.unwrap_instance(arguments[0]) }),
+            Implementation::RepeatInstruction => Err(new_corruption_error()),
             Implementation::Abstract => Err(unsupported!("cannot create '{}' instances in meshvm", builtin.name)),
         };
-        let fault = match result {
-            Ok(value) => return Ok(self.complete_call(value)),
-            Err(fault) => fault,
-        };
-        match (&*fault, module.fallbacks.get(&builtin.value)) {
-            (Fault::PendingGenerator(_) | Fault::NeedsFallback, Some(fallback)) => {
+        Ok(self.complete_call(result?))
+    }
+
+    /// Calls the fallback of `builtin` if `fault` is a reason for that.
+    pub(super) fn call_fallback(
+        &mut self,
+        module: &Module,
+        builtin: &Builtin,
+        positional: &[Value],
+        keywords: &Keywords,
+        fault: Fault,
+    ) -> Result<Flow> {
+        match (&fault, module.fallbacks.get(&builtin.value)) {
+            (Fault::PendingGenerator(_) | Fault::NeedsFallback | Fault::PendingCalls(_), Some(fallback)) => {
                 self.call_function(module, *fallback, Block::default(), positional, keywords)
             }
             (Fault::NeedsFallback, None) => {
                 Err(unsupported!("{}() cannot call a function in this module", builtin.name))
             }
-            _ => Err(fault),
+            _ => Err(fault.into()),
         }
     }
 
@@ -208,11 +287,19 @@ impl Interpreter {
         }
         if module.functions[self.get_frame().function].code.is_generator {
             // The instruction that resumed the generator runs again, and finds it finished.
-            self.finish_generator(module, true)?;
+            self.finish_generator(module, Some(result))?;
             self.frames.pop();
             return Ok(Flow::Continue);
         }
+        let instance = self.stack[self.get_frame().base - 1].to_option();
         self.frames.pop();
-        Ok(self.complete_call(result))
+        if instance.is_some() && result != Value::NONE {
+            return Err(exception!(
+                TypeError,
+                "__init__() should return None, not '{}'",
+                self.heap.get_type_name(result)
+            ));
+        }
+        Ok(self.complete_call(instance.unwrap_or(result)))
     }
 }

@@ -98,7 +98,7 @@ fn locate_item(heap: &Heap, sequence: Value, index: Value) -> Option<usize> {
 
 /// The function index and the closure values of a bytecode function.
 #[inline(always)]
-fn get_callee(heap: &Heap, callee: Value) -> Option<(usize, &[Value])> {
+pub(super) fn get_callee(heap: &Heap, callee: Value) -> Option<(usize, &[Value])> {
     if callee.has_tag(Kind::Function) {
         return Some((callee.to_payload() as usize, &[]));
     }

@@ -3,19 +3,45 @@
 //! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, `+=`
 //! appends it, and any other instruction is waiting for all items, which are buffered in the generator.
 
-use super::instruction::read_operand;
+use super::instruction::{expect_kind, read_operand};
 use super::{Frame, Interpreter};
 use crate::bytecode::{BinaryOperator, CompareOperator, Instruction};
-use crate::fault::{Result, exception, new_corruption_error, unsupported};
+use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::module::Module;
+use crate::native::Native;
 use crate::objects::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING};
 use crate::value::{Block, Kind, Value};
 
 const STATUS_FIELD: usize = 1;
+/// While the generator is suspended, this holds `None`, `(value,)` for `send`, or the exception of `throw`.
 const BUFFER_FIELD: usize = 2;
 /// The status of a prelude generator that an exception ended. The CPython iterator that it replaces would continue.
 const GENERATOR_FAILED: Value = Value::FALSE;
+
+/// What `send`, `throw`, `close` and `yield from` are built on.
+pub(crate) const NATIVES: &[Native] = &[
+    // 0 before the first item, a positive int at a `yield`, `True` while running, and `None` or `False` at the end.
+    Native::new("_native.get_generator_status", "generator, /", |heap, &[generator, ..]| {
+        Ok(heap.read_fields::<2>(expect_kind(generator, Kind::Generator)?)?[STATUS_FIELD])
+    }),
+    Native::new("_native.discard_generator", "generator, /", |heap, &[generator, ..]| {
+        heap.store_field(expect_kind(generator, Kind::Generator)?, STATUS_FIELD, GENERATOR_FINISHED)
+            .map(|()| Value::NONE)
+    }),
+    Native::new("_native.set_generator_message", "generator, message, /", |heap, &[generator, message, ..]| {
+        heap.store_field(expect_kind(generator, Kind::Generator)?, BUFFER_FIELD, message).map(|()| Value::NONE)
+    }),
+    // Valid once the generator has returned.
+    Native::new("_native.get_return_value", "iterator, /", |heap, &[iterator, ..]| {
+        locate_return_value(iterator).map_or(Ok(Value::NONE), |offset| heap.load(offset))
+    }),
+];
+
+/// The return value replaces the first register.
+fn locate_return_value(generator: Value) -> Option<usize> {
+    generator.to_block().to_range().nth(GENERATOR_HEADER_LENGTH).filter(|_| generator.has_tag(Kind::Generator))
+}
 
 pub(super) fn new_generator(heap: &mut Heap, function: usize, registers: &[Value]) -> Result<Value> {
     let block = heap.allocate(GENERATOR_HEADER_LENGTH + registers.len())?;
@@ -31,12 +57,14 @@ fn get_saved_registers(generator: Value, register_count: usize) -> Block {
 
 impl Interpreter {
     pub(super) fn resume_generator(&mut self, module: &Module, generator: Value) -> Result<()> {
-        let [index, status] = self.heap.read_fields(generator)?;
+        let [index, status, message] = self.heap.read_fields(generator)?;
         if status == GENERATOR_RUNNING {
             return Err(exception!(ValueError, "generator already executing"));
         }
         if status == GENERATOR_FAILED {
-            return Err(unsupported!("map, filter, zip and enumerate cannot continue after an exception"));
+            return Err(unsupported!(
+                "map, filter, zip, enumerate and the iterators of itertools cannot continue after an exception"
+            ));
         }
         let (index, address) = (index.to_usize(), status.to_usize());
         let function = module
@@ -51,6 +79,24 @@ impl Interpreter {
         self.stack[base - 1] = generator;
         self.heap.store_field(generator, STATUS_FIELD, GENERATOR_RUNNING)?;
         self.frames.push(Frame { function: index, address, base, result_register: 0 });
+        if message == Value::NONE { Ok(()) } else { self.deliver_message(module, generator, message) }
+    }
+
+    /// Makes the `yield` at which `generator` has just been resumed evaluate to the item of `message`, or raise it.
+    #[cold]
+    fn deliver_message(&mut self, module: &Module, generator: Value, message: Value) -> Result<()> {
+        self.heap.store_field(generator, BUFFER_FIELD, Value::NONE)?;
+        let frame = self.get_frame();
+        if message.has_tag(Kind::Exception) {
+            self.get_frame_mut().address = frame.address.saturating_sub(1);
+            return Err(Fault::Raised(message).into());
+        }
+        if let Instruction::Receive { destination } = module.functions[frame.function].code.instructions[frame.address]
+        {
+            let [value] = self.heap.read_fields(message)?;
+            self.get_frame_mut().result_register = destination.into();
+            self.complete_call(value);
+        }
         Ok(())
     }
 
@@ -103,9 +149,12 @@ impl Interpreter {
         Ok(())
     }
 
-    /// Marks the generator of the current frame as finished. Its buffered items are dropped unless `has_returned`.
-    pub(super) fn finish_generator(&mut self, module: &Module, has_returned: bool) -> Result<()> {
-        let generator = self.stack[self.get_frame().base - 1];
+    /// Marks the generator of the current frame as finished. Its buffered items are dropped unless it has a `result`.
+    pub(super) fn finish_generator(&mut self, module: &Module, result: Option<Value>) -> Result<()> {
+        let (generator, has_returned) = (self.stack[self.get_frame().base - 1], result.is_some());
+        if let Some((offset, result)) = locate_return_value(generator).zip(result) {
+            self.heap.store(offset, result)?;
+        }
         let [_, _, buffer] = self.heap.read_fields(generator)?;
         let items =
             if has_returned && buffer.has_tag(Kind::List) { self.heap.get_iterator(buffer)? } else { Value::NONE };

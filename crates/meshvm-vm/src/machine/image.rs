@@ -211,19 +211,13 @@ impl Interpreter {
             let function = module.functions.get(index)?;
             let is_caller_valid = if function.code.is_generator { !self.frames.is_empty() } else { is_at_call };
             let destination = match *function.code.instructions.get(address).filter(|_| is_caller_valid)? {
-                Instruction::Call { destination, .. }
-                | Instruction::CallMethod { destination, .. }
-                | Instruction::CallStarred { destination, .. } => Some(destination),
-                _ => None,
+                Instruction::Call { destination, .. } => Some(destination.into()),
+                // Any instruction may call a special method.
+                _ => function.find_result_register(address),
             };
             is_at_call = destination.is_some();
             let base = start + FRAME_HEADER_LENGTH;
-            self.frames.push(Frame {
-                function: index,
-                address,
-                base,
-                result_register: destination.unwrap_or(0).into(),
-            });
+            self.frames.push(Frame { function: index, address, base, result_register: destination.unwrap_or(0) });
             start = base + function.register_count;
         }
         (start == stack_length && is_at_call && !self.frames.is_empty()).then_some(())

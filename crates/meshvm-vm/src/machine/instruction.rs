@@ -7,9 +7,11 @@ use super::attribute::{find_instance_method, find_method, get_attribute};
 use super::native_call::try_call_native;
 use crate::builtins::{combine_sets, extend_list};
 use crate::bytecode::{BinaryOperator, Collection, ConstantIndex, Instruction, Operand, Register, Window};
+use crate::classes::{Hook, SubscriptOperation, apply_subscript, involves_object, set_attribute};
 use crate::fault::{Fault, Result, exception, new_corruption_error};
 use crate::heap::Heap;
 use crate::module::{Function, Module};
+use crate::objects::ExceptionClass;
 use crate::operators::{apply_binary, apply_unary};
 use crate::value::{Kind, Value};
 use crate::{library, subscript};
@@ -94,6 +96,44 @@ pub(super) fn execute_instruction(
             subscript::unpack(heap, source, starred.map(usize::from), &mut registers[targets.to_range()])
                 .map(|()| None)?
         }
+        Instruction::GetItem { destination, object, key } if involves_object(heap, read(object), read(key)) => {
+            Some((destination, apply_subscript(heap, SubscriptOperation::Get, [read(object), read(key), Value::NONE])?))
+        }
+        Instruction::SetItem { object, key, source } if involves_object(heap, read_register(object), read(key)) => {
+            apply_subscript(heap, SubscriptOperation::Set, [read_register(object), read(key), read(source)])
+                .map(|_| None)?
+        }
+        Instruction::DeleteItem { object, key } if involves_object(heap, read_register(object), read(key)) => {
+            apply_subscript(heap, SubscriptOperation::Delete, [read_register(object), read(key), Value::NONE])
+                .map(|_| None)?
+        }
+        Instruction::GetSlice { object, start, stop, step, .. } if heap.is_object(read(object)) => {
+            return Err(delegate_slice(
+                heap,
+                SubscriptOperation::Get,
+                read(object),
+                [start, stop, step].map(read),
+                Value::NONE,
+            ));
+        }
+        Instruction::SetSlice { object, start, stop, step, source } if heap.is_object(read_register(object)) => {
+            return Err(delegate_slice(
+                heap,
+                SubscriptOperation::Set,
+                read_register(object),
+                [start, stop, step].map(read),
+                read(source),
+            ));
+        }
+        Instruction::DeleteSlice { object, start, stop, step } if heap.is_object(read_register(object)) => {
+            return Err(delegate_slice(
+                heap,
+                SubscriptOperation::Delete,
+                read_register(object),
+                [start, stop, step].map(read),
+                Value::NONE,
+            ));
+        }
         Instruction::GetItem { destination, object, key } => {
             Some((destination, subscript::get_item(heap, read(object), read(key))?))
         }
@@ -116,7 +156,17 @@ pub(super) fn execute_instruction(
         Instruction::GetAttribute { destination, object, name } => {
             Some((destination, get_attribute(heap, module, read(object), name)?))
         }
-        Instruction::CheckAttribute { object, name } => find_method(heap, module, read(object), name).map(|_| None)?,
+        Instruction::CheckAttribute { object, name } => match find_method(heap, module, read(object), name) {
+            Err(fault) if !matches!(*fault, Fault::TailCall(_)) => return Err(fault),
+            _ => None,
+        },
+        Instruction::SetAttribute { object, name, source } => {
+            set_attribute(heap, read(object), get_name(name), Some(read(source))).map(|()| None)?
+        }
+        Instruction::DeleteAttribute { object, name } => {
+            set_attribute(heap, read(object), get_name(name), None).map(|()| None)?
+        }
+        Instruction::Receive { destination } => Some((destination, Value::NONE)),
         Instruction::Format { destination, source, conversion, specification } => {
             let specification = expect_kind(read(specification), Kind::Str)?;
             Some((destination, library::format_field(heap, read(source), conversion, specification)?))
@@ -209,6 +259,18 @@ fn new_unbound_error(heap: &Heap, name: Value, is_captured: bool) -> Box<Fault> 
     }
 }
 
+#[cold]
+fn delegate_slice(
+    heap: &Heap,
+    operation: SubscriptOperation,
+    object: Value,
+    [start, stop, step]: [Value; 3],
+    value: Value,
+) -> Box<Fault> {
+    heap.build_hook_call(Hook::Slice, &[object, Value::from_usize(operation as usize), start, stop, step, value])
+        .into_tail_call()
+}
+
 fn build_collection(heap: &mut Heap, collection: Collection, items: &[Value]) -> Result<Value> {
     match collection {
         Collection::List => heap.new_list(items),
@@ -226,6 +288,8 @@ fn build_collection(heap: &mut Heap, collection: Collection, items: &[Value]) ->
 
 fn extend_collection(heap: &mut Heap, collection: Value, source: Value, reject_duplicates: bool) -> Result<()> {
     match collection.kind() {
+        _ if heap.is_object(source) => Err(Fault::NeedsFallback.into()),
+        Kind::Set if heap.has_classes() && super::delegation::is_iterator(source) => Err(Fault::NeedsFallback.into()),
         Kind::List => extend_list(heap, collection, source),
         Kind::Set => combine_sets(heap, BinaryOperator::Or, true, collection, &[source]).map(drop),
         _ if !source.has_tag(Kind::Dict) => {
@@ -252,8 +316,17 @@ fn instantiate_exception(heap: &mut Heap, exception: Value) -> Result<Value> {
     match exception.kind() {
         Kind::Exception => Ok(exception),
         Kind::ExceptionClass => heap.new_exception(exception, &[]),
+        Kind::Class if is_exception_class(heap, exception) => {
+            Err(heap.build_hook_call(Hook::Raise, &[exception]).into_tail_call())
+        }
         _ => Err(exception!(TypeError, "exceptions must derive from BaseException")),
     }
+}
+
+fn is_exception_class(heap: &Heap, class: Value) -> bool {
+    class.has_tag(Kind::ExceptionClass)
+        || (class.has_tag(Kind::Class)
+            && heap.inherits_from(class, ExceptionClass::BaseException.to_value()).unwrap_or(true))
 }
 
 fn matches_exception(heap: &Heap, exception: Value, classes: Value) -> Result<bool> {
@@ -261,7 +334,7 @@ fn matches_exception(heap: &Heap, exception: Value, classes: Value) -> Result<bo
     let classes =
         if classes.has_tag(Kind::Tuple) { heap.read(classes.to_block())? } else { std::slice::from_ref(&classes) };
     heap.charge(classes.len())?;
-    if !classes.iter().all(|class| class.has_tag(Kind::ExceptionClass)) {
+    if !classes.iter().all(|class| is_exception_class(heap, *class)) {
         return Err(exception!(TypeError, "catching classes that do not inherit from BaseException is not allowed"));
     }
     classes.iter().try_fold(false, |is_match, ancestor| Ok(is_match || heap.is_subclass(class, *ancestor)?))

@@ -2,6 +2,7 @@
 
 mod attribute;
 mod call;
+mod delegation;
 mod fast_path;
 mod generator;
 mod image;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub(crate) use generator::NATIVES as GENERATOR_NATIVES;
 pub use image::{StateError, Summary, read_output, read_summary};
 
 use crate::builtins::Stop;
@@ -29,7 +31,8 @@ use crate::{Budget, Host, State, Step, Usage};
 /// The stack starts with the output of earlier stops, followed by the globals and the frames.
 const OUTPUT_SLOT: usize = 0;
 const GLOBALS_START: usize = 1;
-/// The slots before the registers of a frame: its position while it is in an image, and its generator.
+/// The slots before the registers of a frame: its position while it is in an image, and its generator or the
+/// instance that it initializes.
 const FRAME_HEADER_LENGTH: usize = 2;
 /// The stack extends at least this far beyond the start of the current registers.
 const WINDOW_LENGTH: usize = 256;
@@ -196,6 +199,7 @@ impl Interpreter {
         (heap.input, heap.nursery_start) = (input, heap.words.len());
         heap.gas_remaining.set(gas_remaining);
         heap.patterns.begin_stop();
+        heap.members.invalidate();
         heap.remembered.clear();
         heap.remembered.resize(heap.nursery_start.div_ceil(64), 0);
         self.collection_threshold = heap.words.len() + COLLECTION_INTERVAL_MIN;
@@ -226,16 +230,16 @@ impl Interpreter {
             if self.heap.words.len() > self.collection_threshold {
                 self.collect_garbage(module)?;
             }
-            match self.run_fast_paths(module, slice_end)? {
-                fast_path::Exit::Control => match self.execute_control_instruction(module, host)? {
-                    Flow::Continue => {}
-                    flow => return Ok(flow),
-                },
-                fast_path::Exit::HeapFull => {}
-                fast_path::Exit::SliceEnd if self.heap.gas_remaining.get() == 0 => {
-                    return Err(Fault::GasExhausted.into());
-                }
-                fast_path::Exit::SliceEnd => return Ok(Flow::Continue),
+            let flow = match self.run_fast_paths(module, slice_end) {
+                Ok(fast_path::Exit::Control) => self.execute_control_instruction(module, host),
+                Ok(fast_path::Exit::HeapFull) => continue,
+                Ok(fast_path::Exit::SliceEnd) if self.heap.gas_remaining.get() == 0 => Err(Fault::GasExhausted.into()),
+                Ok(fast_path::Exit::SliceEnd) => return Ok(Flow::Continue),
+                Err(fault) => Err(fault),
+            };
+            match flow.or_else(|fault| self.delegate_instruction(module, host, *fault))? {
+                Flow::Continue => {}
+                flow => return Ok(flow),
             }
         }
     }

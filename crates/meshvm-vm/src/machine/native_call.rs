@@ -1,9 +1,11 @@
 //! The arguments of native functions, and the calls that need no frame or host.
 
+use super::delegation::is_iterator;
 use crate::fault::{Fault, Result, exception};
 use crate::heap::Heap;
 use crate::module::Module;
 use crate::native::{Arguments, NATIVE_PARAMETER_COUNT_MAX};
+use crate::objects::ExceptionClass;
 use crate::registry::{Builtin, Implementation};
 use crate::signature::Keywords;
 use crate::value::{Value, copy_values};
@@ -49,7 +51,10 @@ pub(super) fn try_call_native(
     let Implementation::Function(function) = builtin.implementation else { return Ok(None) };
     let receiver_count = usize::from(receiver.is_some());
     let argument_count = receiver_count + positional.len();
-    if argument_count > NATIVE_PARAMETER_COUNT_MAX {
+    // With classes, a call that advances an iterator may have to be undone.
+    if argument_count > NATIVE_PARAMETER_COUNT_MAX
+        || (heap.has_classes() && positional.iter().copied().any(is_iterator))
+    {
         return Ok(None);
     }
     let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
@@ -59,10 +64,20 @@ pub(super) fn try_call_native(
     {
         heap.charge(NATIVE_CALL_GAS)?;
     } else {
+        if builtin.receiver_type.is_some() && heap.is_object(arguments[0]) {
+            return Ok(None);
+        }
         arguments = bind_native_arguments(heap, module, builtin, &arguments[..argument_count], &[])?;
     }
     match function(heap, &arguments) {
-        Err(fault) if matches!(*fault, Fault::PendingGenerator(_) | Fault::NeedsFallback) => Ok(None),
+        Err(fault) if matches!(*fault, Fault::PendingGenerator(_) | Fault::NeedsFallback | Fault::PendingCalls(_)) => {
+            Ok(None)
+        }
+        Err(fault)
+            if heap.has_classes() && matches!(*fault, Fault::Exception { class: ExceptionClass::TypeError, .. }) =>
+        {
+            Ok(None)
+        }
         result => result.map(Some),
     }
 }

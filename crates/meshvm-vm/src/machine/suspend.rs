@@ -86,9 +86,11 @@ impl Interpreter {
             let function = &module.functions[frame.function];
             let is_live = |address: usize, register| function.liveness.is_live(address, register);
             let handler = function.get_handler(frame.address);
-            // An instruction that waits for a generator may run again, so it still needs its operands.
-            let may_repeat =
-                self.frames.get(depth + 1).is_some_and(|callee| module.functions[callee.function].code.is_generator);
+            // An instruction that waits for a generator or for replies may run again, so it still needs its operands.
+            let may_repeat = self.frames.get(depth + 1).is_some_and(|callee| {
+                module.functions[callee.function].code.is_generator
+                    || module.symbols.runtime.repeats_caller(callee.function)
+            });
             for (register, value) in self.stack[frame.base..][..function.register_count].iter_mut().enumerate() {
                 let is_needed = if may_repeat {
                     is_live(frame.address, register)

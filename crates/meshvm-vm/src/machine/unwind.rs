@@ -53,7 +53,7 @@ impl Interpreter {
                 return Err(Fault::Raised(exception).into());
             }
             if function.code.is_generator {
-                self.finish_generator(module, false)?;
+                self.finish_generator(module, None)?;
                 let (class, _) = self.heap.get_exception_parts(exception)?;
                 if self.heap.is_subclass(class, ExceptionClass::StopIteration.to_value())? {
                     exception = self
@@ -83,7 +83,7 @@ impl Interpreter {
             _ => self.frames.iter().map(|frame| (frame.function, frame.address)).collect(),
         };
         let traceback = build_traceback(module, positions);
-        let location = traceback.last().map_or_else(String::new, |frame| format!(" at line {}", frame.line));
+        let location = traceback.last().map_or_else(String::new, |frame| format!(" at {}", frame.format_location()));
         let mut limit = None;
         let (type_name, mut message) = match fault {
             Fault::Raised(exception) => {
@@ -99,7 +99,7 @@ impl Interpreter {
                 (outcome.status, limit) = (Status::HopsExhausted, Some(self.budget.hops.into()));
                 ("HopsExhausted".to_owned(), format!("the hop budget of {} ran out{location}", self.budget.hops))
             }
-            Fault::PendingGenerator(_) | Fault::NeedsFallback => {
+            Fault::PendingGenerator(_) | Fault::NeedsFallback | Fault::PendingCalls(_) | Fault::TailCall(_) => {
                 ("UnsupportedError".to_owned(), "a generator or a function cannot be run here".to_owned())
             }
         };
@@ -114,7 +114,16 @@ impl Interpreter {
     fn describe_exception(&mut self, exception: Value) -> String {
         self.heap.gas_remaining.set(MESSAGE_GAS);
         let mut message = String::new();
-        if library::write_value(&mut self.heap, exception, Conversion::Str, &mut message).is_err() {
+        // In a module with classes, the entry point has called `__str__` already.
+        let recorded = self.heap.new_str("<message>").and_then(|name| self.heap.find_own_attribute(exception, name));
+        if library::write_value(
+            &mut self.heap,
+            recorded.ok().flatten().unwrap_or(exception),
+            Conversion::Str,
+            &mut message,
+        )
+        .is_err()
+        {
             message.push_str("[the message cannot be converted to text]");
         }
         message
@@ -151,5 +160,5 @@ fn build_traceback(module: &Module, positions: Vec<(usize, usize)>) -> Vec<Trace
     if frames.len() > TRACEBACK_LENGTH_MAX {
         frames.drain(TRACEBACK_LENGTH_MAX / 2..frames.len() - TRACEBACK_LENGTH_MAX / 2);
     }
-    frames.into_iter().map(|(name, line)| TracebackFrame { function: name.clone(), line }).collect()
+    frames.into_iter().map(|(name, line)| TracebackFrame::new(name, line)).collect()
 }

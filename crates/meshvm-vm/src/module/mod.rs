@@ -2,6 +2,7 @@
 
 mod constants;
 mod liveness;
+mod name;
 mod operands;
 pub(crate) mod specialize;
 mod verify;
@@ -11,11 +12,13 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::bytecode::{self, Constant, Handler, Instruction, MAGIC, PROGRAM_BYTES_MAX, ParameterDefault, Program};
+use crate::classes::Runtime;
 use crate::heap::Symbols;
 use crate::registry::{self, Attributes, Builtin, REGISTRY, Registry};
 use crate::signature::Signature;
 use crate::value::Value;
 use liveness::Liveness;
+pub(crate) use name::QualifiedName;
 use specialize::Operation;
 
 /// Why bytes are not a valid module.
@@ -73,7 +76,21 @@ pub(crate) struct Function {
     pub liveness: Liveness,
 }
 
+impl bytecode::Function {
+    /// Whether a call of a class may enter this function directly. Its `Return` then gives the new instance.
+    pub(crate) fn is_initializer(&self) -> bool {
+        self.name.ends_with(".__init__") && !self.is_generator
+    }
+}
+
 impl Function {
+    /// The register for the result of a call that the instruction at `address` makes, if the instruction has a successor.
+    /// An unused result goes to the slot after the registers, which is free once the callee has returned.
+    pub(crate) fn find_result_register(&self, address: usize) -> Option<usize> {
+        let instruction = *self.code.instructions.get(address..)?.first_chunk::<2>()?.first()?;
+        Some(operands::get_operands(instruction).writes.to_range().next().unwrap_or(self.register_count))
+    }
+
     pub(crate) fn get_handler(&self, address: usize) -> Option<&Handler> {
         self.liveness.get_handler(&self.code, address)
     }
@@ -99,6 +116,7 @@ impl Module {
             _ => &[],
         };
         let find_fallback = |(name, index): &(String, u16)| Some((registry::find_builtin(name)?, usize::from(*index)));
+        let runtime = Runtime::new(&program);
         let mut work_budget = liveness::WORK_MAX;
         let mut functions = Vec::with_capacity(program.functions.len());
         for code in program.functions {
@@ -129,7 +147,7 @@ impl Module {
             constant_words: pool.words,
             global_names: program.global_names,
             fallbacks: program.fallbacks.iter().filter_map(find_fallback).collect(),
-            symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes }),
+            symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes, runtime }),
             registry: &REGISTRY,
         })
     }
@@ -149,7 +167,7 @@ fn build_signature(code: &bytecode::Function) -> Signature {
     let describe =
         |parameter: &bytecode::Parameter| (parameter.name.clone(), parameter.default == ParameterDefault::Required);
     Signature {
-        function_name: code.name.clone(),
+        function_name: QualifiedName::parse(&code.name).path.to_owned(),
         parameters: code.parameters.iter().map(describe).collect(),
         positional_only_count: code.positional_only_count.into(),
         positional_count: code.positional_count.into(),

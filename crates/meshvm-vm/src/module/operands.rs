@@ -43,7 +43,9 @@ pub(super) fn get_operands(instruction: Instruction) -> Operands {
     match instruction {
         Clear { register } => none.write(register),
         CheckBound { register, .. } | MakeCell { register } => none.read(&[Register(register)]),
-        LoadGlobal { destination, .. } => none.write(destination),
+        LoadGlobal { destination, .. } | Receive { destination } => none.write(destination),
+        SetAttribute { object, source, .. } => none.read(&[object, source]),
+        DeleteAttribute { object, .. } => none.read(&[object]),
         StoreGlobal { source, .. } | Yield { source } | CheckAttribute { object: source, .. } => none.read(&[source]),
         LoadCell { destination, cell, .. } => none.read(&[Register(cell)]).write(destination),
         Move { destination, source }

@@ -233,7 +233,7 @@ impl Specializer<'_> {
                 };
                 with_target(self.build(opcode, destination, receiver, Register(first)), count)
             }
-            Instruction::Return { source } if !self.function.is_generator => {
+            Instruction::Return { source } if !self.function.is_generator && !self.function.is_initializer() => {
                 self.build(Opcode::Return, 0, UNUSED, source)
             }
             Instruction::Yield { .. } => Some(Operation { opcode: Opcode::Control, ..GENERIC }),

@@ -103,6 +103,8 @@ fn are_details_valid(
     };
     match instruction {
         Instruction::CheckAttribute { name, .. }
+        | Instruction::SetAttribute { name, .. }
+        | Instruction::DeleteAttribute { name, .. }
         | Instruction::CheckBound { name, .. }
         | Instruction::LoadCell { name, .. }
         | Instruction::GetAttribute { name, .. } => is_name(name),

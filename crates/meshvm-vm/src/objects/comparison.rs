@@ -6,14 +6,14 @@ use twox_hash::XxHash3_64;
 
 use super::{Number, are_bytes_equal, is_set_like};
 use crate::bytecode::CompareOperator;
-use crate::fault::{Result, exception, unsupported};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::extension;
 use crate::limits::NESTING_MAX;
 use crate::value::{Kind, Value};
 
 /// The nesting of the items of a container that is at `depth`.
-fn increase_depth(depth: usize) -> Result<usize> {
+pub(crate) fn increase_depth(depth: usize) -> Result<usize> {
     if depth >= NESTING_MAX {
         return Err(exception!(RecursionError, "maximum recursion depth exceeded in comparison"));
     }
@@ -97,6 +97,7 @@ impl Heap {
             return Ok(left.compare(right) == Some(Ordering::Equal));
         }
         match (left.kind(), right.kind()) {
+            _ if self.is_object(left) || self.is_object(right) => self.are_objects_equal(left, right, depth),
             (Kind::Extension, _) | (_, Kind::Extension) => extension::is_equal(self, left, right),
             (Kind::DictValues, _) if left == right => Err(unsupported!("dict.values() has no equality; compare lists")),
             _ if left == right => Ok(true),
@@ -203,6 +204,9 @@ impl Heap {
                 let (smaller, larger) = if ordering.is_le() { (left, right) } else { (right, left) };
                 return Ok(operator.accepts(Some(ordering)) && self.is_subset(smaller, larger, depth)?);
             }
+            _ if let Some((left, right)) = self.unwrap_for_ordering(left, right)? => {
+                return self.is_ordered(operator, left, right, depth);
+            }
             _ if let Some(ordering) = extension::compare_order(self, left, right)? => ordering,
             _ => {
                 let (left, right) = (self.get_type_name(left), self.get_type_name(right));
@@ -226,6 +230,11 @@ impl Heap {
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => {
                 self.charge(4 + (container.to_span().length + item.to_span().length) / 4)?;
                 Ok(memchr::memmem::find(self.get_bytes(container)?, self.get_bytes(item)?).is_some())
+            }
+            _ if self.is_object(container) => self.search_object(container, item),
+            (Kind::Iterator | Kind::Generator, _) if self.has_classes() => Err(Fault::NeedsFallback.into()),
+            (Kind::Str | Kind::Bytes | Kind::Range, Kind::Instance) if self.unwrap_instance(item) != item => {
+                self.contains(container, self.unwrap_instance(item))
             }
             (Kind::Str, _) => {
                 let name = self.get_type_name(item);
@@ -277,7 +286,7 @@ impl Heap {
         }
     }
 
-    fn hash_nested_value(&mut self, value: Value, depth: usize) -> Result<u64> {
+    pub(crate) fn hash_nested_value(&mut self, value: Value, depth: usize) -> Result<u64> {
         self.charge(2)?;
         let key = match value.kind() {
             Kind::Extension => Some(extension::get_hash_key(self, value)?),
@@ -304,6 +313,7 @@ impl Heap {
             Kind::List | Kind::Dict | Kind::Set | Kind::DictKeys | Kind::DictItems => {
                 Err(exception!(TypeError, "unhashable type: '{}'", self.get_type_name(value)))
             }
+            Kind::Class | Kind::Instance => self.hash_object(value, depth),
             kind if value.is_reference() => Ok(mix_hash(kind as u64)),
             _ => Ok(mix_hash(value.to_payload().into())),
         }

@@ -159,6 +159,9 @@ impl Heap {
     /// The heap offset of the entry of `key`. `depth` is the nesting of the comparison that this search is part of.
     #[inline(always)]
     fn find_entry(&mut self, table: Table, key: Value, depth: usize) -> Result<Option<usize>> {
+        if key.is_block() && self.has_classes() {
+            self.refresh_hashes(key, depth)?;
+        }
         if table.index == Value::ZERO {
             if key.is_block() {
                 // Raises TypeError for an unhashable key.
@@ -166,10 +169,18 @@ impl Heap {
             }
             self.charge(2 + table.used_count / 2)?;
             if key.has_tag(Kind::Str) {
-                return self.find_str_key(Block { offset: table.entries.offset, length: 2 * table.used_count }, key);
+                let entries = Block { offset: table.entries.offset, length: 2 * table.used_count };
+                let offset = self.find_str_key(entries, key)?;
+                // An instance can be equal to a str.
+                if offset.is_some()
+                    || !self.has_classes()
+                    || !self.read(entries)?.iter().step_by(2).any(|key| key.has_tag(Kind::Instance))
+                {
+                    return Ok(offset);
+                }
             }
             for offset in (0..table.used_count).map(|entry_index| table.entries.offset + 2 * entry_index) {
-                if self.is_same_item(self.load(offset)?, key, depth)? {
+                if self.is_same_key(self.load(offset)?, key, depth)? {
                     return Ok(Some(offset));
                 }
             }
@@ -186,7 +197,7 @@ impl Heap {
             let entry_index = (bucket & COUNT_MASK).wrapping_sub(1);
             if bucket & !COUNT_MASK == get_bucket_tag(hash) && entry_index < table.used_count {
                 let offset = table.entries.offset + 2 * entry_index;
-                if self.is_same_item(self.load(offset)?, key, depth)? {
+                if self.is_same_key(self.load(offset)?, key, depth)? {
                     return Ok(Some(offset));
                 }
             }

@@ -60,6 +60,8 @@ define_exception_classes! {
     Warning: Exception,
     UserWarning: Warning,
     ConflictError as "meshvm.ConflictError": Exception,
+    GeneratorExit: BaseException,
+    ZoneNotFoundError as "zoneinfo.ZoneInfoNotFoundError": KeyError,
 }
 
 /// The payload of the first class that a module defines.
@@ -97,7 +99,7 @@ impl ExceptionClass {
 
 impl Heap {
     /// The name and the base of `class`. `BaseException` is its own base.
-    fn get_class_definition(&self, class: Value) -> (&str, Value) {
+    pub(crate) fn get_class_definition(&self, class: Value) -> (&str, Value) {
         let payload = class.to_payload();
         let definition = match payload.checked_sub(MODULE_CLASS_START) {
             Some(index) => self.symbols.exception_classes.get(index as usize).map(|(name, base)| (&**name, *base)),
@@ -109,10 +111,16 @@ impl Heap {
     }
 
     pub(crate) fn get_class_name(&self, class: Value) -> &str {
-        self.get_class_definition(class).0
+        if class.has_tag(Kind::Class) {
+            return self.get_defined_class_name(class);
+        }
+        crate::module::QualifiedName::parse(self.get_class_definition(class).0).get_name()
     }
 
     pub(crate) fn is_subclass(&self, mut class: Value, ancestor: Value) -> Result<bool> {
+        if class.has_tag(Kind::Class) {
+            return self.inherits_from(class, ancestor);
+        }
         while class != ancestor && class != ExceptionClass::BaseException.to_value() {
             // The only class with two bases.
             if class == ExceptionClass::DivisionByZero.to_value()
@@ -128,7 +136,10 @@ impl Heap {
 
     pub(crate) fn new_exception(&mut self, class: Value, arguments: &[Value]) -> Result<Value> {
         let arguments = self.new_tuple(arguments)?;
-        self.new_object(Kind::Exception, &[class, arguments, Value::NONE])
+        self.new_object(
+            Kind::Exception,
+            &[class, arguments, Value::NONE, Value::NONE][..3 + usize::from(self.has_classes())],
+        )
     }
 
     /// The class of `exception`, and its `args` tuple.

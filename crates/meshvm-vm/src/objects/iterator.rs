@@ -81,8 +81,18 @@ impl Heap {
                 let version = self.get_dict_version(value)?;
                 self.new_iterator(IteratorMode::Table, value, Value::ZERO, version)
             }
+            _ if let Some(iterable) = self.convert_to_iterable(value)? => self.get_iterator(iterable),
             _ => Err(exception!(TypeError, "'{}' object is not iterable", self.get_type_name(value))),
         }
+    }
+
+    /// The iterators from which `iterator` takes its items.
+    pub(crate) fn list_inner_iterators(&self, iterator: Value) -> Result<Vec<Value>> {
+        Ok(match self.read_fields(iterator)? {
+            [mode, source] if mode == IteratorMode::Enumerate.to_value() => vec![source],
+            [mode, sources] if mode == IteratorMode::Zip.to_value() => self.read(sources.to_block())?.to_vec(),
+            _ => Vec::new(),
+        })
     }
 
     #[inline]

@@ -14,6 +14,7 @@ mod text;
 mod types;
 
 pub(crate) use big_int::{check_bit_count, convert_int_to_float, get_int_hash_key};
+pub(crate) use comparison::increase_depth;
 pub(crate) use dict::get_used_entry_words;
 pub(crate) use exception::ExceptionClass;
 pub(crate) use iterator::{GENERATOR_FINISHED, GENERATOR_HEADER_LENGTH, GENERATOR_RUNNING, IteratorMode};

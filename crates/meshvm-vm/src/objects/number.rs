@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use crate::classes::Hook;
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
@@ -85,6 +86,7 @@ impl Heap {
     pub(crate) fn get_int(&self, value: Value) -> Result<i64> {
         match self.get_number(value) {
             Some(Number::Int(int)) => Ok(int),
+            None if let Some(index) = self.convert_object(value, &["__index__"], Hook::Index)? => self.get_int(index),
             _ if value.has_tag(Kind::BigInt) => Err(crate::fault::new_big_int_error()),
             _ => {
                 Err(exception!(TypeError, "'{}' object cannot be interpreted as an integer", self.get_type_name(value)))
@@ -99,6 +101,11 @@ impl Heap {
 
     /// Raises `TypeError` unless `value` is a number.
     pub(crate) fn get_float(&self, value: Value) -> Result<f64> {
+        if value.has_tag(Kind::Instance)
+            && let Some(number) = self.convert_object(value, &["__float__", "__index__"], Hook::Float)?
+        {
+            return self.get_float(number);
+        }
         if value.has_tag(Kind::BigInt) {
             return super::convert_int_to_float(&self.get_big_int(value)?);
         }

@@ -112,6 +112,7 @@ impl Heap {
     }
 
     fn get_origins(&self, value: Value) -> Result<Origins> {
+        let value = self.unwrap_instance(value);
         if !matches!(value.kind(), Kind::Dict | Kind::List) || value.to_block().length <= METADATA_FIELD {
             return Ok(Origins::new());
         }

@@ -1,6 +1,7 @@
 //! The properties that every type has: name, truth value and length.
 
 use super::Number;
+use crate::classes::Hook;
 use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
 use crate::value::{Kind, Value};
@@ -24,13 +25,15 @@ pub(crate) fn get_kind_name(kind: Kind) -> &'static str {
         Kind::DictItems => "dict_items",
         Kind::Range => "range",
         Kind::Builtin | Kind::BoundMethod => "builtin_function_or_method",
-        Kind::ExceptionClass => "type",
+        Kind::ExceptionClass | Kind::Class => "type",
+        Kind::NotImplemented => "NotImplementedType",
+        Kind::Super => "super",
         Kind::Function | Kind::Closure => "function",
         Kind::Exception => "BaseException",
         Kind::Generator => "generator",
         Kind::Iterator => "iterator",
-        Kind::Cell => "cell",
-        Kind::Extension => "object",
+        Kind::Cell | Kind::FunctionAttributes => "cell",
+        Kind::Extension | Kind::Instance => "object",
         Kind::Unbound | Kind::Document | Kind::HashIndex | Kind::RecordSource | Kind::Origin | Kind::Storage => {
             "unbound"
         }
@@ -47,6 +50,7 @@ impl Heap {
     pub(crate) fn get_type_name(&self, value: Value) -> &str {
         match value.kind() {
             Kind::Exception => self.get_class_name(self.try_read_fields(value).map_or(value, |[class]| class)),
+            _ if self.is_object(value) => self.get_class_name(crate::registry::REGISTRY.get_type(self, value)),
             Kind::Builtin if crate::registry::get_type_value_name(value).is_some() => "type",
             Kind::Extension => {
                 self.try_read_fields(value).and_then(|[class]| self.get_name_of_type(class)).unwrap_or("object")
@@ -58,7 +62,7 @@ impl Heap {
     /// The name of a type or exception class, whose `repr` is `<class 'name'>`.
     pub(crate) fn get_name_of_type(&self, value: Value) -> Option<&str> {
         match value.kind() {
-            Kind::ExceptionClass => Some(self.get_class_name(value)),
+            Kind::ExceptionClass | Kind::Class => Some(self.get_class_name(value)),
             _ => crate::registry::get_type_value_name(value),
         }
     }
@@ -73,6 +77,7 @@ impl Heap {
             Kind::Str | Kind::Bytes => value.to_span().length != 0,
             Kind::Range => self.get_range(value)?.get_length() != 0,
             Kind::Extension => crate::library::extension::is_truthy(self, value)?,
+            _ if self.is_object(value) => self.is_object_truthy(value)?,
             _ => self.get_container_length(value)? != Some(0),
         })
     }
@@ -82,6 +87,12 @@ impl Heap {
         let length = match value.kind() {
             Kind::Str | Kind::Bytes => Some(self.get_text_length(value)?),
             Kind::Range => return self.get_range(value)?.get_length().try_into().map_err(|_| new_overflow_error()),
+            _ if self.find_special(value, "__len__")?.is_some() => {
+                return self.get_int(self.call_hook(Hook::Length, &[value])?);
+            }
+            Kind::Instance if self.unwrap_instance(value) != value => {
+                return self.get_length(self.unwrap_instance(value));
+            }
             _ => self.get_container_length(value)?,
         };
         let length = length.map(|length| length as i64);

@@ -90,7 +90,7 @@ impl fmt::Display for TraceReport {
         }
         let Some(error) = &trace.error else { return Ok(()) };
         for frame in &error.traceback {
-            writeln!(formatter, "  line {}, in {}", frame.line, frame.function)?;
+            writeln!(formatter, "  {}, in {}", frame.format_location(), frame.function)?;
         }
         writeln!(formatter, "{}: {}", error.type_name, error.message.replace(char::is_control, " "))
     }

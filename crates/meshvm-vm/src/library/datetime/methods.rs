@@ -6,7 +6,7 @@ use super::constructors::{get_zone, require_zone};
 use super::operators::divide_exactly;
 use super::temporal::{SECOND, Temporal, Time, UNIX_EPOCH, convert_ordinal, get_date_fields};
 use super::{DAY, define_natives, directives, iso, new_temporal, read_temporal};
-use crate::fault::{Result, exception, new_corruption_error, unsupported};
+use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::library::text::get_single_item;
 use crate::native::{Arguments, Native};
@@ -28,6 +28,10 @@ pub(super) const NATIVES: &[Native] = define_natives! {
         query_date(heap, arguments, |date| date.weekday().number_from_monday().into())
     },
     [date, datetime] ".isocalendar"("self, /") => |heap, arguments| {
+        // The result is a named tuple, except in bytecode from before there were classes.
+        if heap.has_classes() {
+            return Err(Fault::NeedsFallback.into());
+        }
         let date = read_date(heap, arguments)?;
         let fields = [date.iso_week().year() as u32, date.iso_week().week(), date.weekday().number_from_monday()];
         heap.new_tuple(&fields.map(|field| Value::from_usize(field as usize)))

@@ -12,6 +12,7 @@ pub(super) use representation::{format_escape, format_value_repr};
 use specification::Specification;
 
 use crate::bytecode::Conversion;
+use crate::classes::Hook;
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::native::Native;
@@ -52,10 +53,17 @@ pub(crate) fn format_field(
     conversion: Conversion,
     specification: Value,
 ) -> Result<Value> {
+    if conversion == Conversion::None && heap.find_special(value, "__format__")?.is_some() {
+        return heap.call_hook(Hook::Format, &[value, specification]);
+    }
     if heap.get_str(specification)?.is_empty() {
         return convert_to_str(heap, value, conversion);
     }
-    let value = if conversion == Conversion::None { value } else { convert_to_str(heap, value, conversion)? };
+    let value = if conversion == Conversion::None {
+        heap.unwrap_instance(value)
+    } else {
+        convert_to_str(heap, value, conversion)?
+    };
     let text = apply_specification(heap, value, heap.get_str(specification)?)?;
     heap.new_str(&text)
 }

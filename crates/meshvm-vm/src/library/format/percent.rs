@@ -17,9 +17,11 @@ pub(crate) fn format_percent(heap: &mut Heap, template: Value, arguments: Value)
     let text =
         if kind == Kind::Str { heap.get_str(template)?.to_owned() } else { decode_latin1(heap.get_bytes(template)?) };
     // CPython treats every other subscriptable type as a mapping.
-    let is_mapping = matches!(arguments.kind(), Kind::Dict | Kind::List | Kind::Range)
+    let container = heap.unwrap_instance(arguments);
+    let is_mapping = heap.find_special(arguments, "__getitem__")?.is_some()
+        || matches!(container.kind(), Kind::Dict | Kind::List | Kind::Range)
         || (kind, arguments.kind()) == (Kind::Str, Kind::Bytes);
-    let pending = if arguments.has_tag(Kind::Tuple) { heap.collect_items(arguments)? } else { vec![arguments] };
+    let pending = if container.has_tag(Kind::Tuple) { heap.collect_items(container)? } else { vec![arguments] };
     let mut formatter =
         Formatter { heap, kind, mapping: is_mapping.then_some(arguments), pending: pending.into_iter() };
     let output = formatter.expand(&text)?;
@@ -136,7 +138,11 @@ impl Formatter<'_> {
 
     fn format_int(&mut self, specification: Specification, code: char, value: Value) -> Result<String> {
         let is_decimal = "diu".contains(code);
-        let int = if is_decimal { truncate_real(self.heap, value)? } else { value.is_int().then_some(value) };
+        let int = if is_decimal {
+            truncate_real(self.heap, self.heap.unwrap_instance(value))?
+        } else {
+            value.is_int().then_some(value)
+        };
         let Some(int) = int else {
             let (expected, actual) =
                 (if is_decimal { "a real number" } else { "an integer" }, self.heap.get_type_name(value));

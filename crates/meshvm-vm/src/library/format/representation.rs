@@ -2,21 +2,30 @@
 
 use super::float;
 use crate::bytecode::Conversion;
-use crate::fault::{Result, exception, unsupported};
+use crate::classes::{Call, Hook};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::extension::format_object;
 use crate::library::text::unicode;
 use crate::limits::NESTING_MAX;
+use crate::module::QualifiedName;
 use crate::objects::{ExceptionClass, Number};
 use crate::value::{Kind, Value};
 
 /// Appends `str(value)` (also for `Conversion::None`), `repr(value)` or `ascii(value)` to `output`.
 pub(crate) fn write_value(heap: &mut Heap, value: Value, conversion: Conversion, output: &mut String) -> Result<()> {
-    let mut writer = Writer { heap, output, is_ascii: conversion == Conversion::Ascii, ancestors: Vec::new() };
+    let mut writer = Writer {
+        heap,
+        output,
+        is_ascii: conversion == Conversion::Ascii,
+        ancestors: Vec::new(),
+        pending_calls: Vec::new(),
+    };
     match conversion {
-        Conversion::None | Conversion::Str => writer.write_str(value),
-        Conversion::Repr | Conversion::Ascii => writer.write_repr(value),
+        Conversion::None | Conversion::Str => writer.write_str(value)?,
+        Conversion::Repr | Conversion::Ascii => writer.write_repr(value)?,
     }
+    if writer.pending_calls.is_empty() { Ok(()) } else { Err(Fault::PendingCalls(writer.pending_calls).into()) }
 }
 
 /// `repr(value)`, for an error message.
@@ -40,6 +49,8 @@ struct Writer<'a> {
     is_ascii: bool,
     /// The containers that are being written, outermost first.
     ancestors: Vec<Value>,
+    /// The special methods whose results are missing. Asking for all at once keeps the time linear.
+    pending_calls: Vec<Call>,
 }
 
 impl Writer<'_> {
@@ -62,8 +73,50 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// Writes `text`, which is part of a `repr`, with the escapes of `ascii` if they are due.
+    fn write_escaped(&mut self, text: &str) -> Result<()> {
+        if !self.is_ascii || text.is_ascii() {
+            return self.write(text);
+        }
+        let escape = |character: char| if character.is_ascii() { character.into() } else { format_escape(character) };
+        self.write(&text.chars().map(escape).collect::<String>())
+    }
+
+    fn write_method_result(&mut self, object: Value, method: Value) -> Result<()> {
+        self.heap.charge(20)?;
+        let call = self.heap.build_hook_call(Hook::Text, &[object, method]);
+        let Some(text) = self.heap.take_reply(&call)? else {
+            self.pending_calls.push(call);
+            return self.heap.check_size(size_of_val(&self.pending_calls[..]));
+        };
+        let text = self.heap.get_str(text)?.to_owned();
+        self.write_escaped(&text)
+    }
+
+    /// The `repr` of an instance without `__repr__`.
+    fn write_instance(&mut self, instance: Value) -> Result<()> {
+        let ([class], wrapped) = (self.heap.read_fields(instance)?, self.heap.unwrap_instance(instance));
+        match wrapped.kind() {
+            Kind::Instance => self.write(&format!("<{} object>", self.heap.format_class_path(class)?)),
+            Kind::Set | Kind::FrozenSet => {
+                self.write(&format!("{}(", self.heap.get_class_name(class)))?;
+                if self.heap.is_truthy(wrapped)? {
+                    self.write_repr(wrapped.with_kind(Kind::Set))?;
+                }
+                self.write(")")
+            }
+            _ => self.write_repr(wrapped),
+        }
+    }
+
     fn write_str(&mut self, value: Value) -> Result<()> {
         match value.kind() {
+            _ if let Some(method) = self.heap.find_special(value, "__str__")? => {
+                self.write_method_result(value, method)
+            }
+            Kind::Instance if self.heap.unwrap_instance(value).has_tag(Kind::Str) => {
+                self.write_str(self.heap.unwrap_instance(value))
+            }
             Kind::Str => self.heap.append_to_buffer(self.output, self.heap.get_str(value)?),
             Kind::Exception => self.nest(value, |writer| writer.write_exception_message(value)),
             Kind::Extension => format_object(self.heap, value, false).and_then(|text| self.write(&text)),
@@ -91,6 +144,10 @@ impl Writer<'_> {
 
     fn write_repr(&mut self, value: Value) -> Result<()> {
         match value.kind() {
+            _ if let Some(method) = self.heap.find_special(value, "__repr__")? => {
+                return self.write_method_result(value, method);
+            }
+            Kind::Instance => return self.write_instance(value),
             Kind::List | Kind::Tuple | Kind::Dict | Kind::Set | Kind::FrozenSet => {}
             Kind::DictKeys | Kind::DictValues | Kind::DictItems | Kind::Exception => {}
             _ => return self.write_scalar(value),
@@ -151,12 +208,11 @@ impl Writer<'_> {
                 int.to_string()
             }
             (Kind::Extension, _) => {
-                let escape = |character: char| {
-                    if self.is_ascii && !character.is_ascii() { format_escape(character) } else { character.into() }
-                };
                 let text = format_object(self.heap, value, true)?;
-                if text.is_ascii() { text } else { text.chars().map(escape).collect() }
+                return self.heap.charge(80).and_then(|()| self.write_escaped(&text));
             }
+            (Kind::NotImplemented, _) => return self.write("NotImplemented"),
+            (Kind::Class, _) => format!("<class '{}'>", self.heap.format_class_path(value)?),
             (Kind::Range, _) => match self.heap.get_range(value)? {
                 range if range.step == 1 => format!("range({}, {})", range.start, range.stop),
                 range => format!("range({}, {}, {})", range.start, range.stop, range.step),
@@ -164,7 +220,11 @@ impl Writer<'_> {
             _ => match self.heap.get_name_of_type(value) {
                 Some(name) if value.has_tag(Kind::ExceptionClass) => match ExceptionClass::get_qualified_name(value) {
                     Some(qualified_name) => format!("<class '{qualified_name}'>"),
-                    None => format!("<class '__main__.{name}'>"),
+                    None => {
+                        let module =
+                            QualifiedName::parse(self.heap.get_class_definition(value).0).select_part(b"__module__");
+                        format!("<class '{}.{name}'>", module.as_deref().unwrap_or("__main__"))
+                    }
                 },
                 Some(name) => format!("<class '{name}'>"),
                 // CPython's text for the remaining types contains a memory address.

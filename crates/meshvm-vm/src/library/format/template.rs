@@ -1,8 +1,8 @@
 //! `str.format` and `str.format_map`.
 
-use super::{apply_specification, convert_to_str, write_value};
+use super::{apply_specification, convert_to_str, format_field, write_value};
 use crate::bytecode::Conversion;
-use crate::fault::{Result, exception, unsupported};
+use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::library::number::parse::parse_plain_digits;
 use crate::value::Value;
@@ -75,6 +75,11 @@ impl Formatter<'_> {
         let expanded =
             field.specification.contains('{').then(|| self.expand(field.specification, depth + 1)).transpose()?;
         match expanded.as_deref().unwrap_or(field.specification) {
+            specification if self.heap.is_object(value) => {
+                let specification = self.heap.new_str(specification)?;
+                let text = format_field(self.heap, value, Conversion::None, specification)?;
+                write_value(self.heap, text, Conversion::Str, output)
+            }
             "" => write_value(self.heap, value, Conversion::Str, output),
             specification => self.heap.append_to_buffer(output, &apply_specification(self.heap, value, specification)?),
         }
@@ -97,12 +102,17 @@ impl Formatter<'_> {
             };
             if key.is_empty() {
                 return Err(exception!(ValueError, "Empty attribute in format string"));
-            } else if rest.starts_with('.') {
-                return Err(unsupported!("str.format cannot read the attribute '{key:.40}': use an f-string"));
             }
-            (value, rest) = (self.get_item(value, key)?, remainder);
+            value = if rest.starts_with('.') { self.get_attribute(value, key)? } else { self.get_item(value, key)? };
+            rest = remainder;
         }
         Ok(value)
+    }
+
+    fn get_attribute(&mut self, object: Value, name: &str) -> Result<Value> {
+        let name = self.heap.new_str(name)?;
+        let result = crate::classes::get_attribute(self.heap, object, name);
+        self.heap.resolve_tail_call(result)
     }
 
     fn get_item(&mut self, container: Value, key: &str) -> Result<Value> {

@@ -67,6 +67,7 @@ struct Encoder<'a> {
 
 impl Encoder<'_> {
     fn write_value(&mut self, value: Value) -> Result<()> {
+        let value = self.heap.unwrap_instance(value);
         match value.kind() {
             Kind::Str => self.write_string(value),
             Kind::None | Kind::Bool | Kind::Int | Kind::BigInt | Kind::Float => self.write_scalar(value),
@@ -103,6 +104,7 @@ impl Encoder<'_> {
 
     fn collect_entries(&mut self, dict: Value) -> Result<Vec<(Value, Value)>> {
         let mut entries = self.heap.collect_entries(dict)?;
+        entries.iter_mut().for_each(|(key, _)| *key = self.heap.unwrap_instance(*key));
         if self.sorts_keys && entries.len() > 1 {
             let key_bytes: usize =
                 entries.iter().filter(|(key, _)| key.has_tag(Kind::Str)).map(|(key, _)| key.to_span().length).sum();

@@ -12,6 +12,7 @@ mod template;
 
 pub(super) use matches::{get_group, is_match};
 pub(crate) use pattern::PatternCache;
+pub use pattern::find_unsupported_pattern_feature;
 pub(super) use pattern::is_same_pattern;
 pub(super) use search::match_groups;
 pub(super) use syntax::IGNORECASE;

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::FLAGS;
 use super::matcher::Automaton;
 use super::syntax::{ASCII, IGNORECASE, PatternError, UNICODE, parse_pattern};
-use crate::fault::{Result, exception, unsupported};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::extension::has_type;
 use crate::library::format::format_value_repr;
@@ -128,6 +128,16 @@ fn compile(key: Key) -> Result<CompiledPattern> {
     let automaton = Automaton::new(nfa.map_err(|_| refuse("an automaton of more than 1 MiB"))?);
     let compilation_gas = automaton.count_states() * if key.2 { 100 } else { 400 };
     Ok(CompiledPattern { key, compilation_gas, flags: parsed.flags, automaton, group_names: parsed.group_names })
+}
+
+/// Why `re.compile(source, flags)` would end a program with `UnsupportedError`, if it would.
+pub fn find_unsupported_pattern_feature(source: &str, flags: i64) -> Option<String> {
+    let mut heap = Heap { gas_remaining: u64::MAX.into(), ..Heap::default() };
+    let (source, flags) = (heap.new_str(source).ok()?, heap.new_int(flags).ok()?);
+    match *convert_to_pattern(&mut heap, source, flags).err()? {
+        Fault::Fatal { message, .. } => Some(message),
+        _ => None,
+    }
 }
 
 pub(super) fn load_pattern(heap: &Heap, pattern: Value, is_ascii_subject: bool) -> Result<Arc<CompiledPattern>> {

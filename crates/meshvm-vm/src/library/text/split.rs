@@ -136,7 +136,8 @@ fn join(heap: &mut Heap, &[separator, iterable, ..]: &Arguments) -> Result<Value
     if matches!(iterable.kind(), Kind::None | Kind::Bool | Kind::Int | Kind::Float) {
         return Err(exception!(TypeError, "can only join an iterable"));
     }
-    let items = heap.collect_items(iterable)?;
+    let mut items = heap.collect_items(iterable)?;
+    items.iter_mut().for_each(|item| *item = heap.unwrap_instance(*item));
     if let Some(index) = items.iter().position(|item| item.kind() != separator.kind()) {
         let expected = if separator.has_tag(Kind::Str) { "str instance" } else { "a bytes-like object" };
         let actual = heap.get_type_name(items[index]);

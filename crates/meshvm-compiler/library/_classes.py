@@ -1,0 +1,150 @@
+"""The creation of classes and instances, and `with`. Members named `<...>` are hidden from programs."""
+
+from collections.abc import Callable
+from typing import Any
+
+from _native import (
+    bind_method,
+    drain,
+    find_own_member,
+    find_special,
+    get_builtin_base,
+    new_class,
+    refuse,
+    register,
+    repeat_instruction,
+)
+
+SUBCLASSABLE_NAMES = ("object", "type", "dict", "list", "set", "frozenset", "tuple", "str", "int", "float")
+
+
+@register("hook:Reply")
+def reply(replies: list[Any], calls: tuple[Any, ...], generator: Any) -> None:
+    for function, arguments in calls:
+        replies.append(arguments[0])
+        replies.append(function(*arguments))
+    if generator is not None:
+        drain(generator)
+    repeat_instruction(replies)
+
+
+def is_function(value: Any) -> bool:
+    return type(value) is type(is_function)
+
+
+def linearize_bases(bases: tuple[type, ...]) -> tuple[type, ...]:
+    """Return the C3 order of `bases` and their ancestors."""
+    if len(bases) == 1:
+        return bases[0].__mro__
+    chains, order = [list(base.__mro__) for base in bases] + [list(bases)], []
+    while chains:
+        ready = [chain[0] for chain in chains if not any(chain[0] in other[1:] for other in chains)]
+        if not ready:
+            names = ", ".join(dict.fromkeys([chain[0].__name__ for chain in chains]))
+            raise TypeError(f"Cannot create a consistent method resolution\norder (MRO) for bases {names}")
+        order.append(ready[0])
+        chains = [rest for chain in chains if (rest := chain[1:] if chain[0] is ready[0] else chain)]
+    return tuple(order)
+
+
+def select_builtin_base(bases: tuple[type, ...]) -> type:
+    selected = object
+    for base in bases:
+        if not isinstance(base, type):
+            raise TypeError("bases must be types")
+        candidate = BaseException if issubclass(base, BaseException) else get_builtin_base(base)
+        if candidate is not BaseException and candidate.__name__ not in SUBCLASSABLE_NAMES:
+            refuse(f"a subclass of {candidate.__name__} is not supported; keep such a value in an attribute")
+        if selected is object:
+            selected = candidate
+        elif candidate is not object and candidate is not selected:
+            raise TypeError("multiple bases have instance lay-out conflict")
+    return selected
+
+
+def collect_slots(name: str, namespace: dict[str, Any], bases: tuple[type, ...]) -> tuple[str, ...] | None:
+    """Return the only attributes that an instance can have, or `None` if it has a `__dict__`."""
+    declared = namespace.get("__slots__", "__dict__")
+    slots = []
+    for slot in (declared,) if isinstance(declared, str) else declared:
+        if slot in namespace:
+            raise ValueError(f"{slot!r} in __slots__ conflicts with class variable")
+        slots.append(f"_{name.lstrip('_')}{slot}" if slot.startswith("__") and not slot.endswith("__") else slot)
+    for base in bases:
+        inherited = None if issubclass(base, BaseException) else find_own_member(base, "<slots>", ())
+        slots += ("__dict__",) if inherited is None else inherited
+    return None if "__dict__" in slots else tuple(slots)
+
+
+def create_class(name: str, bases: tuple[type, ...], options: dict[str, Any], namespace: dict[str, Any]) -> Any:
+    bases = bases or (object,)
+    builtin_base = select_builtin_base(bases)
+    metaclass = options.pop("metaclass", type)
+    if not isinstance(metaclass, type) or not issubclass(metaclass, type):
+        refuse("a metaclass other than ABCMeta is not supported; use __init_subclass__ or a class decorator")
+    for base in bases:
+        if issubclass(type(base), metaclass):
+            metaclass = type(base)
+        elif not issubclass(metaclass, type(base)):
+            raise TypeError("metaclass conflict: the metaclass of a derived class must derive from those of its bases")
+    namespace["<slots>"], namespace["<bases>"] = collect_slots(name, namespace, bases), bases
+    for key, default in ("__doc__", None), ("__module__", "__main__"), ("<qualname>", name):
+        namespace.setdefault(key, default)
+    if "__eq__" in namespace:
+        namespace.setdefault("__hash__", None)
+    for key in "__init_subclass__", "__class_getitem__":
+        if is_function(namespace.get(key)):
+            namespace[key] = classmethod(namespace[key])
+    members = [part for member in namespace.items() for part in member]
+    return new_class(metaclass, name, linearize_bases(bases), members, builtin_base)
+
+
+def initialize_class(cls: Any, options: dict[str, Any]) -> Any:
+    for name, member in cls.__dict__.items():
+        if (set_name := find_special(member, "__set_name__")) is not None:
+            set_name(member, cls, name)
+    if (complete_class := find_special(cls, "_complete_class")) is not None:
+        complete_class(cls)
+    super(cls, cls).__init_subclass__(**options)
+    return cls
+
+
+@register("hook:Construct")
+def construct(cls: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    instance = cls.__new__(cls, *arguments, **keywords)
+    is_instance = type(instance) is cls or cls in type(instance).__mro__
+    if is_instance and (result := instance.__init__(*arguments, **keywords)) is not None:
+        raise TypeError(f"__init__() should return None, not '{type(result).__name__}'")
+    return instance
+
+
+@register("hook:Raise")
+def raise_class(cls: type[BaseException]) -> None:
+    raise cls()
+
+
+@register("hook:CallResult")
+def call_result(function: Any, first_arguments: tuple[Any, ...] | None, /, *arguments: Any, **keywords: Any) -> Any:
+    return (function if first_arguments is None else function(*first_arguments))(*arguments, **keywords)
+
+
+@register("hook:GetWithFallback")
+def get_with_fallback(instance: Any, name: str, getter: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    try:
+        return getter(*arguments)
+    except AttributeError:
+        return find_special(instance, "__getattr__")(instance, name)
+
+
+def enter_context(manager: Any) -> tuple[Callable[..., Any], Any]:
+    """Return the bound `__exit__` and the result of `__enter__`."""
+    enter, leave = find_special(manager, "__enter__"), find_special(manager, "__exit__")
+    if enter is None or leave is None:
+        detail = "" if enter is None else " (missed __exit__ method)"
+        raise TypeError(f"'{type(manager).__name__}' object does not support the context manager protocol{detail}")
+    return bind_method(leave, manager), enter(manager)
+
+
+def exit_context(leave: Callable[..., Any], error: BaseException) -> Any:
+    # A traceback is not a value, so an object without attributes stands for it.
+    return leave(type(error), error, object())

@@ -1,0 +1,163 @@
+//! The files of a program: the main file, and the modules that it imports directly or indirectly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use ruff_python_ast::statement_visitor::{self, StatementVisitor};
+use ruff_python_ast::{Stmt, StmtImportFrom, Suite};
+
+use crate::bindings::{is_script_guard, is_type_checking_block};
+use crate::error::CompileError;
+use crate::parse::{SOURCE_BYTES_MAX, check_source_size, parse_program, run_on_large_stack};
+use crate::source::{Refusal, Source};
+
+/// The text of modules by their path from the main file's directory, such as `helpers.py` or `package/__init__.py`.
+pub type Modules = BTreeMap<String, String>;
+
+/// No file replaces these modules, as none replaces those that CPython has loaded before it runs a program.
+const PRELOADED_MODULES: [&str; 12] = [
+    "meshvm",
+    "math",
+    "json",
+    "re",
+    "decimal",
+    "datetime",
+    "hashlib",
+    "typing",
+    "collections",
+    "itertools",
+    "abc",
+    "__future__",
+];
+/// Above `SOURCE_BYTES_MAX`, so that a data file given by mistake is refused without reading all of it.
+const FILE_BYTES_MAX: u64 = 32 * SOURCE_BYTES_MAX as u64;
+
+pub(crate) struct SourceFile {
+    /// `None` for the main file.
+    pub(crate) path: Option<String>,
+    /// The dotted name of the module.
+    pub(crate) name: String,
+    pub(crate) source: Source,
+    pub(crate) statements: Suite,
+    /// If there are any, `statements` is empty.
+    pub(crate) syntax_errors: Vec<Refusal>,
+}
+
+impl SourceFile {
+    /// `total_bytes` is the length of `text` and all earlier files.
+    fn parse(path: Option<String>, name: String, text: &str, total_bytes: usize) -> Self {
+        let size_check = check_source_size(total_bytes);
+        let source = Source::new(if size_check.is_ok() { text } else { "" });
+        let (statements, syntax_errors) =
+            match size_check.map_err(|refusal| vec![refusal]).and_then(|()| parse_program(source.text())) {
+                Ok(statements) => (statements, Vec::new()),
+                Err(refusals) => (Suite::default(), refusals),
+            };
+        Self { path, name, source, statements, syntax_errors }
+    }
+
+    pub(crate) fn locate_refusal(&self, refusal: Refusal) -> CompileError {
+        CompileError { file: self.path.clone(), ..self.source.locate_refusal(refusal) }
+    }
+
+    /// Returns the absolute name of the module of `import`, unless that is relative and leaves the top-level package.
+    pub(crate) fn resolve_module_name(&self, import: &StmtImportFrom) -> Option<String> {
+        let mut parts = Vec::new();
+        if import.level > 0 {
+            parts.extend(self.path.as_ref()?.split('/'));
+            parts.truncate(parts.len().checked_sub(import.level as usize).filter(|length| *length > 0)?);
+        }
+        parts.extend(import.module.as_deref());
+        Some(parts.join("."))
+    }
+}
+
+/// Returns `a`, `a.b` and `a.b.c` for the module `a.b.c`.
+pub(crate) fn list_module_chain(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('.').map(|(index, _)| &name[..index]).chain([name])
+}
+
+/// Collects the dotted names that may be imported modules.
+struct ImportCollector<'a> {
+    file: &'a SourceFile,
+    names: Vec<String>,
+}
+
+impl StatementVisitor<'_> for ImportCollector<'_> {
+    fn visit_stmt(&mut self, statement: &Stmt) {
+        match statement {
+            Stmt::Import(import) => self.names.extend(import.names.iter().map(|alias| alias.name.to_string())),
+            Stmt::ImportFrom(import) if let Some(module) = self.file.resolve_module_name(import) => {
+                self.names.extend(import.names.iter().map(|alias| format!("{module}.{}", alias.name)));
+            }
+            _ if is_script_guard(statement) || is_type_checking_block(statement) => {}
+            _ => statement_visitor::walk_stmt(self, statement),
+        }
+    }
+}
+
+/// Parses the main file `source` and the modules that it reaches. The main file is first.
+pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Option<String>) -> Vec<SourceFile> {
+    let mut total_bytes = source.len();
+    let mut files = vec![SourceFile::parse(None, "__main__".to_owned(), source, total_bytes)];
+    let mut visited_names = BTreeSet::new();
+    let mut index = 0;
+    while let Some(file) = files.get(index) {
+        let mut collector = ImportCollector { file, names: Vec::new() };
+        collector.visit_body(&file.statements);
+        let mut names = collector.names;
+        names.retain(|name| !name.split('.').next().is_some_and(|package| PRELOADED_MODULES.contains(&package)));
+        for name in names.iter().flat_map(|name| list_module_chain(name).take(crate::NESTING_DEPTH_MAX)) {
+            if total_bytes > SOURCE_BYTES_MAX || !visited_names.insert(name.to_owned()) {
+                continue;
+            }
+            let paths = ["/__init__.py", ".py"].map(|suffix| name.replace('.', "/") + suffix);
+            if let Some((text, path)) = paths.into_iter().find_map(|path| Some((read_file(&path)?, path))) {
+                total_bytes += text.len();
+                files.push(SourceFile::parse(Some(path), name.to_owned(), &text, total_bytes));
+            }
+        }
+        index += 1;
+    }
+    files
+}
+
+/// Returns the modules that `source` imports, directly or indirectly. `read_file` returns the text at a relative path,
+/// or `None` if there is no such file.
+pub fn collect_modules(source: &str, mut read_file: impl FnMut(&str) -> Option<String>) -> Modules {
+    let mut modules = Modules::new();
+    let mut record_file =
+        |path: &str| read_file(path).inspect(|text| drop(modules.insert(path.to_owned(), text.clone())));
+    run_on_large_stack(|| drop(parse_files(source, &mut record_file)));
+    modules
+}
+
+/// Reads a source file. The error names `path`.
+pub fn read_source(path: &Path) -> io::Result<String> {
+    let (name, mut bytes) = (path.display(), Vec::new());
+    let length = File::open(path).and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes));
+    let length = length.map_err(|error| io::Error::new(error.kind(), format!("cannot read {name}: {error}")))?;
+    if length as u64 > FILE_BYTES_MAX {
+        return Err(io::Error::new(
+            io::ErrorKind::FileTooLarge,
+            format!("{name} is larger than {FILE_BYTES_MAX} bytes"),
+        ));
+    }
+    String::from_utf8(bytes)
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, format!("{name} is not UTF-8: {error}")))
+}
+
+/// Reads the modules that `source`, the text of the file `program_path`, imports from the directory of that file.
+pub fn read_modules(program_path: &Path, source: &str) -> io::Result<Modules> {
+    // CPython follows a symbolic link to find the directory. A pipe has no canonical path.
+    let program_path = program_path.canonicalize().unwrap_or_else(|_| program_path.to_owned());
+    let mut failure = None;
+    let modules = collect_modules(source, |relative_path| {
+        let path =
+            Some(program_path.with_file_name(relative_path)).filter(|path| path.is_file() && *path != program_path)?;
+        read_source(&path).map_err(|error| failure = Some(error)).ok()
+    });
+    failure.map_or(Ok(modules), Err)
+}

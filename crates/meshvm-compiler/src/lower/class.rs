@@ -1,0 +1,176 @@
+//! `class`. The body becomes a function that returns its variables, from which `_classes.py` builds the class.
+
+use meshvm_vm::bytecode::Collection;
+use ruff_python_ast::{Expr, ExprCall, Stmt, StmtClassDef};
+
+use super::Lowerer;
+use super::annotation::get_annotation_head;
+use super::function::get_docstring;
+use super::scope::{Scope, ScopeKind};
+use crate::bindings::Bindings;
+use crate::ir::{Constant, Expression, ExpressionKind, Item, Signature, Statement, StatementKind, VariableId};
+use crate::source::{Refusal, Result};
+
+/// The special methods that the VM would never call, with their alternatives.
+const REFUSED_METHODS: [(&str, &str); 6] = [
+    ("__del__", "release the resource in `__exit__`, and use `with`"),
+    ("__getattribute__", "use `__getattr__` or a property"),
+    ("__getstate__", "define `__copy__` and `__deepcopy__`"),
+    ("__setstate__", "define `__copy__` and `__deepcopy__`"),
+    ("__reduce__", "define `__copy__` and `__deepcopy__`"),
+    ("__reduce_ex__", "define `__copy__` and `__deepcopy__`"),
+];
+const SUBCLASSABLE_TYPES: [&str; 9] = ["object", "dict", "list", "set", "frozenset", "tuple", "str", "int", "float"];
+
+/// Whether `statement` is `pass`, `...` or a docstring.
+fn is_placeholder(statement: &Stmt) -> bool {
+    statement.is_pass_stmt() || statement.as_expr_stmt().is_some_and(|statement| statement.value.is_literal_expr())
+}
+
+fn is_exception_class(constant: &Constant) -> bool {
+    match constant {
+        Constant::Builtin(name) => meshvm_vm::is_exception_class(name),
+        _ => matches!(constant, Constant::ExceptionClass { .. }),
+    }
+}
+
+impl<'a> Lowerer<'a> {
+    /// Returns the constant for `class Name(SomeError): pass`, which needs no class runtime.
+    pub(super) fn evaluate_exception_class(&mut self, class: &'a StmtClassDef) -> Option<Constant> {
+        let ([base], [], []) = (class.bases(), class.keywords(), &*class.decorator_list) else { return None };
+        if !class.body.iter().all(is_placeholder) || self.survey.mentions_any(&["__doc__"]) {
+            return None;
+        }
+        let base = self.evaluate_constant(base).filter(is_exception_class)?.into();
+        Some(Constant::ExceptionClass { name: self.qualify_name(&class.name).into(), base })
+    }
+
+    /// Returns the value that `class` binds.
+    pub(super) fn lower_class(&mut self, class: &'a StmtClassDef) -> Result<Expression> {
+        self.link_class_runtime();
+        let line = self.find_line(&class.name);
+        let decorators = self.lower_expressions(class.decorator_list.iter().map(|decorator| &decorator.expression))?;
+        let bases = self.lower_bases(class.bases())?;
+        let keywords = self.lower_keywords(class.keywords())?;
+        let (variable, options) = (self.create_temporary("__class__"), self.create_temporary("options"));
+        let arguments = vec![
+            Constant::Str(class.name.as_str().into()).at_line(line),
+            ExpressionKind::Collection(Collection::Tuple, bases).at_line(line),
+            ExpressionKind::Assign(
+                options,
+                Box::new(ExpressionKind::Collection(Collection::Dict, keywords).at_line(line)),
+            )
+            .at_line(line),
+            self.lower_class_body(class, variable)?.at_line(line).call_with(Vec::new()),
+        ];
+        // Methods that the second step calls may already use `super()`.
+        let creation = self.call_library("_classes", "create_class", arguments, line);
+        let initialization = self.call_library(
+            "_classes",
+            "initialize_class",
+            vec![variable.read_at(line), options.read_at(line)],
+            line,
+        );
+        let body = vec![Statement::assign(variable, creation), Statement::evaluate(initialization)];
+        let value = ExpressionKind::Block { locals: vec![variable, options], body, result: variable }.at_line(line);
+        Ok(decorators.into_iter().rfold(value, |value, decorator| decorator.call_with(vec![value])))
+    }
+
+    fn lower_bases(&mut self, bases: &'a [Expr]) -> Result<Vec<Item>> {
+        let items = self.lower_items(bases)?;
+        for (item, base) in items.iter().zip(bases) {
+            if let Some(constant @ Constant::Builtin(name)) = item.as_single().and_then(Expression::as_constant)
+                && !(self.is_in_library() || is_exception_class(constant) || SUBCLASSABLE_TYPES.contains(&&**name))
+            {
+                let alternative = if &**name == "type" {
+                    "use `__init_subclass__` or a class decorator"
+                } else {
+                    "keep such a value in an attribute"
+                };
+                self.record_refusal(Refusal::unsupported(base, &format!("a subclass of `{name}`"), alternative));
+            }
+        }
+        Ok(items)
+    }
+
+    fn lower_class_body(&mut self, class: &'a StmtClassDef, variable: VariableId) -> Result<ExpressionKind> {
+        let (id, line) = (self.reserve_function(), self.find_line(&class.name));
+        let qualified_name = format!("{}{}", self.get_context().name_prefix, class.name);
+        self.enter_function(id, &class.name, class.name.range, Signature::default());
+        self.get_context().name_prefix = format!("{qualified_name}.");
+        self.get_context().class = Some((class.name.to_string(), variable));
+        self.scopes.push(Scope::new(ScopeKind::Class));
+        let bindings = Bindings::of_statements(&class.body);
+        self.declare_outer_names(&bindings)?;
+        self.declare_imports(&bindings);
+
+        let (mut body, mut annotations) = (Vec::new(), Vec::new());
+        for statement in &class.body {
+            match statement {
+                Stmt::FunctionDef(method)
+                    if let Some((name, alternative)) =
+                        REFUSED_METHODS.iter().find(|(name, _)| method.name.as_str() == *name) =>
+                {
+                    self.record_refusal(Refusal::unsupported(&method.name, &format!("`{name}`"), *alternative));
+                }
+                Stmt::AnnAssign(field) if let Expr::Name(name) = &*field.target => {
+                    let pair = [self.mangle_name(&name.id), get_annotation_head(&field.annotation).into()];
+                    annotations.push(Constant::Tuple(pair.map(Constant::Str).into()));
+                }
+                _ => {}
+            }
+            self.lower_statement(statement, &mut body);
+        }
+
+        let mut entries = vec![
+            ("__module__", Constant::Str(self.get_module_name().into())),
+            ("<qualname>", Constant::Str(qualified_name.into())),
+        ];
+        entries.extend((!annotations.is_empty()).then(|| ("<annotations>", Constant::Tuple(annotations.into()))));
+        let docstring = get_docstring(&class.body).filter(|_| !self.is_in_library());
+        entries.extend(docstring.map(|text| ("__doc__", Constant::Str(text.into()))));
+        body.push(StatementKind::Return(self.build_namespace(entries, line)).at_line(line));
+        self.leave_function(body);
+        Ok(ExpressionKind::Closure { function: id, computed_defaults: Vec::new() })
+    }
+
+    /// Returns the dict of `entries` and of those variables of the current class body that are bound.
+    fn build_namespace(&mut self, entries: Vec<(&str, Constant)>, line: u32) -> Expression {
+        let build_pair = |name: &str, value| Item::Pair(Constant::Str(name.into()).at_line(line), value);
+        let entries = entries.into_iter().map(|(name, value)| build_pair(name, value.at_line(line))).collect();
+        let (namespace, function) = (self.create_temporary("namespace"), self.get_context().id);
+        let mut body =
+            vec![Statement::assign(namespace, ExpressionKind::Collection(Collection::Dict, entries).at_line(line))];
+        for variable in self.module.functions[function.0].locals.clone() {
+            let item = build_pair(&self.mangle_name(&self.module.variables[variable.0].name), variable.read_at(line));
+            let append = vec![StatementKind::Append { collection: namespace, item }.at_line(line)];
+            let exception = self.create_temporary("exception");
+            body.push(
+                StatementKind::Try { body: append, exception, handler: Vec::new(), otherwise: Vec::new() }
+                    .at_line(line),
+            );
+        }
+        ExpressionKind::Block { locals: vec![namespace], body, result: namespace }.at_line(line)
+    }
+
+    /// Returns the variable that `__class__` refers to in a method.
+    pub(super) fn find_enclosing_class(&self) -> Option<VariableId> {
+        self.contexts.iter().rev().skip(1).find_map(|context| Some(context.class.as_ref()?.1))
+    }
+
+    /// Lowers `super()` to `super(__class__, first_parameter)`.
+    pub(super) fn lower_implicit_super(&mut self, call: &ExprCall) -> Result<Expression> {
+        let (line, id) = (self.find_line(call), self.get_context().id);
+        let function = &self.module.functions[id.0];
+        let receiver = function.locals.first().copied().filter(|_| function.signature.positional_count > 0);
+        let (Some(class), Some(receiver), ScopeKind::Function) =
+            (self.find_enclosing_class(), receiver, self.get_scope().kind)
+        else {
+            return Err(
+                Refusal::new(call, "`super()` is not directly in a method").with_help("write `super(Class, self)`")
+            );
+        };
+        self.capture_variable(class);
+        Ok(Constant::Builtin("super".into()).at_line(line).call_with(vec![class.read_at(line), receiver.read_at(line)]))
+    }
+}

@@ -1,0 +1,101 @@
+//! The state of each file of the program, and the switch from one file to another.
+
+use ruff_python_ast::Stmt;
+
+use super::scope::{Scope, ScopeKind, Symbol};
+use super::{FunctionContext, Lowerer};
+use crate::files::SourceFile;
+use crate::ir::FunctionId;
+
+/// The index of the main file, and of the function that is its top level and the entry point.
+pub(super) const MAIN_FILE: usize = 0;
+
+/// Where the code being lowered comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    /// The index of a file of the program. The function with the same index runs its top level.
+    File(usize),
+    Library(&'static str),
+}
+
+pub(super) struct Unit<'a> {
+    /// While the file is the current one, its scope is `Lowerer::scopes[0]` instead.
+    scope: Option<Scope<'a>>,
+    pub(super) phase: Phase,
+    /// Whether a circular import has resolved a variable, which therefore cannot become a constant.
+    pub(super) is_read_early: bool,
+    /// False after `from __future__ import annotations`.
+    pub(super) evaluates_annotations: bool,
+    /// The top-level statements, each with the symbol that replaces it.
+    pub(super) statements: Vec<(&'a Stmt, Option<Symbol>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Phase {
+    Parsed,
+    Declaring,
+    Declared,
+    Lowered,
+}
+
+impl Unit<'_> {
+    pub(super) fn new() -> Self {
+        Self {
+            scope: None,
+            phase: Phase::Parsed,
+            is_read_early: false,
+            evaluates_annotations: true,
+            statements: Vec::new(),
+        }
+    }
+}
+
+impl<'a> Lowerer<'a> {
+    /// Returns `None` in the library.
+    pub(super) fn get_file(&self) -> Option<&'a SourceFile> {
+        self.get_file_index().map(|index| &self.files[index])
+    }
+
+    pub(super) fn get_file_index(&self) -> Option<usize> {
+        match self.origin {
+            Origin::File(index) => Some(index),
+            Origin::Library(_) => None,
+        }
+    }
+
+    pub(super) fn is_in_library(&self) -> bool {
+        self.get_file_index().is_none()
+    }
+
+    /// Returns the value of `__name__`.
+    pub(super) fn get_module_name(&self) -> &'a str {
+        match self.origin {
+            Origin::File(index) => &self.files[index].name,
+            Origin::Library(name) => name,
+        }
+    }
+
+    /// Runs `lower` at the top level of `origin`, and then returns to the current position.
+    pub(super) fn enter_unit<T>(&mut self, origin: Origin, lower: impl FnOnce(&mut Self) -> T) -> T {
+        let (previous_origin, inner_scopes) = (self.origin, self.scopes.split_off(1));
+        self.switch_module_scope(origin);
+        let top_level = FunctionContext::new(FunctionId(self.get_file_index().unwrap_or(MAIN_FILE)), String::new());
+        let contexts = std::mem::replace(&mut self.contexts, vec![top_level]);
+        let result = lower(self);
+        self.scopes.truncate(1);
+        self.switch_module_scope(previous_origin);
+        self.scopes.extend(inner_scopes);
+        self.contexts = contexts;
+        result
+    }
+
+    fn switch_module_scope(&mut self, origin: Origin) {
+        let scope = self.scopes.pop();
+        if let Some(index) = self.get_file_index() {
+            self.units[index].scope = scope;
+        }
+        self.origin = origin;
+        let scope = self.get_file_index().and_then(|index| self.units[index].scope.take());
+        self.scopes.push(scope.unwrap_or_else(|| Scope::new(ScopeKind::Module)));
+    }
+}

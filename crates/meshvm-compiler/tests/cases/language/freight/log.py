@@ -1,0 +1,11 @@
+events = []
+level = 1
+
+
+def raise_level():
+    global level
+    level += 1
+
+
+def read_level():
+    return level

@@ -1,0 +1,3 @@
+from freight import events
+
+events.append(__name__)

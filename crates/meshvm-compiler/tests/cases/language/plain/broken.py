@@ -1,0 +1,2 @@
+print("importing")
+RATIO = 1 // 0
