@@ -8,9 +8,10 @@ The compiler links a function only if the program can reach it. The prefix of it
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from json import dumps
 from typing import TYPE_CHECKING, Any
 
-from _native import get_attributes, get_return_value, iterate
+from _native import get_attributes, get_return_value, iterate, refuse
 
 if TYPE_CHECKING:
 
@@ -240,3 +241,23 @@ def fallback_re_pattern_sub(pattern: Any, /, repl: Any, string: str, count: int 
 
 def fallback_re_pattern_subn(pattern: Any, /, repl: Any, string: str, count: int = 0) -> tuple[str, int]:
     return helper_substitute(pattern, repl, string, count, 0)
+
+
+def fallback_json_dumps(obj: Any, *, default: Any = None, **options: Any) -> str:
+    if default is None:
+        refuse("the options of json.dumps must have builtin types")
+    return dumps(helper_apply_default(obj, default, []), **options)
+
+
+def helper_apply_default(value: Any, default: Callable[[Any], Any], ancestors: list[Any]) -> Any:
+    """Copy `value`, with `default(item)` in place of each item that JSON has no form for."""
+    if value is None or isinstance(value, (str, int, float)):
+        return value
+    if any(ancestor is value for ancestor in ancestors):
+        raise ValueError("Circular reference detected")
+    ancestors = [*ancestors, value]
+    if isinstance(value, dict):
+        return {key: helper_apply_default(item, default, ancestors) for key, item in value.items()}
+    if isinstance(value, (list, tuple)):
+        return [helper_apply_default(item, default, ancestors) for item in value]
+    return helper_apply_default(default(value), default, ancestors)

@@ -4,7 +4,7 @@ use crate::fault::Result;
 use crate::heap::Heap;
 use crate::value::Value;
 
-pub(crate) const NATIVE_PARAMETER_COUNT_MAX: usize = 9;
+pub(crate) const NATIVE_PARAMETER_COUNT_MAX: usize = 10;
 
 /// The named parameters in order, then `*args` as a tuple, then `**kwargs` as a dict. An omitted optional argument is
 /// [`Value::UNBOUND`].

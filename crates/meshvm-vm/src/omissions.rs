@@ -10,8 +10,7 @@ use crate::signature::Keywords;
 use crate::value::{Kind, Value};
 
 /// The prefix of the names of some builtins, their last parameter, and whether it can be positional.
-const PARAMETERS: &[(&str, &str, bool)] =
-    &[("datetime.", "fold", false), ("decimal.Decimal", "context", true), ("print", "file", false)];
+const PARAMETERS: &[(&str, &str, bool)] = &[("decimal.Decimal", "context", true), ("print", "file", false)];
 
 const EXCEPTION_ATTRIBUTES: &[(ExceptionClass, &str)] = &[
     (ExceptionClass::BaseException, "add_note args with_traceback"),

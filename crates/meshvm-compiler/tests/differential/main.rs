@@ -129,3 +129,8 @@ fn valid_python_never_raises_a_catchable_type_or_attribute_error() {
     let caught_errors: Vec<_> = accepted.iter().filter_map(describe_caught_error).collect();
     assert!(caught_errors.is_empty(), "{}", caught_errors.join("\n"));
 }
+
+#[test]
+fn random_module_calls_match_cpython() {
+    check_cases(reference::generate_cases("generate_module_calls.py"));
+}

@@ -28,6 +28,7 @@ use crate::value::{Kind, Value};
 pub(crate) const NATIVES: &[&[Native]] = &[
     datetime::CONSTRUCTOR_NATIVES,
     datetime::METHOD_NATIVES,
+    datetime::REGION_NATIVES,
     decimal::NATIVES,
     format::NATIVES,
     hashing::NATIVES,
@@ -41,6 +42,7 @@ pub(crate) const NATIVES: &[&[Native]] = &[
     text::case::NATIVES,
     text::case::STR_NATIVES,
     text::encoding::NATIVES,
+    text::normalization::NATIVES,
     text::padding::NATIVES,
     text::search::NATIVES,
     text::split::NATIVES,

@@ -32,10 +32,10 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     [date] ""("year, month, day") => allocate!(|heap, fields| {
         override_date(heap, NaiveDate::MIN, fields).map(Temporal::Date)
     }),
-    [time] ""("hour=, minute=, second=, microsecond=, tzinfo=") => allocate!(|heap, fields| {
+    [time] ""("hour=, minute=, second=, microsecond=, tzinfo=, *, fold=") => allocate!(|heap, fields| {
         override_time(heap, Time::default(), fields).map(Temporal::Time)
     }),
-    [datetime] ""("year, month, day, hour=, minute=, second=, microsecond=, tzinfo=") => allocate!(|heap, fields| {
+    [datetime] ""("year, month, day, hour=, minute=, second=, microsecond=, tzinfo=, *, fold=") => allocate!(|heap, fields| {
         override_fields(heap, Temporal::DateTime(NaiveDate::MIN, Time::default()), fields)
     }),
     [timedelta] ""("days=, seconds=, microseconds=, milliseconds=, minutes=, hours=, weeks=") => {
@@ -51,8 +51,8 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     }),
 
     [date] ".replace"("self, /, year=, month=, day=") => replace_fields,
-    [time] ".replace"("self, /, hour=, minute=, second=, microsecond=, tzinfo=") => replace_fields,
-    [datetime] ".replace"("self, /, year=, month=, day=, hour=, minute=, second=, microsecond=, tzinfo=") => replace_fields,
+    [time] ".replace"("self, /, hour=, minute=, second=, microsecond=, tzinfo=, *, fold=") => replace_fields,
+    [datetime] ".replace"("self, /, year=, month=, day=, hour=, minute=, second=, microsecond=, tzinfo=, *, fold=") => replace_fields,
 
     [date] ".fromisoformat"("date_string, /") => allocate!(|heap, &[text, ..]| {
         parse_iso(heap, text, |rest| Some(iso::take_date(rest)?.map(Temporal::Date)))
@@ -81,20 +81,22 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     }),
     [datetime] ".combine"("date, time, tzinfo=") => allocate!(|heap, arguments| combine(heap, arguments)),
     [datetime] ".utcfromtimestamp"("timestamp, /") => allocate!(|heap, &[timestamp, ..]| {
-        convert_timestamp(heap, timestamp, None)
+        convert_timestamp(heap, timestamp, Time::default())
     }),
     [datetime] ".fromtimestamp"("timestamp, tz=") => allocate!(|heap, &[timestamp, zone, ..]| {
-        convert_timestamp(heap, timestamp, Some(require_zone(get_zone(heap, zone)?)?))
+        convert_timestamp(heap, timestamp, require_zone(get_zone(heap, zone)?)?)
     }),
-    [date] ".fromtimestamp"("timestamp, /") => allocate!(|_, _| require_zone(None).map(Temporal::Zone)),
+    [date] ".fromtimestamp"("timestamp, /") => allocate!(|_, _| require_zone(Time::default()).map(Temporal::Time)),
 
     [timezone] ".utc"("@constant") => allocate!(|_, _| Ok(Temporal::Zone(0))),
     [date] ".min"("@constant") => allocate!(|_, _| convert_ordinal(1).map(Temporal::Date)),
     [date] ".max"("@constant") => allocate!(|_, _| convert_ordinal(ORDINAL_MAX).map(Temporal::Date)),
     [time] ".min"("@constant") => allocate!(|_, _| Ok(Temporal::Time(Time::default()))),
     [time] ".max"("@constant") => allocate!(|_, _| Ok(Temporal::Time(Time::from_microseconds(DAY - 1, None)))),
-    [datetime] ".min"("@constant") => allocate!(|_, _| Temporal::create_datetime(DAY, None)),
-    [datetime] ".max"("@constant") => allocate!(|_, _| Temporal::create_datetime((ORDINAL_MAX + 1) * DAY - 1, None)),
+    [datetime] ".min"("@constant") => allocate!(|_, _| Temporal::create_datetime(DAY, Time::default())),
+    [datetime] ".max"("@constant") => allocate!(|_, _| {
+        Temporal::create_datetime((ORDINAL_MAX + 1) * DAY - 1, Time::default())
+    }),
     [timedelta] ".min"("@constant") => allocate!(|_, _| Ok(Temporal::Delta(-DELTA_DAYS_MAX * DAY))),
     [timedelta] ".max"("@constant") => allocate!(|_, _| Ok(Temporal::Delta((DELTA_DAYS_MAX + 1) * DAY - 1))),
 };
@@ -103,11 +105,12 @@ fn attach_midnight(date: NaiveDate) -> Temporal {
     Temporal::DateTime(date, Time::default())
 }
 
-/// The offset of a `tzinfo` argument.
-pub(super) fn get_zone(heap: &Heap, zone: Value) -> Result<Option<i32>> {
+/// Midnight in the time zone of a `tzinfo` argument.
+pub(super) fn get_zone(heap: &Heap, zone: Value) -> Result<Time> {
     match read_temporal(heap, zone)? {
-        Some(Temporal::Zone(offset_seconds)) => Ok(Some(offset_seconds)),
-        _ if zone.is_missing_or_none() => Ok(None),
+        Some(Temporal::Zone(offset_seconds)) => Ok(Time::from_microseconds(0, Some(offset_seconds))),
+        Some(Temporal::Region(region)) => Ok(Time { region: Some(region), ..Time::default() }),
+        _ if zone.is_missing_or_none() => Ok(Time::default()),
         _ => Err(exception!(
             TypeError,
             "tzinfo argument must be None or of a tzinfo subclass, not type '{}'",
@@ -117,8 +120,8 @@ pub(super) fn get_zone(heap: &Heap, zone: Value) -> Result<Option<i32>> {
 }
 
 /// Refuses the operations for which CPython would use the machine's time zone.
-pub(super) fn require_zone(offset_seconds: Option<i32>) -> Result<i32> {
-    offset_seconds.ok_or_else(|| {
+pub(super) fn require_zone(time: Time) -> Result<Time> {
+    (time.offset_seconds.is_some() || time.region.is_some()).then_some(time).ok_or_else(|| {
         unsupported!("a program has no local time zone: use a datetime with tzinfo, such as timezone.utc")
     })
 }
@@ -140,8 +143,12 @@ fn override_date(heap: &Heap, date: NaiveDate, arguments: &[Value]) -> Result<Na
 }
 
 fn override_time(heap: &Heap, time: Time, arguments: &[Value]) -> Result<Time> {
-    let zone = arguments[4].to_option().map_or(Ok(time.offset_seconds), |zone| get_zone(heap, zone))?;
-    Time::new(override_ints(heap, time.get_fields(), arguments)?, zone)
+    let zone = arguments[4].to_option().map_or(Ok(time), |zone| get_zone(heap, zone))?;
+    let clock = Time::new(override_ints(heap, time.get_fields(), arguments)?, None)?.clock;
+    match override_ints(heap, [time.is_folded.into()], &arguments[5..])? {
+        [fold @ (0 | 1)] => Ok(Time { clock, is_folded: fold == 1, ..zone }),
+        _ => Err(exception!(ValueError, "fold must be either 0 or 1")),
+    }
 }
 
 fn override_fields(heap: &Heap, base: Temporal, arguments: &[Value]) -> Result<Temporal> {
@@ -151,7 +158,7 @@ fn override_fields(heap: &Heap, base: Temporal, arguments: &[Value]) -> Result<T
         Temporal::DateTime(date, time) => {
             Temporal::DateTime(override_date(heap, date, arguments)?, override_time(heap, time, &arguments[3..])?)
         }
-        Temporal::Delta(_) | Temporal::Zone(_) => base,
+        Temporal::Delta(_) | Temporal::Zone(_) | Temporal::Region(_) => base,
     })
 }
 
@@ -229,11 +236,11 @@ fn combine(heap: &Heap, &[date, time, zone, ..]: &Arguments) -> Result<Temporal>
     };
     let date = read_temporal(heap, date)?.and_then(Temporal::get_date).ok_or_else(|| refuse(1, "date", date))?;
     let Some(Temporal::Time(time)) = read_temporal(heap, time)? else { return Err(refuse(2, "time", time)) };
-    let offset_seconds = zone.to_option().map_or(Ok(time.offset_seconds), |zone| get_zone(heap, zone))?;
-    Ok(Temporal::DateTime(date, Time { offset_seconds, ..time }))
+    let zone = zone.to_option().map_or(Ok(time), |zone| get_zone(heap, zone))?;
+    Ok(Temporal::DateTime(date, time.with_zone_of(zone)))
 }
 
-fn convert_timestamp(heap: &Heap, timestamp: Value, offset_seconds: Option<i32>) -> Result<Temporal> {
+fn convert_timestamp(heap: &Heap, timestamp: Value, zone: Time) -> Result<Temporal> {
     let microseconds = match heap.get_number(timestamp) {
         Some(Number::Float(float)) => {
             i128::from(truncate_float(float)?) * SECOND + (float.fract() * SECOND as f64).round_ties_even() as i128
@@ -250,5 +257,5 @@ fn convert_timestamp(heap: &Heap, timestamp: Value, offset_seconds: Option<i32>)
             Err(_) => exception!(OSError, "[Errno 75] Value too large for defined data type"),
         });
     }
-    Temporal::create_datetime(instant + i128::from(offset_seconds.unwrap_or(0)) * SECOND, offset_seconds)
+    Temporal::localize_instant(instant, zone)
 }

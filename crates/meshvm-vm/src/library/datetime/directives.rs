@@ -2,7 +2,7 @@
 
 use chrono::{Datelike, NaiveDate};
 
-use super::iso::{convert_offset, format_offset, format_zone_name};
+use super::iso::{convert_offset, find_zone_name, format_offset};
 use super::temporal::{SECOND, Temporal, Time, create_date, get_date_fields};
 use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
@@ -47,7 +47,7 @@ pub(super) fn format_temporal(heap: &Heap, temporal: Temporal, mut format: &str)
             (Some('c'), false) => format!("{} {}", delegate("%a %b %e %T"), moment.year()),
             (Some('f'), false) => delegate("%6f"),
             (Some('z'), false) => time.offset_seconds.map(|seconds| format_offset(seconds, "")).unwrap_or_default(),
-            (Some('Z'), false) => time.offset_seconds.map(format_zone_name).unwrap_or_default(),
+            (Some('Z'), false) => find_zone_name(temporal).unwrap_or_default(),
             _ => return Err(unsupported!("the strftime directive '%{directive}' is not supported")),
         });
     }

@@ -122,7 +122,18 @@ pub(super) fn format_offset(offset_seconds: i32, separator: &str) -> String {
     if seconds % 60 == 0 { text } else { format!("{text}{separator}{:02}", seconds % 60) }
 }
 
-pub(super) fn format_zone_name(offset_seconds: i32) -> String {
+/// `value.tzname()`.
+pub(super) fn find_zone_name(value: Temporal) -> Option<String> {
+    let offset_seconds = value.get_offset_seconds()?;
+    Some(match value.get_time() {
+        Some(Time { region: Some(region), is_folded, .. }) => {
+            region.find_abbreviation(value.count_local_microseconds(), is_folded)
+        }
+        _ => format_zone_name(offset_seconds),
+    })
+}
+
+fn format_zone_name(offset_seconds: i32) -> String {
     if offset_seconds == 0 { "UTC".to_owned() } else { format!("UTC{}", format_offset(offset_seconds, ":")) }
 }
 
@@ -138,6 +149,7 @@ pub(super) fn format_str(value: Temporal) -> Result<String> {
         Temporal::Time(time) => format_time(time, "auto")?,
         Temporal::DateTime(date, time) => format!("{date} {}", format_time(time, "auto")?),
         Temporal::Zone(offset_seconds) => format_zone_name(offset_seconds),
+        Temporal::Region(region) => region.get_name().to_owned(),
         Temporal::Delta(microseconds) => {
             let clock = format_time(Time::from_microseconds(microseconds, None), "auto")?;
             let clock = clock.strip_prefix('0').unwrap_or(&clock);
@@ -157,12 +169,19 @@ pub(super) fn format_repr(value: Temporal) -> String {
         let fields = time.get_fields();
         let field_count = fields.iter().rposition(|field| *field != 0).map_or(2, |index| index.max(1) + 1);
         arguments.extend(fields[..field_count].iter().map(i64::to_string));
-        arguments.extend(time.offset_seconds.map(|offset| format!("tzinfo={}", format_repr(Temporal::Zone(offset)))));
+        let zone = time.region.map(Temporal::Region).or(time.offset_seconds.map(Temporal::Zone));
+        let mut keywords =
+            [zone.map(|zone| format!("tzinfo={}", format_repr(zone))), time.is_folded.then(|| "fold=1".to_owned())];
+        if value.get_date().is_some() {
+            keywords.reverse();
+        }
+        arguments.extend(keywords.into_iter().flatten());
     }
     let name = match value {
         Temporal::Date(_) => "date",
         Temporal::Time(_) => "time",
         Temporal::DateTime(..) => "datetime",
+        Temporal::Region(region) => return format!("zoneinfo.ZoneInfo(key='{}')", region.get_name()),
         Temporal::Zone(0) => "timezone.utc",
         Temporal::Zone(offset_seconds) => {
             arguments.push(format_repr(Temporal::Delta(i128::from(offset_seconds) * SECOND)));

@@ -36,7 +36,7 @@ pub(crate) fn apply_binary(
             if left.get_offset_seconds().is_some() != right.get_offset_seconds().is_some() {
                 return Err(exception!(TypeError, "can't subtract offset-naive and offset-aware datetimes"));
             }
-            Delta(left.compute_instant() - right.compute_instant())
+            Delta(left.subtract(right))
         }
         (Multiply, Some(Delta(delta)), _, Some(factor)) | (Multiply, _, Some(Delta(delta)), Some(factor)) => {
             let (mantissa, exponent) = decompose(factor)?;
@@ -80,7 +80,7 @@ fn shift(base: Temporal, microseconds: i128) -> Result<Temporal> {
     match base {
         Temporal::Date(_) => convert_ordinal(shifted.div_euclid(DAY)).map(Temporal::Date),
         Temporal::Delta(_) => Temporal::create_delta(shifted),
-        _ => Temporal::create_datetime(shifted, base.get_offset_seconds()),
+        _ => Temporal::create_datetime(shifted, base.get_time().unwrap_or_default()),
     }
 }
 
@@ -125,7 +125,13 @@ pub(crate) fn compare(heap: &Heap, left: Value, right: Value, is_ordering: bool)
             None => return Ok(None),
         },
         _ if left.get_offset_seconds().is_some() == right.get_offset_seconds().is_some() => {
-            return Ok(Some(left.compute_instant().cmp(&right.compute_instant())));
+            // A repeated or skipped local time equals no time of another zone.
+            let depends_on_fold = |value: Temporal| {
+                value.with_fold(false).get_offset_seconds() != value.with_fold(true).get_offset_seconds()
+            };
+            let is_comparable =
+                is_ordering || left.shares_region(right) || !(depends_on_fold(left) || depends_on_fold(right));
+            return Ok(is_comparable.then(|| left.subtract(right).cmp(&0)));
         }
         Temporal::Time(_) => "offset-naive and offset-aware times",
         _ => "offset-naive and offset-aware datetimes",

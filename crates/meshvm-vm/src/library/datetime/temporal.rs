@@ -2,6 +2,7 @@
 
 use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
 
+use super::region::Region;
 use crate::fault::{Result, exception};
 
 pub(super) const SECOND: i128 = 1_000_000;
@@ -12,11 +13,14 @@ pub(super) const ORDINAL_MAX: i128 = 3_652_059;
 /// The instant of 1970-01-01.
 pub(super) const UNIX_EPOCH: i128 = 719_163 * DAY;
 
-/// A time of day with an optional fixed offset from UTC.
+/// A time of day with an optional time zone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Time {
     pub(super) clock: NaiveTime,
+    /// With a region, `Temporal::resolve_offset` derives this before the value is stored.
     pub(super) offset_seconds: Option<i32>,
+    pub(super) region: Option<Region>,
+    pub(super) is_folded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +32,7 @@ pub(super) enum Temporal {
     Delta(i128),
     /// A `timezone`, as its offset in seconds.
     Zone(i32),
+    Region(Region),
 }
 
 impl Time {
@@ -41,13 +46,18 @@ impl Time {
         }
         let [hour, minute, second, microsecond] = fields.map(|field| field as u32);
         let clock = NaiveTime::from_hms_micro_opt(hour, minute, second, microsecond).expect("fields are in range");
-        Ok(Time { clock, offset_seconds })
+        Ok(Time { clock, offset_seconds, ..Time::default() })
     }
 
     /// Ignores whole days in `microseconds`.
     pub(super) fn from_microseconds(microseconds: i128, offset_seconds: Option<i32>) -> Self {
         let clock = NaiveTime::MIN + chrono::TimeDelta::microseconds(microseconds.rem_euclid(DAY) as i64);
-        Time { clock, offset_seconds }
+        Time { clock, offset_seconds, ..Time::default() }
+    }
+
+    /// This time of day in the time zone of `other`.
+    pub(super) fn with_zone_of(self, other: Self) -> Self {
+        Time { clock: self.clock, is_folded: self.is_folded, ..other }
     }
 
     pub(super) fn get_fields(self) -> [i64; 4] {
@@ -100,10 +110,55 @@ impl Temporal {
         }
     }
 
-    /// The `datetime` whose local time is `microseconds` after the start of ordinal 0.
-    pub(super) fn create_datetime(microseconds: i128, offset_seconds: Option<i32>) -> Result<Self> {
+    /// The `datetime` whose local time is `microseconds` after the start of ordinal 0, in the time zone of `zone`.
+    pub(super) fn create_datetime(microseconds: i128, zone: Time) -> Result<Self> {
         let date = convert_ordinal(microseconds.div_euclid(DAY))?;
-        Ok(Temporal::DateTime(date, Time::from_microseconds(microseconds, offset_seconds)))
+        Ok(Temporal::DateTime(date, Time::from_microseconds(microseconds, None).with_zone_of(zone)))
+    }
+
+    /// The `datetime` of `instant` in the time zone of `zone`.
+    pub(super) fn localize_instant(instant: i128, zone: Time) -> Result<Self> {
+        let offset_seconds = zone.region.map(|region| region.find_offset(instant)).or(zone.offset_seconds).unwrap_or(0);
+        let local_time = instant + i128::from(offset_seconds) * SECOND;
+        let is_folded = zone.region.is_some_and(|region| region.find_local_offset(local_time, false) != offset_seconds);
+        let time = Time { is_folded, ..Time::from_microseconds(local_time, None) }.with_zone_of(zone);
+        Ok(Temporal::DateTime(convert_ordinal(local_time.div_euclid(DAY))?, time))
+    }
+
+    /// The same value with the offset that its region has at its local time.
+    pub(super) fn resolve_offset(self) -> Self {
+        match self {
+            Temporal::Time(time @ Time { region: Some(region), .. }) => {
+                Temporal::Time(Time { offset_seconds: region.find_fixed_offset(), ..time })
+            }
+            Temporal::DateTime(date, time @ Time { region: Some(region), .. }) => {
+                let offset_seconds = Some(region.find_local_offset(self.count_local_microseconds(), time.is_folded));
+                Temporal::DateTime(date, Time { offset_seconds, ..time })
+            }
+            _ => self,
+        }
+    }
+
+    pub(super) fn with_fold(self, is_folded: bool) -> Self {
+        let Temporal::DateTime(date, time) = self else { return self };
+        Temporal::DateTime(date, Time { is_folded, ..time }).resolve_offset()
+    }
+
+    pub(super) fn get_region(self) -> Option<Region> {
+        if let Temporal::Region(region) = self { Some(region) } else { self.get_time()?.region }
+    }
+
+    /// `self - other` in microseconds. Within one region, Python subtracts the local times.
+    pub(super) fn subtract(self, other: Self) -> i128 {
+        if self.shares_region(other) {
+            self.count_local_microseconds() - other.count_local_microseconds()
+        } else {
+            self.compute_instant() - other.compute_instant()
+        }
+    }
+
+    pub(super) fn shares_region(self, other: Self) -> bool {
+        self.get_region().is_some() && self.get_region() == other.get_region()
     }
 
     pub(super) fn get_date(self) -> Option<NaiveDate> {

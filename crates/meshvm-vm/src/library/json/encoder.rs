@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::refuse_options;
 use crate::bytecode::{CompareOperator, Conversion};
-use crate::fault::{Result, exception, unsupported};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::format::{convert_to_str, write_value};
 use crate::library::number::builtins::convert_real;
@@ -86,7 +86,7 @@ impl Encoder<'_> {
         }
     }
 
-    /// Native functions cannot call bytecode, so `default` is limited to conversions.
+    /// Native functions cannot call bytecode, so the fallback applies any other `default`.
     fn apply_default(&mut self, value: Value) -> Result<Value> {
         match self.default {
             default if default.is_missing_or_none() => {
@@ -98,7 +98,7 @@ impl Encoder<'_> {
             default if default == get_builtin_value("float") && value.has_tag(Kind::Extension) => {
                 self.heap.new_float(convert_real(self.heap, value)?)
             }
-            _ => Err(unsupported!("the default of json.dumps must be str, repr or float: convert the values first")),
+            _ => Err(Fault::NeedsFallback.into()),
         }
     }
 

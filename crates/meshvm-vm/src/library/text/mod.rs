@@ -2,6 +2,7 @@
 
 pub(super) mod case;
 pub(super) mod encoding;
+pub(super) mod normalization;
 pub(super) mod padding;
 pub(super) mod search;
 pub(super) mod split;
