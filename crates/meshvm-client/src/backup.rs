@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::sync::OnceLock;
 
 use futures_util::{TryStreamExt, stream};
-use meshvm_protocol::{CutRequest, CutScope, Incarnation, JobCursor, JobEntry, JobNumber, Response, ShardId};
+use meshvm_protocol::{
+    CutRequest, CutScope, Incarnation, JobCursor, JobEntry, JobNumber, JobRecord, Response, ShardId,
+};
 use tokio::sync::{Mutex, mpsc};
 
 use crate::cut::Cut;
@@ -23,12 +25,14 @@ impl Client {
         let (output, mut blocks) = TaskStream::new();
         let client = self.clone();
         blocks.spawn(async move {
+            let earlier_jobs = client.list_job_records().await?;
             let cut = Cut::open(&client, CutScope::RecordsAndJobs).await?;
             let reader =
                 JobReader { cut: &cut, output: &output, incarnation: OnceLock::new(), defined_jobs: Mutex::default() };
             cut.renew_during(async {
                 reader.send_shard_jobs(ShardId::METADATA).await?;
                 cut.close_shard(ShardId::METADATA).await;
+                reader.send_home_definitions(&client, &earlier_jobs).await?;
                 let shards = stream::iter(client.map().data_shards().map(Ok));
                 shards.try_for_each_concurrent(EXPORT_CONCURRENCY, |shard| reader.send_shard_jobs(shard)).await?;
                 cut.send_records("", &output, BackupBlock::Records).await
@@ -48,6 +52,22 @@ struct JobReader<'a> {
 }
 
 impl JobReader<'_> {
+    /// Only its homes have the definition of a job of format version 1. The cut keeps them from purging it.
+    async fn send_home_definitions(&self, client: &Client, jobs: &[JobRecord]) -> Result<()> {
+        for job in jobs {
+            if job.program.is_none()
+                && let Some(definition) = client.find_definition(job.number).await?
+            {
+                let incarnation = *self.incarnation.get().expect("the catalog is read first");
+                let _ = self
+                    .output
+                    .send(BackupBlock::Jobs(incarnation, vec![JobEntry::Definition(job.number, definition)]))
+                    .await;
+            }
+        }
+        Ok(())
+    }
+
     async fn send_shard_jobs(&self, shard: ShardId) -> Result<()> {
         let mut next_cursor = Some(JobCursor::default());
         while let Some(cursor) = next_cursor {

@@ -72,9 +72,11 @@ impl Client {
                         let request = ShardRequest::CancelJob { job: job.number };
                         self.broadcast_request(self.map().data_shards().collect(), request).await?;
                     }
-                    JobEntry::Summary(_)
-                    | JobEntry::Definition(..)
-                    | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::Definition(job, definition) => {
+                        let request = ShardRequest::Restore(id, RestoreRequest::LoadDefinition(job, definition));
+                        self.send_request(ShardId::METADATA, request).await?;
+                    }
+                    JobEntry::Summary(_) | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
                     JobEntry::Program(program, state) => {
                         let result = create_result(&program, state)?;
                         let result_bytes =

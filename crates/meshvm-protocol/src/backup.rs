@@ -19,7 +19,7 @@ pub enum JobEntry {
     Catalog(CatalogEntry),
     /// Describes a job to clients, for which its `Catalog` entries are opaque.
     Summary(JobSummary),
-    /// Precedes the job's programs in the state `Queued`.
+    /// Precedes the job's programs in the state `Queued`. Also present if the catalog lacks the job's definition.
     Definition(JobNumber, JobDefinition),
     Program(LaunchedProgram, ProgramState),
 }
@@ -91,6 +91,8 @@ pub enum RestoreRequest {
     Advance(RestorePhase),
     /// Metadata shard. Returns `Done`.
     LoadCatalog(Vec<CatalogEntry>),
+    /// Metadata shard. Stores the definition unless the catalog has it, and returns `Done`.
+    LoadDefinition(JobNumber, JobDefinition),
     /// Stores the programs that the shard does not have yet, and returns `Done`. They never run.
     LoadPrograms(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `ShardRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.

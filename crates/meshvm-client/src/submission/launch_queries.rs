@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use futures_util::future::try_join_all;
-use meshvm_protocol::{
-    JobDefinition, JobNumber, JobRecord, LAUNCH_PAGE_LENGTH, LaunchSelection, Response, ShardId, ShardRequest,
-};
+use meshvm_protocol::{JobDefinition, JobNumber, LAUNCH_PAGE_LENGTH, LaunchSelection, Response, ShardId, ShardRequest};
 
 use crate::{Client, ClientError, Result};
 
@@ -56,13 +54,17 @@ impl Client {
     }
 
     /// Returns `None` for a job of format version 1 without a launch, because only its homes would have the definition.
-    pub(super) async fn find_definition(&self, job: &JobRecord) -> Result<Option<JobDefinition>> {
-        let mut shard = ShardId::METADATA;
-        if job.program.is_none() {
-            let shards = self.get_progress_by_shard(job.number).await?;
-            shard = shards.iter().find(|(_, progress)| progress.launched_count > 0).map_or(shard, |(home, _)| *home);
+    pub(crate) async fn find_definition(&self, job: JobNumber) -> Result<Option<JobDefinition>> {
+        if let Some(definition) = self.read_definition(ShardId::METADATA, job).await? {
+            return Ok(Some(definition));
         }
-        match self.send_request(shard, ShardRequest::GetJobDefinition { job: job.number }).await? {
+        let shards = self.get_progress_by_shard(job).await?;
+        let Some((home, _)) = shards.iter().find(|(_, progress)| progress.launched_count > 0) else { return Ok(None) };
+        self.read_definition(*home, job).await
+    }
+
+    async fn read_definition(&self, shard: ShardId, job: JobNumber) -> Result<Option<JobDefinition>> {
+        match self.send_request(shard, ShardRequest::GetJobDefinition { job }).await? {
             Response::JobDefinition(definition) => Ok(definition),
             _ => Err(ClientError::unexpected_response("the definition of a job")),
         }

@@ -159,7 +159,7 @@ impl Opener<'_> {
         if !matches!(response, Err(ClientError::Refused(RequestError::JobConflict(_)))) {
             return response;
         }
-        match self.client.find_definition(&self.client.get_job(job_id).await?).await? {
+        match self.client.find_definition(self.client.get_job(job_id).await?.number).await? {
             Some(stored) if are_equivalent(&stored, &self.opening.definition) => self.opening.definition = stored,
             Some(_) => return response,
             None => self.opening.is_job_empty = true,

@@ -169,7 +169,7 @@ impl Comparison<'_> {
 
     /// A job of format version 1 has no file name, so an equal input must stand in for it.
     async fn may_have_same_program(&self, job: &JobRecord) -> Result<bool> {
-        let code_hash = self.client.find_definition(job).await?.map(|stored| compute_code_hash(&stored.module));
+        let code_hash = self.client.find_definition(job.number).await?.map(|stored| compute_code_hash(&stored.module));
         Ok(code_hash == Some(compute_code_hash(&self.definition.module))
             || self.inputs.partition_prefix().is_some()
             || self.compare_inputs(job).await?.has_equal_input)
@@ -206,7 +206,7 @@ impl Comparison<'_> {
         } else if overlap.has_other_ids {
             return refuse(OverlapReason::OtherIds);
         }
-        let stored = self.client.find_definition(job).await?;
+        let stored = self.client.find_definition(job.number).await?;
         let Some(stored) = stored.filter(|stored| are_equivalent(stored, self.definition)) else {
             return refuse(OverlapReason::OtherDefinition);
         };

@@ -24,6 +24,11 @@ fn start_cluster(shard_count: u32, program_count: usize) -> TestCluster {
     test
 }
 
+/// Atomic programs wait for each other's locks, so few of them outlast many plain ones.
+fn limit_program_count(job_id: &str, program_count: usize) -> usize {
+    if job_id == "atomic" { program_count.min(1000) } else { program_count }
+}
+
 fn write_job_files(test: &TestCluster, program_count: usize) {
     let source = include_str!("tickets.py");
     test.sandbox.write_file("plain.py", source);
@@ -36,7 +41,10 @@ fn write_job_files(test: &TestCluster, program_count: usize) {
                 json!({"id": index.to_string(), "input": {"name": format!("{job_id}/{index}"), "partitions": partitions}})
             )
         };
-        test.sandbox.write_file(&format!("{job_id}.jsonl"), (0..program_count).map(create_line).collect::<String>());
+        test.sandbox.write_file(
+            &format!("{job_id}.jsonl"),
+            (0..limit_program_count(job_id, program_count)).map(create_line).collect::<String>(),
+        );
     }
 }
 
@@ -137,6 +145,8 @@ fn finished_jobs_return_their_results_after_a_restore() {
     run_single(unrelated, "other", "0").assert_success();
     unrelated.run_client(&["restore", backup, "--overwrite"]).assert_error("cannot take the jobs");
     assert_eq!(export_lines(unrelated).len(), 2);
+    unrelated.run_client(&["import", &format!("{backup}/records.jsonl.zst")]).assert_success();
+    assert_eq!(export_lines(unrelated), records);
 }
 
 #[test]
@@ -179,7 +189,7 @@ fn no_program_runs_twice_after_a_backup_and_a_restore_under_faults() {
         let (mut tickets, mut unknown_count) = (read_tickets(destination), 0);
         for (job_id, run) in JOB_IDS.into_iter().zip(runs) {
             let results = run.parse_json_lines();
-            assert_eq!(results.len(), PROGRAM_COUNT, "{}", run.stderr);
+            assert_eq!(results.len(), limit_program_count(job_id, PROGRAM_COUNT), "{}", run.stderr);
             assert_eq!(run.code, Some(results.iter().any(|result| result["status"] == "unknown").into()));
             for result in results {
                 let tickets =

@@ -4,21 +4,41 @@
 
 use std::path::Path;
 
+use meshvm_harness::ClusterOptions;
+
 use crate::RestoredCluster;
+use crate::support::{Finished, TestCluster};
 
 const PROGRAM_COUNT: usize = 40;
 
+fn start_cluster() -> RestoredCluster {
+    RestoredCluster::start(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/stored_jobs.tar.zst"))
+}
+
 #[test]
 fn jobs_of_format_version_1_are_resumed_by_their_commands() {
-    let cluster =
-        RestoredCluster::start(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/stored_jobs.tar.zst"));
-    let count_jobs = || cluster.run_client("job list").assert_success().parse_json()["jobs"].as_array().unwrap().len();
+    let source = start_cluster();
+    check_repeated_commands(|arguments| source.run_client(arguments));
+}
+
+#[test]
+fn jobs_of_format_version_1_are_resumed_after_a_backup_and_a_restore() {
+    let (source, destination) = (start_cluster(), TestCluster::start(ClusterOptions::new(4)));
+    source.run_client("backup backup").assert_success();
+    let address = destination.cluster.format_address_option();
+    let run_client = |arguments: &str| source.sandbox.run_meshvm(&format!("--json --address {address} {arguments}"));
+    run_client("restore backup").assert_success();
+    check_repeated_commands(run_client);
+}
+
+fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {
+    let count_jobs = || run_client("job list").assert_success().parse_json()["jobs"].as_array().unwrap().len();
     assert_eq!(count_jobs(), 7);
-    assert_eq!(cluster.run_client("job results named").code, Some(1));
-    cluster.run_client("run count.py --inputs named.jsonl").assert_error("--job-id named");
-    cluster.run_client("run count.py --inputs cancelled.jsonl").assert_error("was cancelled");
-    cluster.run_client("run edited.py --inputs unnamed.jsonl").assert_error("other code");
-    cluster.run_client("run edited.py --inputs named.jsonl --job-id named").assert_error("already exists");
+    assert_eq!(run_client("job results named").code, Some(1));
+    run_client("run count.py --inputs named.jsonl").assert_error("--job-id named");
+    run_client("run count.py --inputs cancelled.jsonl").assert_error("was cancelled");
+    run_client("run edited.py --inputs unnamed.jsonl").assert_error("other code");
+    run_client("run edited.py --inputs named.jsonl --job-id named").assert_error("already exists");
     let commands = [
         ("finished/", "--inputs finished.jsonl --job-id finished"),
         ("named/", "--inputs named.jsonl --job-id named"),
@@ -29,8 +49,8 @@ fn jobs_of_format_version_1_are_resumed_by_their_commands() {
         ("empty/", "--inputs empty.jsonl --job-id empty"),
     ];
     for (prefix, options) in commands {
-        let results = cluster.run_client(&format!("run count.py {options}")).assert_success().parse_json_lines();
-        let records = cluster.run_client(&format!("export --partitions {prefix}")).assert_success().parse_json_lines();
+        let results = run_client(&format!("run count.py {options}")).assert_success().parse_json_lines();
+        let records = run_client(&format!("export --partitions {prefix}")).assert_success().parse_json_lines();
         let counts: Vec<_> = records.iter().filter_map(|record| record["value"]["count"].as_u64()).collect();
         assert_eq!((results.len(), counts), (PROGRAM_COUNT, vec![1; PROGRAM_COUNT]), "{options}");
     }

@@ -84,8 +84,12 @@ impl Leader {
                     }
                     writes.put(key[..].into(), value[..].into());
                 }
-                check_length("the catalog batch", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
-                self.preserve_catalog(&writes, shard, context)?;
+            }
+            RestoreRequest::LoadDefinition(job, definition) if is_metadata && phase.is_some() => {
+                let key = keys::encode_job_definition(job);
+                if self.proposals.read(shard).get(&key)?.is_none() {
+                    writes.put(key, encode(&definition)[..].into());
+                }
             }
             RestoreRequest::LoadPrograms(programs) if !is_metadata => {
                 return self.load_programs(request_id, &programs, shard, context);
@@ -94,6 +98,10 @@ impl Leader {
                 return Ok(self.open_import(request_id, nonce, shard, context)?);
             }
             _ => return Err(create_refusal("the shard does not expect this part of a restore")),
+        }
+        if is_metadata {
+            check_length("the catalog batch", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+            self.preserve_catalog(&writes, shard, context)?;
         }
         self.respond_after(writes, request_id, response, 0, context);
         Ok(())
