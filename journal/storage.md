@@ -69,6 +69,10 @@ is appended. `tests/log.rs` checks this at every byte offset.
   and 6.4, 7.9 and 8.2 s, but such a list can hold 128 MiB. 1,024 entries are the compromise: with 7.5 million values on a disk, 50,000, 200,000 and
   400,000 overwrites took 0.5, 3.5 and 9.8 s. The memtables' limit bounds the writes of one checkpoint, so the time of a job stays linear in its writes.
 
+- **Emptied pages.** A page that a transaction changes and then empties stays in the list and cannot be spilled. A checkpoint
+  wrote a former leader's puts and then its deletes as a follower, so 120,000 records of 384 bytes ended in `MDB_TXN_FULL`.
+  The two runs are now merged, and the simulator's disk rejects keys out of order. A longer list would only move the limit.
+
 ## A damaged store
 
 LMDB has no checksums and trusts its page headers. A checksum per value finds wrong bytes, but a damaged entry count or
@@ -79,7 +83,7 @@ branch key hides keys, and other damage crashes the process at every start.
 | Read the whole store at the start, in a forked child | Built first, and removed. It misses damage that appears later, and was limited to 256 MiB because its time grows with the store. |
 | A checksum per page, in a second file | Not built. It would have to be committed atomically with the store. [Hashes in memory](#outdated-pages) came later. |
 | Another store, with block checksums | Not tried. The core borrows values from the map, and all measurements rest on LMDB. |
-| **A chain of keys, and a signal handler** | Each entry has a hash of the previous key, so every lookup and scan proves that nothing is missing. A crash inside LMDB leaves a marker file and executes the node again, which then rebuilds. |
+| **A chain of keys, and a signal handler** | Each entry has a hash of the previous key, so every lookup and scan proves that nothing is missing. A crash inside LMDB executes the node again; at first it also left a marker file, which [was wrong](#what-proves-damage). |
 
 The cost, in µs per operation, with 2 million values of 200 bytes in tmpfs, on a busy 32-core VM, alternating runs:
 
@@ -121,6 +125,26 @@ start now checks these.
 is opened. Then it looks up every key and commits twice. Of 6,000 cases in a release build, 2,097 ended in a report of corruption, and 668 in a crash and
 a restart. None gave a wrong answer, and none that was damaged before the start gave another error. One case corrupted the heap until a
 commit verified each leaf before it changes it.
+
+## What proves damage
+
+A crash inside LMDB, and any failed decoding or invariant, used to count as damage. Such causes can hit all replicas at once.
+Three nodes on a full btrfs image of 160 MiB got `SIGBUS` from writing the mapped `lock.mdb`, and all set their data aside.
+
+| Option | Outcome |
+|---|---|
+| Classify the signal by its address | Not built. A wild pointer from a damaged page has any address, and an abort has none. |
+| Preallocate `lock.mdb` | Not built. A copy-on-write file system needs a new block for every rewrite. |
+| `MDB_NOLOCK` | Not built. LMDB would reuse the pages of old snapshots. |
+| **`lock.mdb` in an anonymous memory file** | No file is mapped for writing, so a full disk is an error code. |
+| **A crash only restarts the node, and our parser decides** | The walk now precedes LMDB's first access. It also checks each page's level, its node count and that its nodes fit. |
+
+On the same image, the node that could not write its log exited with "its disk is full", none set data aside, and all 3,000
+records were there afterwards. Of 6,000 cases of random damage, 2,081 ended in a report and 683 in a crash. The restarted
+process proved the damage in all 683, and no file that was damaged before the start crashed it.
+
+The marker had hidden one case: a store truncated to 0 bytes looks new. A log without a store now counts as damage. `EIO`
+no longer does, because a device that is away for a while returns it too.
 
 ## Scans over tombstones
 

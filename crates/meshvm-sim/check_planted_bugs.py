@@ -261,6 +261,11 @@ BUGS = {
         "self.inbox.give_up(&wait.arrival)",
         "matches!(wait.arrival.origin, super::inbox::Origin::Transfer { .. })",
     ),
+    "checkpoint-writes-two-runs": plant(
+        "store/table.rs",
+        "older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right)",
+        "older.chain(newer)",
+    ),
     "input-cache-never-swept": plant(
         "leader/remote_input.rs", "!shard.ledger.finished_serials.contains(serial)", "true"
     ),

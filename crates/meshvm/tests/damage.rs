@@ -37,6 +37,8 @@ fn node_whose_store_is_truncated_restarts_itself_and_rebuilds() {
         assert_eq!(test.run_client(&["export"]).assert_success().parse_json_lines(), records);
         assert_private(&node.data_directory);
     }
+    test.run_client(&["export", "--output=export.jsonl"]).assert_success();
+    assert_private(&test.sandbox.get_path("export.jsonl"));
 }
 
 #[test]
