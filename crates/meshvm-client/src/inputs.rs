@@ -11,8 +11,12 @@ use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MA
 use crate::partitions::{PartitionLister, create_partition_launches};
 use crate::{Client, ClientError, Result, TaskStream};
 
-const INPUT_SHAPE: RowShape<1> =
-    RowShape { names: [("id", NAME_BYTES_MAX)], payload: ("input", INPUT_BYTES_MAX), payload_repeats_names: true };
+const INPUT_SHAPE: RowShape<1> = RowShape {
+    names: [("id", NAME_BYTES_MAX)],
+    payload: ("input", INPUT_BYTES_MAX),
+    payload_repeats_names: true,
+    requires_object: false,
+};
 
 /// Inputs that are known to be well-formed and to have distinct ids.
 #[derive(Clone)]

@@ -17,6 +17,7 @@
 
 mod error;
 mod from_json;
+mod merge;
 mod reader;
 mod to_json;
 mod validate;
@@ -24,6 +25,7 @@ mod writer;
 
 pub use error::DocumentError;
 pub use from_json::{encode_json, encode_json_fields};
+pub use merge::merge_maps;
 pub use reader::{Item, MapEntries, Reader, find_field, read_int, read_item, read_map, read_str};
 pub use to_json::write_json;
 pub use validate::validate;

@@ -123,6 +123,13 @@ pub enum ShardRequest {
         batch_index: u64,
         records: Vec<Record>,
     },
+    /// Like `Import`, but each value is a map of the fields to set. Returns `Busy` after each part of a batch whose
+    /// merged records are large.
+    Merge {
+        import_id: u128,
+        batch_index: u64,
+        records: Vec<Record>,
+    },
     /// Makes the shard forget the import, and so refuse its batches for ever. Returns `Done` or `BlockedImportClosed`.
     CloseImport {
         import_id: u128,

@@ -326,3 +326,15 @@ fn url_is_refused_as_a_path() {
     }
     assert!(!sandbox.get_path("s3:").exists());
 }
+
+#[test]
+fn cut_is_unchanged_by_a_merge() {
+    let bank = Bank::start();
+    let id = bank.open_cut(1, CUT_TIMEOUT_MAX);
+    let expected = bank.read_cut(id).unwrap();
+    bank.test.sandbox.write_file("owners.csv", "partition,key,owner\naccount/1,balance,ada\naccount/1,new,ada\n");
+    bank.test.run_client(&["import", "owners.csv", "--merge"]).assert_success();
+    let balance = bank.test.run_client(&["get", "account/1", "balance"]).parse_json();
+    assert_eq!(balance, json!({"cents": INITIAL_CENTS, "owner": "ada"}));
+    bank.assert_cut(id, &expected);
+}

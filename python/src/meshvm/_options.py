@@ -32,6 +32,7 @@ class ImportOptions(FileOptions, total=False):
     partition_template: str | None
     key_template: str | None
     keep_key_columns: bool
+    merge: bool
 
 
 class OutputOptions(TypedDict, total=False):
@@ -52,6 +53,7 @@ class ProgramOptions(FileOptions, total=False):
     id: str | None
     partitions: str | None
     id_column: str | None
+    id_template: str | None
     gas: int | None
     max_hops: int | None
     max_attempts: int | None

@@ -15,15 +15,18 @@ use crate::{Client, CsvOptions, FileArguments, Inputs, Result, RunArguments, Sou
 pub struct RunCommandArguments {
     #[arg(value_name = "PROGRAM.py")]
     pub program: PathBuf,
-    /// The inputs as JSON Lines or CSV; - is standard input
+    /// The inputs as JSON Lines, CSV or Parquet; - is standard input
     #[arg(long, conflicts_with = "id", value_name = "FILE")]
     pub inputs: Option<PathBuf>,
-    /// CSV: the column with the program id [default: id]
+    /// The column with the program id [default: id]
     #[arg(long, value_name = "COLUMN")]
     pub id_column: Option<String>,
+    /// Builds the program id from columns, such as '{carrier}/{invoice}'
+    #[arg(long, value_name = "TEMPLATE", conflicts_with = "id_column")]
+    pub id_template: Option<crate::Template>,
     #[command(flatten)]
     pub run: RunArguments,
-    /// Where to write the results [default: standard output]
+    /// JSON Lines, or by its extension .parquet, .gz or .zst [default: standard output]
     #[arg(long, short, value_name = "FILE", conflicts_with = "detach")]
     pub output: Option<PathBuf>,
     #[command(flatten)]
@@ -34,7 +37,11 @@ impl RunCommandArguments {
     /// `source` replaces the file that `--inputs` names.
     pub async fn read_inputs(&self, source: Option<Source>) -> Result<Inputs> {
         let source = source.map(Ok).or_else(|| self.inputs.as_deref().map(Source::open)).transpose()?;
-        let columns = CsvOptions { id_column: self.id_column.clone(), ..Default::default() };
+        let columns = CsvOptions {
+            id_column: self.id_column.clone(),
+            id_template: self.id_template.clone(),
+            ..Default::default()
+        };
         self.run.read_inputs(source, &self.file_arguments.clone().into_options(columns)).await
     }
 }
@@ -42,7 +49,7 @@ impl RunCommandArguments {
 #[derive(Args)]
 pub struct ResultsArguments {
     pub id: String,
-    /// [default: standard output]
+    /// JSON Lines, or by its extension .parquet, .gz or .zst [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     pub output: Option<PathBuf>,
     /// Write only results with these statuses: completed, failed, gas_exhausted, hops_exhausted, cancelled,
@@ -53,7 +60,7 @@ pub struct ResultsArguments {
 
 #[derive(Args)]
 pub struct ExportArguments {
-    /// [default: standard output]
+    /// JSON Lines, or by its extension .parquet, .gz or .zst [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     pub output: Option<PathBuf>,
     /// Only the partitions that start with PREFIX

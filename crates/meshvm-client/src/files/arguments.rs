@@ -48,12 +48,15 @@ impl FileArguments {
             allows_short_rows: self.allow_short_rows,
             ..columns
         };
-        FileOptions { format: self.format, encoding: self.encoding, csv }
+        FileOptions { format: self.format, encoding: self.encoding, csv, is_merge: false }
     }
 }
 
 #[derive(Args, Clone, Debug, Default)]
 pub struct ImportArguments {
+    /// Set the fields of each row and keep the other fields of its record, creating the record as needed
+    #[arg(long)]
+    merge: bool,
     /// The column with the partition [default: partition]
     #[arg(long, value_name = "COLUMN")]
     partition_column: Option<String>,
@@ -75,13 +78,14 @@ pub struct ImportArguments {
 
 impl ImportArguments {
     pub fn into_options(self) -> FileOptions {
-        self.file_arguments.into_options(CsvOptions {
+        let options = self.file_arguments.into_options(CsvOptions {
             partition_column: self.partition_column,
             key_column: self.key_column,
             partition_template: self.partition_template,
             key_template: self.key_template,
             keeps_key_columns: self.keep_key_columns,
             ..Default::default()
-        })
+        });
+        FileOptions { is_merge: self.merge, ..options }
     }
 }

@@ -53,6 +53,8 @@ pub struct FileOptions {
     /// A WHATWG label, such as `windows-1252`. By default UTF-8, or what a byte order mark says.
     pub encoding: Option<String>,
     pub csv: CsvOptions,
+    /// Whether an import sets the fields of each row in the stored record, instead of replacing that.
+    pub is_merge: bool,
 }
 
 /// How the rows of a table become records or inputs. Column names match regardless of case and surrounding spaces.

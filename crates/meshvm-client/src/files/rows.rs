@@ -18,6 +18,7 @@ pub(crate) struct RowShape<const N: usize> {
     pub(crate) payload: Field,
     /// Whether the payload of a CSV row also has the columns of `names`.
     pub(crate) payload_repeats_names: bool,
+    pub(crate) requires_object: bool,
 }
 
 /// How the columns of a table become the fields of a `RowShape`.
@@ -117,6 +118,9 @@ impl<const N: usize> RowShape<N> {
             let (key, value) = entry.map_err(|error| error.to_string())?;
             if key == self.payload.0 {
                 check_length(self.payload, value.len())?;
+                if self.requires_object && read_map(value).is_err() {
+                    return Err(format!("{key:?} must be an object with the fields to set"));
+                }
                 payload = Some(value);
             } else if let Some(index) = self.names.iter().position(|&(name, _)| name == key) {
                 names[index] = Some(read_name(self.names[index], value)?);

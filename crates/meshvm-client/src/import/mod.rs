@@ -26,6 +26,7 @@ const RECORD_SHAPE: RowShape<2> = RowShape {
     names: [("partition", PARTITION_BYTES_MAX), ("key", KEY_BYTES_MAX)],
     payload: ("value", RECORD_BYTES_MAX),
     payload_repeats_names: false,
+    requires_object: false,
 };
 
 /// Observes and stops a running import.
@@ -56,7 +57,7 @@ impl ImportProgress {
 pub struct ImportSummary {
     /// The rows that were stored.
     pub record_count: u64,
-    /// The rows among them that have the partition and key of an earlier row.
+    /// The rows among them that have the partition and key of an earlier row. A merge replaces none.
     pub replaced_row_count: u64,
     /// False if the import had too many keys to compare them all, so that `replaced_row_count` is a lower bound.
     pub is_replaced_row_count_exact: bool,
@@ -138,7 +139,8 @@ impl Client {
             Err(error) => return Ok(Err(error)),
         };
         let window = Window::new(self.map().members.len(), self.options().unacknowledged_bytes_max as usize);
-        let mut queues = ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue));
+        let mut queues =
+            ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
         let mut record_count = 0;
         let outcome = loop {
             let chunk = tokio::select! {
@@ -155,7 +157,7 @@ impl Client {
                 queues.push_group(group).await?;
             }
             record_count += name_hashes.len() as u64;
-            for (line_index, name_hash) in name_hashes {
+            for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
                 duplicates.add_row(name_hash, chunk.first_line_number + line_index);
             }
         };
@@ -166,7 +168,7 @@ impl Client {
     async fn parse_records(&self, source: Source, options: &FileOptions) -> Result<ChunkStream<RecordChunk>> {
         let client = self.clone();
         Ok(source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
-            RECORD_SHAPE,
+            RowShape { requires_object: options.is_merge, ..RECORD_SHAPE },
             self.options().import_thread_count_max,
             move |[partition, key], value| {
                 let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();

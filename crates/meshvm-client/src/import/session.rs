@@ -38,7 +38,12 @@ impl ImportSession {
         Self { client, progress, restored_backup, open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))) }
     }
 
-    pub(super) async fn import_shard(self, shard: ShardId, mut queue: BatchReceiver<Record>) -> Result<()> {
+    pub(super) async fn import_shard(
+        self,
+        shard: ShardId,
+        mut queue: BatchReceiver<Record>,
+        is_merge: bool,
+    ) -> Result<()> {
         let client = &self.client;
         let nonce = rand::random();
         let request = match self.restored_backup {
@@ -61,7 +66,10 @@ impl ImportSession {
                     Some(batch) => {
                         record_state(requests.len() + 1)?;
                         let record_count = batch.items.len() as u64;
-                        let request = ShardRequest::Import { import_id, batch_index, records: batch.items };
+                        let request = match is_merge {
+                            true => ShardRequest::Merge { import_id, batch_index, records: batch.items },
+                            false => ShardRequest::Import { import_id, batch_index, records: batch.items },
+                        };
                         batch_index += 1;
                         requests.push_back(async move {
                             let response = client.send_request(shard, request).await;

@@ -5,7 +5,7 @@ use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOp
 use crate::mock_cluster::import_bytes;
 
 async fn import_csv(text: &str, csv: &CsvOptions) -> (String, Option<String>) {
-    let options = FileOptions { format: Some(FileFormat::Csv), encoding: None, csv: csv.clone() };
+    let options = FileOptions { format: Some(FileFormat::Csv), csv: csv.clone(), ..Default::default() };
     import_bytes(text.as_bytes(), &options).await
 }
 

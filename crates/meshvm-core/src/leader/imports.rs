@@ -13,24 +13,28 @@ use super::Leader;
 use super::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use super::reads::measure_record;
 use super::requests::REQUEST_BYTES_MAX;
-use crate::codec::{decode, encode};
+use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::io::{RequestId, Timestamp};
 use crate::locks::{Access, Owner};
 use crate::memory::Reservation;
 use crate::state::Shard;
-use crate::store::{Key, Memtable, keys};
+use crate::store::{Key, Memtable, ValueRef, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked batch drops its claims and is refused with the reason, and its client tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+/// A small batch can update large records, so it is merged in parts that end after this many bytes.
+const MERGE_PART_BYTES: usize = 8 << 20;
+const EMPTY_MAP: &[u8] = &[0x80];
 
 pub(super) struct ImportBatch {
     pub request: RequestId,
     pub import_id: u128,
     pub batch_index: u64,
     pub records: Vec<Record>,
+    pub is_merge: bool,
 }
 
 struct BlockedImport {
@@ -125,7 +129,9 @@ impl Leader {
     ) -> Result<(), Failure> {
         let next_index = self.read_next_batch_index(batch.import_id, shard)?;
         if let Some(next_index) = next_index.filter(|&next_index| batch.batch_index > next_index) {
-            let reason = format!("import batch {} arrived before batch {next_index}", batch.batch_index);
+            let row_index = self.read_merged_count(batch.import_id, shard)?;
+            let reason =
+                format!("import batch {} arrived before batch {next_index}, row {row_index}", batch.batch_index);
             return Err(Failure::Immediate(create_busy_error(reason)));
         }
         check_records(&batch.records, shard.id, context)?;
@@ -182,10 +188,24 @@ impl Leader {
             );
             return Ok(());
         };
+        let mut response = Response::Done;
         if batch.batch_index == next_index {
-            for Record { partition, key, value } in &batch.records {
-                self.interrupt_partition(partition);
-                writes.put(keys::encode_record(partition, key), value[..].into());
+            let mut applied_count = batch.records.len();
+            if batch.is_merge {
+                match self.merge_next_part(&batch, shard)? {
+                    Ok(part) => (writes, applied_count) = part,
+                    Err(error) => {
+                        self.respond_after(writes, batch.request, Response::Error(error), 0, context);
+                        return Ok(());
+                    }
+                }
+            } else {
+                for Record { partition, key, value } in &batch.records {
+                    writes.put(keys::encode_record(partition, key), value[..].into());
+                }
+            }
+            for record in &batch.records[..applied_count] {
+                self.interrupt_partition(&record.partition);
             }
             if !self.preserve_records(&writes, shard, context)? {
                 let image_count = context.counters.before_images_logged;
@@ -193,10 +213,54 @@ impl Leader {
                 context.refuse(batch.request, create_busy_error(reason));
                 return Ok(());
             }
-            writes.put(keys::encode_import(batch.import_id), encode(&(batch.batch_index + 1))[..].into());
+            let mut position = encode(&(batch.batch_index + 1));
+            if applied_count < batch.records.len() {
+                position = encode(&(batch.batch_index, applied_count));
+                response = Response::Error(create_busy_error(format!("{applied_count} rows of a batch are merged")));
+            }
+            writes.put(keys::encode_import(batch.import_id), position[..].into());
         }
-        self.respond_after(writes, batch.request, Response::Done, 0, context);
+        self.respond_after(writes, batch.request, response, 0, context);
         Ok(())
+    }
+
+    /// Returns how many records of the import's next batch are merged already.
+    fn read_merged_count(&self, import_id: u128, shard: &Shard) -> Result<usize> {
+        let Some(mut position) = self.proposals.read(shard).get_inline(&keys::encode_import(import_id))? else {
+            return Ok(0);
+        };
+        decode_next::<u64>(&mut position)?;
+        if position.is_empty() { Ok(0) } else { decode(position) }
+    }
+
+    /// Returns the writes of the next part of `batch`, and the index of the record after it.
+    fn merge_next_part(&self, batch: &ImportBatch, shard: &Shard) -> Result<Result<(Memtable, usize), RequestError>> {
+        let (reader, mut writes, mut byte_count) = (self.proposals.read(shard), Memtable::default(), 0);
+        let records = batch.records.iter().enumerate().skip(self.read_merged_count(batch.import_id, shard)?);
+        let mut merged = Vec::new();
+        for (index, Record { partition, key, value }) in records {
+            if byte_count >= MERGE_PART_BYTES {
+                return Ok(Ok((writes, index)));
+            }
+            let table_key = keys::encode_record(partition, key);
+            let stored = match writes.get(&table_key) {
+                Some(earlier) => earlier.map(ValueRef::expect_inline),
+                None => reader.get_inline(&table_key)?,
+            };
+            merged.clear();
+            let problem = match meshvm_document::merge_maps(stored.unwrap_or(EMPTY_MAP), value, &mut merged) {
+                Ok(()) if merged.len() <= RECORD_BYTES_MAX => {
+                    byte_count += merged.len();
+                    writes.put(table_key, merged[..].into());
+                    continue;
+                }
+                Ok(()) => format!("the record would have {} bytes, but the limit is {RECORD_BYTES_MAX}", merged.len()),
+                Err(error) => error.to_string(),
+            };
+            let message = format!("cannot merge into key {key:?} of partition {partition:?}: {problem}");
+            return Ok(Err(RequestError::Invalid(message)));
+        }
+        Ok(Ok((writes, batch.records.len())))
     }
 
     /// Applies the batches whose keys are no longer locked, and refuses those that have timed out.

@@ -66,6 +66,7 @@ impl Leader {
             request,
             ShardRequest::Launch { .. }
                 | ShardRequest::Import { .. }
+                | ShardRequest::Merge { .. }
                 | ShardRequest::ReadRecords(_)
                 | ShardRequest::Restore(..)
         );
@@ -122,9 +123,16 @@ impl Leader {
             ShardRequest::PurgeJob { job } => self.purge_job(id, job, shard, context)?,
             ShardRequest::OpenImport { nonce } => self.open_import(id, nonce, shard, context)?,
             ShardRequest::CloseImport { import_id } => self.close_import(id, import_id, context),
-            ShardRequest::Import { import_id, batch_index, records } => {
-                self.handle_import(ImportBatch { request: id, import_id, batch_index, records }, shard, context)?
-            }
+            ShardRequest::Import { import_id, batch_index, records } => self.handle_import(
+                ImportBatch { request: id, import_id, batch_index, records, is_merge: false },
+                shard,
+                context,
+            )?,
+            ShardRequest::Merge { import_id, batch_index, records } => self.handle_import(
+                ImportBatch { request: id, import_id, batch_index, records, is_merge: true },
+                shard,
+                context,
+            )?,
             ShardRequest::ReadRecords(query) => self.handle_read(id, query, shard, context)?,
             _ => return Err(create_invalid_failure(format!("shard {} does not hold the job catalog", shard.id))),
         }

@@ -29,7 +29,7 @@ enum Space {
     Result,
     /// Job: its `JobDefinition`.
     JobDefinition,
-    /// Import id: the index of its next batch. Present while the import is open.
+    /// Import id: the index of its next batch, and of its next row if that is not 0. Present while the import is open.
     Import,
     /// Job name: its `JobRecord`.
     Catalog,

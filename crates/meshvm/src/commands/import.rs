@@ -19,9 +19,10 @@ use crate::text::format_count;
 const EXAMPLES: &str = r#"Examples:
   meshvm import records.jsonl    # lines of {"partition": "...", "key": "...", "value": ...}
   meshvm import parcels.csv --partition-column manifest --key-column tracking --column-type postcode=str
-  zcat records.jsonl.gz | meshvm import -"#;
+  meshvm import parcels.parquet --partition-template 'manifest/{manifest_id}' --key-template 'parcel/{tracking}'
+  meshvm import weights.csv.gz --merge"#;
 
-/// Loads records from JSON Lines or CSV
+/// Loads records from JSON Lines, CSV or Parquet
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {

@@ -31,7 +31,7 @@ fn wait_for_record(cluster: &TestCluster, key: &str) -> Value {
 }
 
 /// Starts the job `holder`, which locks the key `locked` until it is cancelled.
-fn lock_record(cluster: &TestCluster) {
+pub(crate) fn lock_record(cluster: &TestCluster) {
     let source = "from meshvm import atomic, hop, put\n@atomic\ndef main(_):\n hop('p')\n put('locked', 0)\n \
                   while True: hop('q')";
     cluster.sandbox.write_file("holder.py", source);

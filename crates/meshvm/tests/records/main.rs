@@ -1,6 +1,7 @@
 //! `import`, `export`, `get` and `scan` against a real cluster.
 
 mod imports;
+mod merge;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -59,4 +60,30 @@ fn csv_import_keeps_leading_zeros_and_stops_at_an_invalid_row() {
     cluster.run_client(&arguments).assert_error("parcels.csv, line 4: ");
     let expected = json!({"partition": "m1", "key": "007", "value": {"kg": 1.5, "postcode": "01234"}});
     assert_eq!(cluster.run_client(&["export"]).assert_success().parse_json(), expected);
+}
+
+#[test]
+fn extensions_choose_the_formats_of_exports_inputs_and_results() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    let run_command = |arguments: &str| imports::run_command(&cluster, arguments).assert_success();
+    cluster.sandbox.write_file("parcels.jsonl", r#"{"manifest": 7, "tracking": "001", "grams": 20}"#);
+    cluster.sandbox.write_file("double.py", "def main(record):\n return 2 * record['value']['grams']");
+    run_command("import parcels.jsonl --partition-template manifest/{manifest} --key-template parcel/{tracking}");
+    for extension in ["parquet", "jsonl.gz", "jsonl.zst"] {
+        run_command(&format!("export --partitions manifest/ --output records.{extension}"));
+        assert_ne!(std::fs::read(cluster.sandbox.get_path(&format!("records.{extension}"))).unwrap()[0], b'{');
+        run_command(&format!(
+            "run double.py --inputs records.{extension} --id-template #{{key}} -o results.{extension}"
+        ));
+        run_command(&format!("import results.{extension} --partition-template {extension} --key-column id"));
+        assert_eq!(run_command(&format!("get {extension} #parcel/001")).parse_json()["value"], 40);
+
+        let url = format!("http://{}/v1/records", cluster.cluster.nodes()[0].address);
+        let agent = ureq::config::Config::builder().proxy(None).build().new_agent();
+        let mut export = agent.get(format!("{url}?partitions=manifest/&format={extension}")).call().unwrap();
+        let merge = agent.post(format!("{url}?partition_template={extension}&key_template=%23%7Bkey%7D&merge=true"));
+        merge.send(export.body_mut().read_to_vec().unwrap()).unwrap();
+        let record = run_command(&format!("get {extension} #parcel/001")).parse_json();
+        assert_eq!(json!([record["status"], record["value"]]), json!(["completed", {"grams": 20}]));
+    }
 }
