@@ -34,3 +34,5 @@ also takes the incarnation of the source, because job numbers say whether a job 
 - Queued programs are launched last, and the shards first close the restore's imports. Otherwise a repeated or suspended
   `restore` would overwrite their writes. For the same reason, repeating a completed restore that launched programs writes nothing.
 - A purge would need before-images of all results of a job. It waits instead, and a backup reads jobs first to keep that short.
+  At first it waited only once its shard had reached the cut. A deletion that the catalog logged after the cut could then purge a home
+  that was still before it, and the backup had an open job without its launches. The simulator's check of backups reported that state.

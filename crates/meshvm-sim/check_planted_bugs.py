@@ -233,7 +233,7 @@ BUGS = {
     "cut-ignores-imports": plant("leader/imports.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
     "backup-has-later-results": plant("leader/executor.rs", "self.preserve_program(&arrival, shard, context)?;", ""),
     "backup-has-later-launches": plant("leader/launches.rs", "self.preserve_launches(&writes, context);", ""),
-    "backup-permits-purges": plant("leader/purge.rs", "!self.cuts.list_job_clocks().is_empty()", "false"),
+    "backup-permits-purges": plant("leader/purge.rs", "self.cuts.includes_jobs()", "false"),
     "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",

@@ -110,6 +110,11 @@ impl Cuts {
         self.list_started_clocks().into_iter().partition(|&clock| clock <= decision_clock)
     }
 
+    /// Whether an open cut includes jobs, even if the shard has not reached it.
+    pub(super) fn includes_jobs(&self) -> bool {
+        self.open_cuts.iter().any(|cut| cut.scope == CutScope::RecordsAndJobs)
+    }
+
     fn has_readable_jobs(&self, id: CutId) -> bool {
         !self.list_clocks(|cut| cut.id == id && cut.scope == CutScope::RecordsAndJobs).is_empty()
     }

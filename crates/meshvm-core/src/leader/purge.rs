@@ -45,7 +45,8 @@ impl Leader {
             let message = format!("job number {job} is not closed, or has unfinished programs on shard {}", shard.id);
             return Err(Failure::Confirmed(RequestError::Invalid(message)));
         }
-        if !self.cuts.list_job_clocks().is_empty() {
+        // Also before this shard has reached the cut, because the catalog may have logged the deletion after it.
+        if self.cuts.includes_jobs() {
             return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
         }
         // First, so that no client reads a list of results that has gaps.

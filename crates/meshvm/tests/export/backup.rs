@@ -6,8 +6,8 @@ use std::process::Child;
 use meshvm_client::{Client, ClientOptions};
 use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
-    BackupId, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, JobEntry, ProgramState, Response, RestorePhase,
-    RestoreRequest, ShardId, ShardRequest,
+    BackupId, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, JobEntry,
+    ProgramState, Response, RestorePhase, RestoreRequest, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -308,6 +308,23 @@ fn jobs_of_a_cut_are_unchanged_by_launches_results_and_restarts() {
     }
     wait_for_exit(deletion).assert_success();
     bank.wait_until_cuts_are_deleted();
+}
+
+#[test]
+fn purge_waits_for_a_cut_that_only_the_catalog_has_passed() {
+    let bank = Bank::start();
+    write_job_files(&bank.test, 1);
+    run_job(&bank.test, "plain").assert_success();
+    let job = bank.runtime.block_on(bank.client.get_job("plain")).unwrap().number;
+    let home = bank.client.map().locate_program(job, "0");
+    let send_request = |request| bank.send_request(home, ShardRequest::Cut(CutId(1), request)).unwrap();
+    let settings = CutSettings { clock: 1, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+    send_request(CutRequest::Open(settings, CutScope::RecordsAndJobs));
+    // The home cannot know whether the catalog has logged the deletion before or after the cut.
+    assert_eq!(bank.test.run_client(&["job", "delete", "plain", "--request-timeout=2"]).code, Some(2));
+    (0..2).for_each(|_| drop(send_request(CutRequest::Start)));
+    let page = send_request(CutRequest::ReadJobs(Default::default()));
+    assert!(matches!(&page, Response::JobPage(page) if page.entries.len() == 1), "{page:?}");
 }
 
 #[test]
