@@ -40,8 +40,11 @@ pub struct Config {
     pub rebuild_timeout: Duration,
     /// The stops per second from which a shard may make its leader shed its other shards.
     pub hot_stop_rate: u32,
-    /// In a cluster of more nodes than this, hops go through relays (journal/routing.md).
+    /// In a cluster of more nodes than this, hops always go through relays (journal/routing.md).
     pub relay_threshold: usize,
+    /// Whether some peers are on other hosts. A packet then costs far more than a message, so a busy node uses relays
+    /// in a smaller cluster too, and works in longer rounds.
+    pub spans_hosts: bool,
 }
 
 impl Default for Config {
@@ -61,6 +64,7 @@ impl Default for Config {
             rebuild_timeout: Duration::from_secs(600),
             hot_stop_rate: 5000,
             relay_threshold: 128,
+            spans_hosts: false,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use meshvm_core::{Effects, FatalError, Identity, Input, Node, RequestId, Startup, Timestamp};
+use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::Response;
 use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
@@ -48,15 +48,17 @@ impl Driver {
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
-        let config = options.config.clone();
+        let config =
+            Config { spans_hosts: options.count_local_nodes() < options.map.members.len(), ..options.config.clone() };
         let mut startup = Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
             startup.replay_record(position, record)?;
         }
-        let log_inbox = inbox.clone();
+        let (log_inbox, core_thread) = (inbox.clone(), std::thread::current());
         let appender = replay.finish(SEGMENT_BYTES, move |result| {
             log_inbox.push(result.map_or_else(|error| Event::Failure(FatalError::Io(error)), Event::LogSynced));
+            core_thread.unpark();
         })?;
         let metrics = Arc::<Metrics>::default();
         let checkpoint_writer = CheckpointWriter::new(store, appender.reader().clone(), inbox.clone(), metrics.clone());
@@ -101,7 +103,7 @@ impl Driver {
         while load_meter.choose_mode(self.node.leads_hot_shard()) == mode {
             self.node.set_clock_origin(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.read_clock().0));
             let round_end = self.read_clock() + self.node.get_batching_delay();
-            let deadline = self.step_until(round_end, &mut effects)?;
+            let mut deadline = self.step_until(round_end, &mut effects)?;
             let can_sync_inline = self.submit_unless_inline(mode);
             let has_output = !effects.messages.is_empty() || !effects.responses.is_empty();
             self.dispatch_effects(&mut effects)?;
@@ -114,8 +116,24 @@ impl Driver {
                 let mut log = self.log.0.borrow_mut();
                 if is_idle { log.submit_inline() } else { log.submit() }
             }
-            self.sleep_until(round_end, mode).await;
-            if deadline > self.read_clock() && receiver.is_empty() {
+            while round_end - self.read_clock() >= SLEEP_DURATION_MIN {
+                if mode == IoMode::Inline {
+                    // The socket tasks write this round's messages.
+                    tokio::task::yield_now().await;
+                }
+                // Arriving messages accumulate instead of waking the thread one by one. Only a finished sync wakes it,
+                // so that a commit takes one round.
+                std::thread::park_timeout(round_end - self.read_clock());
+                events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+                if let Some(event) = events.extract_if(.., |event| matches!(event, Event::LogSynced(_))).last() {
+                    let now = self.read_clock();
+                    _ = self.handle_event(now, event)?;
+                    deadline = self.node.step(now, &mut effects)?;
+                    self.log.0.borrow_mut().submit();
+                    self.dispatch_effects(&mut effects)?;
+                }
+            }
+            if deadline > self.read_clock() && receiver.is_empty() && events.is_empty() {
                 let deadline = (self.clock_origin + deadline.0).into();
                 if timer.deadline() != deadline {
                     timer.as_mut().reset(deadline);
@@ -126,6 +144,8 @@ impl Driver {
                     () = &mut timer => {}
                 }
             } else if mode == IoMode::Inline {
+                // The runtime polls the sockets at the end of one yield, and runs their tasks during the next.
+                tokio::task::yield_now().await;
                 tokio::task::yield_now().await;
             }
             // The events keep their permits until they are handled, so producers cannot prolong this round.
@@ -158,18 +178,6 @@ impl Driver {
         }
     }
 
-    /// Blocks the thread, so that arriving messages accumulate instead of waking it one by one.
-    async fn sleep_until(&self, round_end: Timestamp, mode: IoMode) {
-        if round_end - self.read_clock() < SLEEP_DURATION_MIN {
-            return;
-        }
-        if mode == IoMode::Inline {
-            // The socket tasks write this round's messages.
-            tokio::task::yield_now().await;
-        }
-        std::thread::sleep(round_end - self.read_clock());
-    }
-
     /// Hands the appended records to the log's thread, or keeps them and returns true if this thread may sync them.
     fn submit_unless_inline(&self, mode: IoMode) -> bool {
         let mut log = self.log.0.borrow_mut();
@@ -198,6 +206,10 @@ impl Driver {
             Event::LogSynced(position) => self.node.handle(now, Input::LogSynced(position)),
             Event::CheckpointWritten(snapshot) => {
                 self.node.handle(now, Input::CheckpointWritten(Rc::new(SnapshotView(snapshot))))
+            }
+            Event::PeerConnected(hello, halves) => {
+                self.links.add_connection(hello, *halves);
+                Ok(())
             }
             Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
             Event::Failure(error) => Err(error),

@@ -3,6 +3,7 @@
 use meshvm_core::{FatalError, PeerMessage};
 use meshvm_protocol::{NodeId, Request};
 use meshvm_storage::StoreSnapshot;
+use meshvm_transport::{FrameReader, FrameWriter, PeerHello};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::clients::Responder;
@@ -17,6 +18,7 @@ pub(crate) enum Event {
     Request(Request, Responder),
     LogSynced(u64),
     CheckpointWritten(StoreSnapshot),
+    PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),
     Failure(FatalError),
     Stop,

@@ -21,6 +21,8 @@ use tokio::sync::oneshot;
 const OFFLOAD_THRESHOLD: (f64, Duration) = (0.7, Duration::from_millis(20));
 /// They stop when it has used less than this share for this long.
 const INLINE_THRESHOLD: (f64, Duration) = (0.25, Duration::from_millis(250));
+/// Enough for every connection, so that none waits for the next round.
+const TASK_COUNT_PER_YIELD: u32 = 256;
 
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -47,7 +49,7 @@ pub(crate) struct IoRuntime {
 
 impl IoRuntime {
     pub(crate) fn new(IoThreads { count: thread_count, has_spare_cores }: IoThreads) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_current_thread().enable_all().event_interval(TASK_COUNT_PER_YIELD).build()?;
         let build_pool = || Builder::new_multi_thread().worker_threads(thread_count - 1).thread_name("io").build();
         let pool = (thread_count > 1).then(build_pool).transpose()?;
         let spawner = Spawner {

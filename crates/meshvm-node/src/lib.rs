@@ -17,7 +17,6 @@ mod listener;
 mod memory_monitor;
 mod metrics;
 mod options;
-mod peer_frame;
 mod peers;
 mod quota;
 

@@ -118,7 +118,7 @@ fn run_until_stopped(options: &NodeOptions, stop_request: Option<&Arc<Notify>>) 
     let metadata = NodeMetadata { format_version: DISK_FORMAT_VERSION, node: options.node, map: options.map.clone() };
     let directory = DataDirectory::open(&options.data_directory, metadata)?;
 
-    let serve = || serve(options, &directory, address, own_address, stop_request);
+    let serve = || serve(options, &directory, address, stop_request);
     match serve() {
         // Only once: a disk that damages fresh data too needs an operator.
         Err(NodeError::Damaged(cause)) => {
@@ -153,10 +153,9 @@ fn serve(
     options: &NodeOptions,
     directory: &DataDirectory,
     address: SocketAddr,
-    own_address: &str,
     stop_request: Option<&Arc<Notify>>,
 ) -> Result<(), NodeError> {
-    let runtime = IoRuntime::new(options.choose_io_threads(own_address))?;
+    let runtime = IoRuntime::new(options.choose_io_threads())?;
     let _runtime_guard = runtime.enter();
     let describe = |cause| NodeError::Listen { address: address.to_string(), cause };
     let socket = bind_socket(address).map_err(describe)?;

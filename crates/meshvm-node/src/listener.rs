@@ -1,11 +1,11 @@
-//! Accepts connections on the node's one port and its Unix socket, and receives the messages of peers.
+//! Accepts connections on the node's one port and its Unix socket.
 
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshvm_transport::{Accepted, FrameReader, PeerHello, Role, ServerIdentity, TransportError, accept, accept_local};
+use meshvm_transport::{Accepted, PeerHello, Role, ServerIdentity, TransportError, accept, accept_local};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
@@ -15,12 +15,8 @@ use crate::http::serve_http;
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
-use crate::peer_frame::PeerFrame;
 use crate::peers::LANE_COUNT;
-use crate::quota::InboundQuota;
 
-/// The decoded messages of one lane that may wait for the core's thread.
-const LANE_BYTES_MAX: usize = 8 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One in this many of the permitted file descriptors is kept for files and outgoing connections.
 const RESERVED_DESCRIPTOR_DIVISOR: u64 = 4;
@@ -48,7 +44,6 @@ impl Socket {
 struct Server {
     identity: ServerIdentity,
     inbox: Inbox,
-    lane_quotas: [InboundQuota; LANE_COUNT],
     clients: ClientServer,
     http_router: axum::Router,
 }
@@ -70,7 +65,6 @@ pub(crate) async fn accept_connections(
             credentials: options.credentials,
         },
         inbox,
-        lane_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(LANE_BYTES_MAX)),
     });
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     loop {
@@ -109,31 +103,18 @@ impl Server {
             Socket::Local(socket) => Box::pin(accept_local(socket, &self.identity)).await?,
         };
         match accepted {
-            // Dropping the writer would shut the connection down.
-            Accepted::Frames(Role::Peer(hello), reader, _writer) => self.receive_messages(hello, reader).await,
+            // The handshake has checked the cluster id. A sender that has joined may not be in this node's map yet.
+            Accepted::Frames(Role::Peer(hello @ PeerHello { source, lane, .. }), reader, writer) => {
+                if source == self.identity.node || usize::from(lane) >= LANE_COUNT {
+                    return Err(TransportError::Refused(format!(
+                        "node {source} on lane {lane} is not a peer of this node"
+                    )));
+                }
+                self.inbox.push(Event::PeerConnected(hello, Box::new((reader, writer))));
+                Ok(())
+            }
             Accepted::Frames(Role::Client, reader, writer) => Box::pin(self.clients.serve(reader, writer)).await,
             Accepted::Http(stream) => Box::pin(serve_http(self.http_router.clone(), stream)).await,
-        }
-    }
-
-    async fn receive_messages(&self, hello: PeerHello, mut reader: FrameReader) -> Result<(), TransportError> {
-        let PeerHello { source: sender, lane, .. } = hello;
-        // The handshake has checked the cluster id. A sender that has joined may not be in this node's map yet.
-        let is_peer = sender != self.identity.node;
-        let Some(quota) = self.lane_quotas.get(usize::from(lane)).filter(|_| is_peer) else {
-            return Err(TransportError::Refused(format!("node {sender} on lane {lane} is not a peer of this node")));
-        };
-        loop {
-            let (mut messages, mut bytes) = (Vec::new(), 0);
-            while let Some((frame, length)) = reader.decode_buffered::<PeerFrame>()? {
-                let message = frame.into_message()?;
-                bytes += length.max(message.estimate_bytes()) + size_of_val(&message);
-                messages.push(message);
-            }
-            if !messages.is_empty() {
-                self.inbox.push(Event::Messages { sender, messages, _permit: quota.acquire(bytes).await });
-            }
-            reader.fill_buffer().await?;
         }
     }
 }

@@ -58,11 +58,15 @@ impl NodeOptions {
         }
     }
 
-    pub(crate) fn choose_io_threads(&self, own_address: &str) -> IoThreads {
-        let local_node_count =
-            self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count();
+    /// The members on this node's host, itself included.
+    pub(crate) fn count_local_nodes(&self) -> usize {
+        let own_address = &self.map.members[&self.node].address;
+        self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count()
+    }
+
+    pub(crate) fn choose_io_threads(&self) -> IoThreads {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let cores_per_node = core_count / local_node_count;
+        let cores_per_node = core_count / self.count_local_nodes();
         IoThreads {
             count: self.io_thread_count.unwrap_or(cores_per_node.clamp(2, IO_THREAD_COUNT_MAX).min(core_count - 1)),
             has_spare_cores: self.io_thread_count.is_some() || cores_per_node >= 2,

@@ -23,6 +23,8 @@ const HELLO_BYTES_MAX: usize = 4096;
 /// Allows one retransmitted SYN. A fresh attempt then notices a healed partition sooner than TCP's backoff does.
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long data may stay unacknowledged on a connection that a peer has opened.
+const ACCEPTED_PEER_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const REFUSAL_LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 const PLAINTEXT_HTTP_REFUSAL: &[u8] =
@@ -174,6 +176,9 @@ async fn accept_tcp(socket: TcpStream, identity: &ServerIdentity) -> Result<Acce
         }
         let stream = Box::pin(credentials.accept(socket)).await?;
         has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
+        #[cfg(target_os = "linux")]
+        SockRef::from(stream.get_ref().0)
+            .set_tcp_user_timeout(has_node_certificate.then_some(ACCEPTED_PEER_TIMEOUT))?;
         split_stream(stream)
     } else {
         split_socket(socket)

@@ -116,9 +116,12 @@ impl RemoteInputs {
 /// `unfinished_count` programs.
 fn estimate_request_cost(unfinished_count: u64, context: &Context) -> usize {
     let program_count = unfinished_count * u64::from(context.map.data_shard_count());
-    let programs_per_pair = program_count as f64 / context.map.members.len().pow(2) as f64;
+    // With relays, the requests of all of a node's programs leave in the same rounds, on few connections.
+    let link_count =
+        context.map.members.len().pow(if context.router.has_relays() && unfinished_count > 1 { 1 } else { 2 });
+    let programs_per_link = program_count as f64 / link_count as f64;
     let unbatched_bytes = context.config.input_request_cost_bytes;
-    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_pair).min(1.0);
+    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_link).min(1.0);
     (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
 }
 

@@ -132,6 +132,9 @@ impl Node {
         if self.context.has_recent_lock_wait() || self.get_failover_start().is_some() {
             return Duration::ZERO;
         }
+        if self.context.config.spans_hosts {
+            return self.context.router.get_round_duration(self.context.now);
+        }
         (BATCHING_DELAY_PER_TRANSFER * self.count_transfers() as u32).min(BATCHING_DELAY_MAX)
     }
 

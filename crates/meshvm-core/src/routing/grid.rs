@@ -33,6 +33,10 @@ impl Grid {
         self.members.len()
     }
 
+    pub(super) fn count_dimensions(&self) -> usize {
+        self.dimensions.len()
+    }
+
     /// For each dimension in which the two nodes differ: its stride, its length, the index at which the line through
     /// `node` starts, and the coordinate of `destination`. Empty unless both are members.
     fn iter_differences(&self, node: NodeId, destination: NodeId) -> impl Iterator<Item = [usize; 4]> {

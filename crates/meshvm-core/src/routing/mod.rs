@@ -1,6 +1,7 @@
 //! Where a message goes: `routes` names the leader of a shard, and `router` the next node on the way there.
 
 mod grid;
+mod load;
 mod router;
 mod routes;
 

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::grid::Grid;
+use super::load::MessageRate;
 use crate::config::Config;
 use crate::io::Timestamp;
 use crate::message::{Body, PeerMessage, RelayHeader};
@@ -26,11 +27,13 @@ const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 const DEFERRED_COUNT_MAX: usize = 16;
 /// Allows the longest path and two detours. The last relay sends directly.
 const RELAY_COUNT_MAX: u8 = 4;
-/// Relaying a message costs as much as copying this many bytes.
-const MESSAGE_COST_BYTES: usize = 32 << 10;
-/// Relaying this much within `TRAFFIC_WINDOW` costs more than opening a connection.
-const CONNECTION_COST_BYTES: usize = 2 << 20;
-const TRAFFIC_WINDOW: Duration = Duration::from_secs(30);
+/// A grid gets another dimension when its side would be longer than this.
+const SIDE_LENGTH_MAX: usize = 20;
+/// From this many messages per second on, packets cost a node more than relays do.
+const BUSY_MESSAGE_RATE: f64 = 200.0;
+/// A round lasts this long per message per second.
+const ROUND_DURATION_PER_RATE: Duration = Duration::from_micros(2);
+const ROUND_DURATION_MAX: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 struct Link {
@@ -48,31 +51,47 @@ pub(crate) struct Router {
     due_links: Vec<NodeId>,
     /// The oldest first. An entry is stale unless its time is the link's `deferral_end`.
     deferred_links: VecDeque<(Timestamp, NodeId)>,
-    /// By destination: the end of the window, and the cost of the messages in it.
-    traffic: FxHashMap<NodeId, (Timestamp, usize)>,
+    message_rate: MessageRate,
+    /// The message rate from which the node uses `grid`.
+    relaying_rate: f64,
 }
 
 impl Router {
     pub(crate) fn new(node: NodeId, map: &ClusterMap, config: &Config) -> Self {
-        let (grid, links, due_links, deferred_links, traffic) = Default::default();
-        let mut router = Self { node, grid, links, due_links, deferred_links, traffic };
+        let (grid, links, due_links, deferred_links, message_rate, relaying_rate) = Default::default();
+        let mut router = Self { node, grid, links, due_links, deferred_links, message_rate, relaying_rate };
         router.update_members(map, config);
         router
     }
 
     pub(crate) fn update_members(&mut self, map: &ClusterMap, config: &Config) {
-        let dimension_count = if map.members.len() > config.relay_threshold { 2 } else { 1 };
+        let node_count = map.members.len();
+        let is_large = node_count > config.relay_threshold;
+        let dimension_count = if is_large || config.spans_hosts {
+            (node_count.saturating_sub(1).max(1).ilog(SIDE_LENGTH_MAX) + 1).max(1 + u32::from(is_large))
+        } else {
+            1
+        };
         self.grid = Grid::new(map.members.keys().copied().collect(), dimension_count);
+        self.relaying_rate = if is_large { 0.0 } else { BUSY_MESSAGE_RATE };
+    }
+
+    /// Whether a busy node sends through relays.
+    pub(crate) fn has_relays(&self) -> bool {
+        self.grid.count_dimensions() > 1
+    }
+
+    /// How long the node should collect messages for other hosts, so that they share packets.
+    pub(crate) fn get_round_duration(&self, now: Timestamp) -> Duration {
+        let excess_rate = (self.message_rate.get_messages_per_second(now) - BUSY_MESSAGE_RATE).max(0.0);
+        ROUND_DURATION_PER_RATE.mul_f64(excess_rate).min(ROUND_DURATION_MAX)
     }
 
     /// Sends a message of this node. A link that is silent for `detour_timeout` is avoided even by a longer path.
     pub(crate) fn send(&mut self, destination: NodeId, body: Body, detour_timeout: Duration, now: Timestamp) {
-        let (window_end, cost) = self.traffic.entry(destination).or_default();
-        if now >= *window_end {
-            (*window_end, *cost) = (now + TRAFFIC_WINDOW, 0);
-        }
-        *cost += MESSAGE_COST_BYTES + body.estimate_bytes();
-        if *cost >= CONNECTION_COST_BYTES && self.probe_link(destination, now) < detour_timeout {
+        if self.message_rate.get_messages_per_second(now) < self.relaying_rate
+            && self.probe_link(destination, now) < detour_timeout
+        {
             return self.enqueue(destination, body.into(), now);
         }
         self.forward(RelayHeader { source: self.node, destination, relay_count: 0 }, body, detour_timeout, now);
@@ -132,6 +151,9 @@ impl Router {
     }
 
     fn enqueue(&mut self, peer: NodeId, message: PeerMessage, now: Timestamp) {
+        if !message.is_deferrable() {
+            self.message_rate.record_message(now);
+        }
         let link = self.links.entry(peer).or_default();
         if !message.is_deferrable() || link.pending.len() >= DEFERRED_COUNT_MAX {
             if link.deferral_end.take().is_some() || link.pending.is_empty() {

@@ -1,0 +1,155 @@
+//! The links to peers: one queue and one task per peer and lane, created on first use.
+//!
+//! Messages are dropped when their queue is full or their peer is unreachable; the protocol repeats what matters.
+
+mod connection;
+mod frame;
+mod link_task;
+
+use std::mem;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use meshvm_core::{Lane, PeerMessage};
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId, NodeStatus};
+use meshvm_transport::{Credentials, FrameReader, FrameWriter, PeerHello};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+
+use self::connection::Connection;
+use self::link_task::start_link;
+use crate::NodeOptions;
+use crate::fault_injection::BlockedPeers;
+use crate::inbox::Inbox;
+use crate::io_runtime::Spawner;
+use crate::metrics::Metrics;
+use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
+
+pub(crate) const LANE_COUNT: usize = 2;
+const TRANSFER_LANE: u8 = 1;
+/// The decoded messages of one lane that may wait for the core's thread.
+const INBOUND_BYTES_MAX: usize = 8 << 20;
+
+#[derive(Default)]
+struct Batch {
+    messages: Vec<PeerMessage>,
+    reserved_bytes: usize,
+}
+
+struct Link {
+    quota: Arc<OutboundQuota>,
+    pending: Batch,
+    batches: mpsc::UnboundedSender<Batch>,
+    accepted_connections: mpsc::UnboundedSender<Connection>,
+}
+
+/// What all links share.
+struct LinkContext {
+    node: NodeId,
+    cluster_id: ClusterId,
+    /// Of all members since the start. A removed node keeps its entry, so that it can be told of its removal.
+    addresses: Mutex<FxHashMap<NodeId, String>>,
+    credentials: Option<Credentials>,
+    compresses_transfers: bool,
+    blocked_peers: Option<BlockedPeers>,
+    inbound_quotas: [InboundQuota; LANE_COUNT],
+    outbound_limits: [Arc<OutboundLimits>; LANE_COUNT],
+    inbox: Inbox,
+    metrics: Arc<Metrics>,
+    spawner: Arc<Spawner>,
+}
+
+impl LinkContext {
+    fn lock_addresses(&self) -> MutexGuard<'_, FxHashMap<NodeId, String>> {
+        self.addresses.lock().expect("no thread panics with the lock")
+    }
+
+    fn get_address(&self, node: NodeId) -> Option<String> {
+        self.lock_addresses().get(&node).cloned()
+    }
+}
+
+/// The side of the links that the core's thread uses.
+pub(crate) struct PeerLinks {
+    context: Arc<LinkContext>,
+    links: FxHashMap<(NodeId, u8), Link>,
+    due_links: Vec<(NodeId, u8)>,
+    map_version: Option<u64>,
+    /// By kind, relayed messages included.
+    message_counts: FxHashMap<&'static str, u64>,
+}
+
+impl PeerLinks {
+    pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>, spawner: Arc<Spawner>) -> Self {
+        let budget_bytes = options.config.memory_budget_bytes;
+        let context = LinkContext {
+            node: options.node,
+            cluster_id: options.map.cluster_id,
+            addresses: Mutex::default(),
+            credentials: options.credentials.clone(),
+            compresses_transfers: options.compresses_transfers,
+            blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
+            inbound_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(INBOUND_BYTES_MAX)),
+            // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
+            outbound_limits: [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4)),
+            inbox,
+            metrics,
+            spawner,
+        };
+        Self {
+            context: Arc::new(context),
+            links: FxHashMap::default(),
+            due_links: Vec::new(),
+            map_version: None,
+            message_counts: FxHashMap::default(),
+        }
+    }
+
+    /// Takes a connection that a peer has opened on a valid lane.
+    pub(crate) fn add_connection(&mut self, hello: PeerHello, halves: (FrameReader, FrameWriter)) {
+        let PeerHello { source: peer, lane, .. } = hello;
+        let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
+        let _ = link.accepted_connections.send(Connection::start(peer, lane, halves, &self.context));
+    }
+
+    fn enqueue(&mut self, peer: NodeId, message: PeerMessage) {
+        let lane = match message.lane() {
+            Lane::Consensus => 0,
+            Lane::Transfer => TRANSFER_LANE,
+        };
+        let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
+        let bytes = size_of_val(&message) + message.estimate_bytes();
+        if !link.quota.try_reserve(bytes) {
+            return self.context.metrics.messages_dropped.add(1);
+        }
+        if link.pending.messages.is_empty() {
+            self.due_links.push((peer, lane));
+        }
+        *self.message_counts.entry(message.kind()).or_default() += 1;
+        link.pending.messages.push(message);
+        link.pending.reserved_bytes += bytes;
+    }
+
+    pub(crate) fn update_members(&mut self, map: &ClusterMap) {
+        if self.map_version.replace(map.version) != Some(map.version) {
+            let addresses = map.members.iter().map(|(&node, member)| (node, member.address.clone()));
+            self.context.lock_addresses().extend(addresses);
+        }
+    }
+
+    pub(crate) fn extend_status(&self, status: &mut NodeStatus) {
+        status
+            .counters
+            .extend(self.message_counts.iter().map(|(kind, &count)| (format!("{kind}_messages_sent"), count)));
+    }
+
+    /// Queues one batch per link.
+    pub(crate) fn send(&mut self, messages: impl Iterator<Item = (NodeId, PeerMessage)>) {
+        messages.for_each(|(peer, message)| self.enqueue(peer, message));
+        self.due_links.sort_by_key(|&(_, lane)| lane);
+        for key in self.due_links.drain(..) {
+            let link = self.links.get_mut(&key).expect("links are never removed");
+            // The task ends only with the runtime.
+            let _ = link.batches.send(mem::take(&mut link.pending));
+        }
+    }
+}
