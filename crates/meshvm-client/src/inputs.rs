@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use twox_hash::XxHash3_128;
@@ -24,6 +25,8 @@ pub struct Inputs {
     /// The programs to launch. `storage` may have others.
     ids: Arc<HashSet<String>>,
     single_input_hash: Option<[u8; 16]>,
+    /// Counts toward the times of a run.
+    pub(crate) read_duration: Duration,
     storage: Storage,
 }
 
@@ -40,9 +43,14 @@ enum Storage {
 }
 
 impl Inputs {
+    fn new(ids: HashSet<String>, storage: Storage) -> Self {
+        Self { ids: Arc::new(ids), single_input_hash: None, read_duration: Duration::ZERO, storage }
+    }
+
     /// Checks every row of `source` in one parallel pass, keeping only the ids in memory. Standard input, CSV and
     /// other encodings than UTF-8 are first converted into a temporary file.
     pub async fn read(source: Source, options: &FileOptions) -> Result<Self> {
+        let started_at = Instant::now();
         let file = source.into_json_lines(options, INPUT_SHAPE).await?.into_file().await?;
         let mut chunks = file.to_lines().parse_rows(INPUT_SHAPE, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
         let mut line_numbers = HashMap::new();
@@ -61,7 +69,7 @@ impl Inputs {
             }
         }
         let storage = Storage::File { file, chunk_hashes };
-        Ok(Self { ids: Arc::new(line_numbers.into_keys().collect()), single_input_hash: None, storage })
+        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(line_numbers.into_keys().collect(), storage) })
     }
 
     /// Takes pairs of a program id and an input as JSON text.
@@ -80,7 +88,7 @@ impl Inputs {
     /// One input `{"partition": NAME}`, whose id is NAME, for each partition that starts with `prefix`. A job lists them
     /// once, before its first launch.
     pub fn from_partitions(prefix: impl Into<String>) -> Self {
-        Self { ids: Arc::default(), single_input_hash: None, storage: Storage::Partitions(prefix.into()) }
+        Self::new(HashSet::new(), Storage::Partitions(prefix.into()))
     }
 
     fn from_launches(launches: Vec<Launch>) -> Result<Self> {
@@ -91,7 +99,7 @@ impl Inputs {
                 return Err(ClientError::InvalidArgument(format!("the id {program_id:?} is used more than once")));
             }
         }
-        Ok(Self { ids: Arc::new(ids), single_input_hash: None, storage: Storage::Memory(launches) })
+        Ok(Self::new(ids, Storage::Memory(launches)))
     }
 
     /// Keeps only the programs `ids`, all of which must be present.

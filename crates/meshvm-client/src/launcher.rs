@@ -1,8 +1,8 @@
 //! The work of a run on one home shard: sending its launches and collecting their results.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -26,6 +26,8 @@ pub(crate) struct RunState {
     /// Present if the inputs are partitions.
     pub(crate) partition_prefix: Option<String>,
     pub(crate) acknowledged_count: watch::Sender<u64>,
+    /// Of the first and the latest acknowledgement.
+    pub(crate) acknowledgement_times: Mutex<Option<(Instant, Instant)>>,
     pub(crate) new_count: AtomicU64,
     pub(crate) received_count: AtomicU64,
     pub(crate) is_submission_closed: AtomicBool,
@@ -114,6 +116,8 @@ async fn send_launches(run: &RunState, shard: ShardId, batch: Batch<Launch>) -> 
     let new_count =
         run.client.launch_batch(shard, run.job, run.definition.clone(), batch.items, Some(run.run_id)).await?;
     drop(batch.permit);
+    let now = Instant::now();
+    run.acknowledgement_times.lock().unwrap().get_or_insert((now, now)).1 = now;
     run.acknowledged_count.send_modify(|count| *count += program_ids.len() as u64);
     Ok((program_ids, sent_at, new_count))
 }

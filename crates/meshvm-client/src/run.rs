@@ -48,7 +48,10 @@ pub struct RunSummary {
     pub unknown_count: u64,
     #[serde(flatten)]
     pub counts: ResultCounts,
+    /// Since the reading of the inputs began, like the next two.
     pub elapsed_seconds: f64,
+    pub first_acknowledgement_seconds: Option<f64>,
+    pub last_acknowledgement_seconds: Option<f64>,
     /// From sending a launch to receiving its result; `None` without results.
     pub latency_p50_ms: Option<f64>,
     pub latency_p99_ms: Option<f64>,
@@ -115,7 +118,7 @@ impl Client {
             options.job_id = Some(retry.derive_job_id(options.job_id)?);
             RetrySelection { inputs, unknown_count } = self.select_failed_inputs(inputs, retry).await?;
         }
-        let (started_at, run_id) = (Instant::now(), rand::random());
+        let (started_at, run_id) = (Instant::now() - inputs.read_duration, rand::random());
         let RecordedSubmission { job, definition, key, ids, is_resumed } =
             Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
         if is_resumed {
@@ -131,6 +134,7 @@ impl Client {
             definition,
             partition_prefix: inputs.partition_prefix().map(str::to_owned),
             acknowledged_count: Default::default(),
+            acknowledgement_times: Default::default(),
             new_count: Default::default(),
             received_count: Default::default(),
             is_submission_closed: Default::default(),
@@ -253,7 +257,10 @@ impl JobRun {
     /// Waits for the end of the run, discarding unread results.
     pub async fn summarize(&mut self) -> Result<RunSummary> {
         while self.next_batch().await?.is_some() {}
+        let times = *self.state.acknowledgement_times.lock().unwrap();
         Ok(RunSummary {
+            first_acknowledgement_seconds: times.map(|(first, _)| (first - self.started_at).as_secs_f64()),
+            last_acknowledgement_seconds: times.map(|(_, last)| (last - self.started_at).as_secs_f64()),
             latency_p50_ms: find_percentile_ms(&mut self.latencies.latencies, 50),
             latency_p99_ms: find_percentile_ms(&mut self.latencies.latencies, 99),
             job_id: self.job.name.clone(),

@@ -156,6 +156,7 @@ impl<'a> Load<'a> {
             hop_count,
             latency_p50_ms: Some(compute_percentile_ms(&mut latencies, 50)),
             latency_p99_ms: Some(compute_percentile_ms(&mut latencies, 99)),
+            ..Default::default()
         })
     }
 }

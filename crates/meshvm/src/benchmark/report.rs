@@ -15,12 +15,14 @@ use super::client_process::ClientUsage;
 use super::meter::{CPU_COUNTER, NodeUsage, get_metric};
 
 /// The part of the summary of `meshvm run --json` that the figures need.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub(super) struct WorkSummary {
     pub(super) program_count: u64,
     pub(super) hop_count: u64,
     pub(super) latency_p50_ms: Option<f64>,
     pub(super) latency_p99_ms: Option<f64>,
+    pub(super) first_acknowledgement_seconds: Option<f64>,
+    pub(super) last_acknowledgement_seconds: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -32,6 +34,9 @@ pub(super) struct Figures {
     /// From sending a launch to receiving its result.
     pub(super) latency_p50_ms: f64,
     pub(super) latency_p99_ms: f64,
+    /// Of the launches, since the start of the run.
+    first_acknowledgement_seconds: Option<f64>,
+    last_acknowledgement_seconds: Option<f64>,
     node_cpu_seconds: f64,
     client_cpu_seconds: f64,
     pub(super) cpu_microseconds_per_stop: f64,
@@ -64,6 +69,8 @@ impl Figures {
             stops_per_second: work.hop_count as f64 / client.wall_time.as_secs_f64(),
             latency_p50_ms: work.latency_p50_ms.unwrap_or(f64::NAN),
             latency_p99_ms: work.latency_p99_ms.unwrap_or(f64::NAN),
+            first_acknowledgement_seconds: work.first_acknowledgement_seconds,
+            last_acknowledgement_seconds: work.last_acknowledgement_seconds,
             node_cpu_seconds,
             client_cpu_seconds,
             cpu_microseconds_per_stop: (node_cpu_seconds + client_cpu_seconds) * 1e6 / stop_count,
@@ -121,6 +128,10 @@ impl fmt::Display for Report {
         let device_bytes = figures.device_written_bytes.map_or("unknown".to_owned(), format_bytes);
         let placement = format_value("placement", &serde_json::json!(self.placement));
         let tls = if self.tls { "on" } else { "off" };
+        let acknowledgements = match figures.first_acknowledgement_seconds.zip(figures.last_acknowledgement_seconds) {
+            Some((first, last)) => format!(" (launches acknowledged from {first:.2} s to {last:.2} s)"),
+            None => String::new(),
+        };
         let rows = [
             ("cluster", format!("{node_count} nodes, {shard_count} shards, 3 replicas, TLS {tls}, {core_count} cores")),
             (
@@ -131,7 +142,7 @@ impl fmt::Display for Report {
                 ),
             ),
             ("records", format!("import {:.2} s, export {:.2} s", self.import_seconds, self.export_seconds)),
-            ("wall time", format!("{:.2} s", figures.wall_seconds)),
+            ("wall time", format!("{:.2} s{acknowledgements}", figures.wall_seconds)),
             ("throughput", format!("{:.0} stops/s", figures.stops_per_second)),
             ("latency", format!("p50 {:.1} ms, p99 {:.1} ms", figures.latency_p50_ms, figures.latency_p99_ms)),
             (

@@ -183,6 +183,7 @@ impl ClosedLoop {
             hop_count: 2 * latencies.len() as u64,
             latency_p50_ms: Some(compute_percentile_ms(&mut latencies, 50)),
             latency_p99_ms: Some(compute_percentile_ms(&mut latencies, 99)),
+            ..Default::default()
         };
         Ok((summary, attempt_count))
     }
