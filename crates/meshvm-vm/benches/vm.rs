@@ -27,6 +27,7 @@ const PROGRAM_NAMES: [&str; 12] = [
     "scan",
     "reread",
 ];
+const CLASS_PROGRAM_NAMES: [&str; 6] = ["methods", "special-methods", "dataclasses", "enums", "counters", "queues"];
 const SMALL_OBJECTS: &str = r#"
 from meshvm import hop
 def main(count):
@@ -52,7 +53,10 @@ fn main() {
             measure_stops(name, source, &request, new_manifest(parcel_count), run_count);
         }
     }
-    PROGRAM_NAMES.into_iter().filter(|name| is_selected(name)).for_each(compare_with_cpython);
+    for (file_name, names) in [("programs.py", &PROGRAM_NAMES[..]), ("class_programs.py", &CLASS_PROGRAM_NAMES)] {
+        let path = format!("{}/benches/{file_name}", env!("CARGO_MANIFEST_DIR"));
+        names.iter().filter(|name| is_selected(name)).for_each(|name| compare_with_cpython(&path, name));
+    }
 }
 
 /// Times whole programs, including their start and their result, on a partition in memory.
@@ -83,15 +87,15 @@ fn measure_stops(name: &str, source: &str, request: &str, mut partition: Partiti
     );
 }
 
-fn compare_with_cpython(name: &str) {
-    let mut runner = Runner::new(include_str!("programs.py"));
+fn compare_with_cpython(path: &str, name: &str) {
+    let mut runner = Runner::new(&std::fs::read_to_string(path).unwrap());
     runner.partitions.insert("manifest".to_owned(), new_manifest(256));
     let (mut seconds, mut cpython_seconds, mut gas_used) = (f64::MAX, f64::MAX, 0);
     for _ in 0..5 {
         let start = Instant::now();
         let outcome = runner.run(&format!("{name:?}"));
         (seconds, gas_used) = (seconds.min(start.elapsed().as_secs_f64()), outcome.usage.gas_used);
-        let (duration, expected) = run_cpython(name);
+        let (duration, expected) = run_cpython(path, name);
         assert_eq!(support::format_result(&outcome), expected);
         cpython_seconds = cpython_seconds.min(duration);
     }
@@ -105,9 +109,9 @@ fn compare_with_cpython(name: &str) {
 }
 
 /// The seconds that the program `name` takes, and its result as JSON.
-fn run_cpython(name: &str) -> (f64, String) {
+fn run_cpython(path: &str, name: &str) -> (f64, String) {
     let mut command = Command::new("python3");
-    command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/benches/time_cpython.py"), name]);
+    command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/benches/time_cpython.py"), path, name]);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().expect("python3 is not installed");
     let records: Vec<String> = (0..256).map(format_parcel).collect();
     child.stdin.take().unwrap().write_all(records.join("\n").as_bytes()).unwrap();

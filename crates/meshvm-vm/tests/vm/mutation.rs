@@ -35,7 +35,7 @@ fn mutate(original: &[u8], random: &mut StdRng) -> Vec<u8> {
             0 => bytes[index] ^= 1 << random.random_range(0..8),
             1 => bytes[index] = random.random(),
             2 => bytes[index] = bytes[index].wrapping_add(if random.random() { 1 } else { 0xff }),
-            3 => bytes[word] = random.random_range(0..44) << 2 | 3,
+            3 => bytes[word] = random.random_range(0..64) << 2 | 3,
             _ if word.max(other_word) + 8 <= bytes.len() => bytes.copy_within(other_word..other_word + 8, word),
             _ => bytes[index] = 0xff,
         }
@@ -87,6 +87,11 @@ def main(request):
         request = json.dumps([len(request), pattern.sub(r"\2", text).title().split(), text.encode().hex(), text[-2]])
 "#;
     check_state_mutations(source, "null");
+}
+
+#[test]
+fn mutated_classes_are_refused_or_run() {
+    check_state_mutations(crate::classes::HOPPING_SOURCE, "null");
 }
 
 fn check_state_mutations(source: &str, request: &str) {

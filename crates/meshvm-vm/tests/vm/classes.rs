@@ -1,0 +1,81 @@
+//! The cost of objects, and the errors that replace an answer which the VM cannot give.
+
+use crate::support::{Runner, format_result};
+
+/// Each hop is inside a special method that another kind of instruction or builtin has called.
+pub(crate) const HOPPING_SOURCE: &str = r#"
+import copy
+from collections import Counter, namedtuple
+from datetime import datetime
+from zoneinfo import ZoneInfo
+from meshvm import hop
+class Item(Exception):
+    def __init__(self): hop("a")
+class Key:
+    def __init__(self, rank): self.rank = rank
+    def __hash__(self): return hop("a") or self.rank
+    def __eq__(self, other): return hop("a") or self.rank == other.rank
+    def __repr__(self): return hop("a") or "key"
+    def __len__(self): return hop("a") or 1
+    def __iter__(self): yield hop("a")
+    @property
+    def size(self): return hop("a") or super().__init__
+def main(request):
+    key, counts = Key(1), Counter("ab")
+    values = [key, counts, namedtuple("Pair", "a b")(1, 2), datetime(2024, 1, 1, tzinfo=ZoneInfo("Europe/Oslo"))]
+    counts[key] += 1
+    try:
+        raise Item
+    except Item as error:
+        error.note = key.size, repr(values), list(key), not key, counts[Key(1)], copy.deepcopy(values)[3].tzname()
+"#;
+
+#[test]
+fn operations_on_many_objects_take_linear_gas() {
+    for expression in [
+        "repr(items)",
+        "set(items)",
+        "{*items} <= {*copies}",
+        "{*items} ^ {*copies}",
+        "items == copies",
+        "[items] < [copies]",
+        "Key(-1) in items",
+        "items.count(Key(1))",
+        "dict(zip(items, items)) == dict(zip(copies, copies))",
+        "{**dict.fromkeys(items)}",
+        "max(items)",
+        "collections.Counter(items)",
+        "copy.deepcopy(dict.fromkeys(items))",
+        "json.dumps(items, default=str)",
+    ] {
+        let mut runner = Runner::new(&format!(
+            "import collections, copy, dataclasses, json\n\
+             @dataclasses.dataclass(frozen=True, order=True)\n\
+             class Key:\n rank: int\n\
+             def main(count):\n items, copies = [[Key(rank) for rank in range(count)] for _ in 'ab']\n {expression}\n"
+        ));
+        let [small, large] = ["1000", "8000"].map(|count| runner.run(count));
+        assert_eq!(format_result(&large), "null", "{expression}");
+        assert!(large.usage.gas_used < 9 * small.usage.gas_used, "{expression}: {:?}, {:?}", small.usage, large.usage);
+    }
+}
+
+#[test]
+fn generator_that_is_left_inside_cleanup_code_ends_the_program() {
+    let source = "def generate():\n try:\n  yield 1\n finally:\n  print('end')\n\
+                  def main(closes):\n items = generate()\n next(items)\n closes and items.close()\n";
+    assert_eq!(Runner::new(source).run("true").output, "end\n");
+    let result = format_result(&Runner::new(source).run("false"));
+    assert!(result.starts_with("UnsupportedError") && result.contains("generate at line 2"), "{result}");
+}
+
+#[test]
+fn stored_traceback_keeps_the_file() {
+    let frames = [None, Some("a/b.py".to_owned())].map(|file| meshvm_vm::TracebackFrame {
+        function: "f".to_owned(),
+        line: 3,
+        file,
+    });
+    assert_eq!(postcard::to_allocvec(&frames[0]), postcard::to_allocvec(&("f", 3_u32)));
+    assert_eq!(postcard::from_bytes(&postcard::to_allocvec(&frames).unwrap()), Ok(frames));
+}
