@@ -50,6 +50,8 @@ def linearize_bases(bases: tuple[type, ...]) -> tuple[type, ...]:
 def select_builtin_base(bases: tuple[type, ...]) -> type:
     selected = object
     for base in bases:
+        if is_function(base):
+            refuse(f"a subclass of {base.__name__} is not supported, because that is a function in meshvm")
         if not isinstance(base, type):
             raise TypeError("bases must be types")
         candidate = BaseException if issubclass(base, BaseException) else get_builtin_base(base)
@@ -78,6 +80,8 @@ def collect_slots(name: str, namespace: dict[str, Any], bases: tuple[type, ...])
 
 def create_class(name: str, bases: tuple[type, ...], options: dict[str, Any], namespace: dict[str, Any]) -> Any:
     bases = bases or (object,)
+    if "__class__" in namespace or "__bases__" in namespace:
+        refuse("a class cannot define __class__ or __bases__; use a subclass")
     builtin_base = select_builtin_base(bases)
     metaclass = options.pop("metaclass", type)
     if not isinstance(metaclass, type) or not issubclass(metaclass, type):

@@ -1,12 +1,25 @@
 """The operations of builtin containers whose items have special methods. Each calls these once per item."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from _native import MISSING, find_special, is_object, is_set_like, register, unwrap
 
 # Shorter lists are sorted with exactly the comparisons of CPython.
 MERGE_LENGTH_MIN = 64
+# The containers whose `repr` is being computed.
+repr_stack: list[Any] = []
+
+
+def guard_repr(container: Any, placeholder: str, build_text: Callable[[], str]) -> str:
+    """Return `build_text()`, or `placeholder` if `container` contains itself."""
+    if any(other is container for other in repr_stack):
+        return placeholder
+    repr_stack.append(container)
+    try:
+        return build_text()
+    finally:
+        repr_stack.pop()
 
 
 def search_items(items: Iterable[Any], item: Any) -> int | None:
@@ -67,9 +80,6 @@ def compare_containers(symbol: str, left: Any, right: Any) -> Any:
         smaller, larger = (right, left) if symbol[0] == ">" else (left, right)
         holds = apply_comparison("==" if is_equality else symbol, len(left), len(right))
         return (holds and all(item in larger for item in smaller)) != (symbol == "!=")
-    if type(left) is type(right) is type(len):
-        # Two bound methods.
-        return (left.__self__ is right.__self__ and left.__func__ is right.__func__) == (symbol == "==")
     return apply_comparison(symbol, left, right)
 
 

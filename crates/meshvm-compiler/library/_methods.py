@@ -25,6 +25,8 @@ def create_instance(cls: Any, /, *arguments: Any, **keywords: Any) -> Any:
         return new_exception(cls, arguments)
     base = get_builtin_base(cls)
     if base is not object or cls is object:
+        if base in (tuple, frozenset, float) and cls.__init__ is not object.__init__:
+            keywords = {}
         value = base() if base in (dict, list, set) else base(*arguments, **keywords)
         return value if cls is base else new_instance(cls, value)
     instance = new_instance(cls)
@@ -52,11 +54,13 @@ def initialize_instance(self: Any, /, *arguments: Any, **keywords: Any) -> None:
     elif isinstance(value, dict):
         value.update(*arguments, **keywords)
     elif isinstance(value, list):
-        value[:] = list(*arguments, **keywords)
+        value[:] = list(*arguments, **({} if find_special(self, "__new__") else keywords))
     elif isinstance(value, set):
         value.clear()
         value.update(set(*arguments, **keywords))
-    elif (arguments or keywords) and find_special(self, "__init__") is not None:
+    elif (arguments or keywords) and (
+        find_special(self, "__init__") or (is_object(value) and not find_special(self, "__new__"))
+    ):
         raise TypeError("object.__init__() takes exactly one argument (the instance to initialize)")
 
 

@@ -134,11 +134,13 @@ def compare_wrapped(operator: int, left: Any, right: Any) -> Any:
 
 @register("hook:Compare")
 def compare(operator: int, left: Any, right: Any) -> Any:
-    _, symbol, swapped = COMPARISONS[operator]
+    name, symbol, swapped = COMPARISONS[operator]
     is_right_first = type(left) is not type(right) and is_object(right) and isinstance(right, type(left))
     if is_right_first and (result := call_comparison(swapped, right, left)) is not NotImplemented:
         return result
-    if (result := call_comparison(operator, left, right)) is not NotImplemented:
+    method = find_special(left, name)
+    result = compare_wrapped(operator, left, right) if method is None else method(left, right)
+    if result is not NotImplemented:
         return result
     if not is_right_first and (result := call_comparison(swapped, right, left)) is not NotImplemented:
         return result

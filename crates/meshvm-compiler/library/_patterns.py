@@ -6,7 +6,9 @@ from typing import Any
 from _native import MISSING, find_special, get_builtin_base
 
 
-def match_sequence(subject: Any, pattern_count: int, star_index: int | None) -> Sequence[Any] | None:
+def match_sequence(
+    subject: Any, pattern_count: int, star_index: int | None, captures_star: bool
+) -> Sequence[Any] | None:
     if not isinstance(subject, (list, tuple, range)) and not find_special(subject, "_is_sequence"):
         return None
     if star_index is None:
@@ -14,6 +16,9 @@ def match_sequence(subject: Any, pattern_count: int, star_index: int | None) -> 
     star_end = star_index + len(subject) - pattern_count + 1
     if star_end < star_index:
         return None
+    if not captures_star:
+        indexes = [*range(star_index), None, *range(star_end, len(subject))]
+        return [None if index is None else subject[index] for index in indexes]
     items = list(subject)
     items[star_index:star_end] = [items[star_index:star_end]]
     return items

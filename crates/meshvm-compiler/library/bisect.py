@@ -28,11 +28,13 @@ def bisect_right(a: Sequence[Any], x: Any, lo: int = 0, hi: int | None = None, *
 
 
 def insort_left(a: list[Any], x: Any, lo: int = 0, hi: int | None = None, *, key: Any = None) -> None:
-    a.insert(_find_position(a, x if key is None else key(x), lo, hi, key, False), x)
+    index = _find_position(a, x if key is None else key(x), lo, hi, key, False)
+    a.insert(index, x)
 
 
 def insort_right(a: list[Any], x: Any, lo: int = 0, hi: int | None = None, *, key: Any = None) -> None:
-    a.insert(_find_position(a, x if key is None else key(x), lo, hi, key, True), x)
+    index = _find_position(a, x if key is None else key(x), lo, hi, key, True)
+    a.insert(index, x)
 
 
 bisect = bisect_right

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from _classes import is_function
+from _conversions import convert_to_index
 from _native import MISSING, bind_method, get_attribute, refuse, set_attribute
 
 
@@ -37,8 +38,11 @@ def vars(value: Any = MISSING, /) -> dict[str, Any]:
 
 
 class property:
+    fget = fset = fdel = None
+    _label = ""
+
     def __init__(self, fget: Any = None, fset: Any = None, fdel: Any = None, doc: str | None = None) -> None:
-        self.fget, self.fset, self.fdel, self._label = fget, fset, fdel, ""
+        self.fget, self.fset, self.fdel = fget, fset, fdel
         if doc is not None or (is_function(fget) and (doc := fget.__doc__) is not None):
             self.__doc__ = doc
 
@@ -99,7 +103,7 @@ class slice:
         return self.__dict__ == other.__dict__ if isinstance(other, slice) else NotImplemented
 
     def indices(self, length: int, /) -> tuple[int, int, int]:
-        if length < 0:
+        if (length := convert_to_index(length)) < 0:
             raise ValueError("length should not be negative")
         indexes = range(length)[self]
         return indexes.start, indexes.stop, indexes.step

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from _classes import create_class, initialize_class
-from _containers import count_items, search_items, update_dict
+from _containers import count_items, guard_repr, search_items, update_dict
 from _conversions import convert_to_index
 from _native import MISSING, bind_arguments, new_instance, refuse, store_attribute, unwrap
 
@@ -59,7 +59,8 @@ class defaultdict(_DerivedDict):
         return type(self)(self.default_factory, source)
 
     def __repr__(self) -> str:
-        return f"{type(self).__name__}({self.default_factory!r}, {unwrap(self)!r})"
+        entries = guard_repr(self, "{...}", lambda: repr(unwrap(self)))
+        return f"{type(self).__name__}({self.default_factory!r}, {entries})"
 
 
 class OrderedDict(_DerivedDict):
@@ -100,7 +101,7 @@ class OrderedDict(_DerivedDict):
         return not self == other if isinstance(other, dict) else NotImplemented
 
     def __repr__(self) -> str:
-        return f"{type(self).__name__}({list(self.items()) or ''})"
+        return guard_repr(self, "...", lambda: f"{type(self).__name__}({list(self.items()) or ''})")
 
 
 class Counter(dict):
@@ -285,7 +286,7 @@ class deque:
     __copy__ = copy
 
     def count(self, item: Any, /) -> int:
-        return count_items(self._list_items(), item)
+        return count_items(deque.__iter__(self), item)
 
     def index(self, item: Any, start: int = 0, stop: int | None = None, /) -> int:
         if (index := search_items(self._list_items()[start:stop], item)) is None:
@@ -346,7 +347,7 @@ class deque:
         return self._generate_items(self._back, self._front, self._version)
 
     def __contains__(self, item: Any) -> bool:
-        return item in self._front or item in self._back
+        return search_items(deque.__iter__(self), item) is not None
 
     def __eq__(self, other: Any) -> Any:
         return self._list_items() == other._list_items() if isinstance(other, deque) else NotImplemented
@@ -377,7 +378,8 @@ class deque:
         return self.__iadd__(items)
 
     def __repr__(self) -> str:
-        return f"{type(self).__name__}({self._list_items()}{'' if self._limit is None else f', maxlen={self._limit}'})"
+        limit = "" if self._limit is None else f", maxlen={self._limit}"
+        return guard_repr(self, "[...]", lambda: f"{type(self).__name__}({self._list_items()}{limit})")
 
 
 class _TupleField:

@@ -18,12 +18,14 @@ class _GeneratorContext:
         return value
 
     def __exit__(self, kind: Any, error: Any, traceback: Any) -> bool:
+        if error is None and kind is not None:
+            error = kind()
         try:
             is_done, _ = resume(self._generator, None, error)
         except BaseException as raised:
             # A generator converts a `StopIteration` that passes through it.
             if raised is error or (
-                isinstance(error, StopIteration) and raised.args == ("generator raised StopIteration",)
+                isinstance(error, StopIteration) and isinstance(raised, RuntimeError) and raised.__cause__ is error
             ):
                 return False
             raise

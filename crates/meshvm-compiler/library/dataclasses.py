@@ -5,14 +5,14 @@ from copy import deepcopy
 from typing import Any
 
 from _classes import collect_slots
-from _containers import apply_comparison
+from _containers import apply_comparison, guard_repr
 from _native import MISSING as OMITTED
 from _native import (
     bind_arguments,
     find_own_member,
     find_special,
     get_attribute,
-    is_object,
+    read_attributes,
     refuse,
     set_attribute,
     store_attribute,
@@ -21,8 +21,6 @@ from _native import (
 MISSING = object()
 KW_ONLY = object()
 InitVar = object()
-# The instances whose `repr` is being computed.
-_repr_stack: list[Any] = []
 
 
 class FrozenInstanceError(AttributeError):
@@ -43,6 +41,18 @@ class Field:
     @property
     def type(self) -> Any:
         refuse("Field.type is not supported, because annotations are not evaluated; use metadata")
+
+    def __repr__(self) -> str:
+        return self.type
+
+    def __set_name__(self, owner: Any, name: str) -> None:
+        if (set_name := find_special(self.default, "__set_name__")) is not None:
+            set_name(self.default, owner, name)
+
+
+class _GeneratedDocstring:
+    def __get__(self, instance: Any, owner: Any) -> str:
+        refuse("a data class without a docstring has no __doc__, because annotations are not evaluated")
 
 
 def field(
@@ -75,10 +85,15 @@ def _collect_fields(cls: Any, is_keyword_only: bool) -> dict[str, Field]:
     entries = {}
     for base in reversed(cls.__mro__[1:]):
         entries.update(getattr(base, "<fields>", {}))
-    for name, annotation in find_own_member(cls, "<annotations>", ()):
+    annotations = find_own_member(cls, "<annotations>", ())
+    for name, annotation in annotations:
         if annotation in ("KW_ONLY", "ClassVar"):
+            if annotation == "KW_ONLY" and [kind for _, kind in annotations].count("KW_ONLY") > 1:
+                raise TypeError("KW_ONLY is specified more than once")
             is_keyword_only = is_keyword_only or annotation == "KW_ONLY"
             entries.pop(name, None)
+            if isinstance(getattr(cls, name, None), Field):
+                refuse("field() for a ClassVar is not supported; assign the value itself")
             continue
         if not isinstance(entry := getattr(cls, name, MISSING), Field):
             entry = field(default=entry)
@@ -86,9 +101,10 @@ def _collect_fields(cls: Any, is_keyword_only: bool) -> dict[str, Field]:
             delattr(cls, name)
         else:
             setattr(cls, name, entry.default)
-        if isinstance(entry.default, (list, dict, set)) or (
-            is_object(entry.default) and entry.default.__hash__ is None
-        ):
+        if annotation == "InitVar":
+            if entry.default_factory is not MISSING:
+                raise TypeError(f"field {name} cannot have a default factory")
+        elif isinstance(entry.default, (list, dict, set)) or type(entry.default).__hash__ is None:
             raise ValueError(
                 f"mutable default {type(entry.default)} for field {name} is not allowed: use default_factory"
             )
@@ -114,7 +130,7 @@ def _build_initializer(cls: Any, entries: list[Field], is_frozen: bool) -> Calla
     steps = [
         (parameters.index(entry) if entry.init else None, entry.name if entry._is_stored else None, entry)
         for entry in entries
-        if entry.init or _has_default(entry)
+        if entry.init or entry.default_factory is not MISSING
     ]
     assign, has_post_init = store_attribute if is_frozen else set_attribute, hasattr(cls, "__post_init__")
 
@@ -136,27 +152,17 @@ def _build_initializer(cls: Any, entries: list[Field], is_frozen: bool) -> Calla
 
 
 def _build_repr(names: list[str]) -> Callable[[Any], str]:
-    def __repr__(self: Any) -> str:
-        if any(other is self for other in _repr_stack):
-            return "..."
-        _repr_stack.append(self)
-        try:
-            return f"{type(self).__qualname__}({', '.join(f'{name}={get_attribute(self, name)!r}' for name in names)})"
-        finally:
-            _repr_stack.pop()
+    def format_fields(self: Any) -> str:
+        return f"{type(self).__qualname__}({', '.join(f'{name}={get_attribute(self, name)!r}' for name in names)})"
 
-    return __repr__
-
-
-def _read_values(instance: Any, names: list[str]) -> tuple[Any, ...]:
-    return tuple(get_attribute(instance, name) for name in names)
+    return lambda self: guard_repr(self, "...", lambda: format_fields(self))
 
 
 def _build_comparison(symbol: str, names: list[str]) -> Callable[[Any, Any], Any]:
     def compare(self: Any, other: Any) -> Any:
         if type(other) is not type(self):
             return NotImplemented
-        return apply_comparison(symbol, _read_values(self, names), _read_values(other, names))
+        return apply_comparison(symbol, read_attributes(self, names), read_attributes(other, names))
 
     return compare
 
@@ -202,6 +208,10 @@ def dataclass(
         if getattr(cls, "<frozen>", frozen) != frozen:
             kinds = ("frozen", "non-frozen") if frozen else ("non-frozen", "frozen")
             raise TypeError(f"cannot inherit {kinds[0]} dataclass from a {kinds[1]} one")
+        if (slots and "__slots__" in own_members) or (weakref_slot and not slots):
+            raise TypeError("slots=True needs a class without __slots__, and weakref_slot=True needs slots=True")
+        if own_members["__doc__"] is None:
+            cls.__doc__ = _GeneratedDocstring()
         if order and not eq:
             raise ValueError("eq must be true if order is true")
         stored = [entry for entry in entries.values() if entry._is_stored]
@@ -233,7 +243,7 @@ def dataclass(
             _add_method(
                 cls,
                 "__hash__",
-                (lambda self: hash(_read_values(self, hashed_names))) if unsafe_hash or frozen else None,
+                (lambda self: hash(read_attributes(self, hashed_names))) if unsafe_hash or frozen else None,
             )
         return cls
 

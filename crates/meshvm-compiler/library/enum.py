@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from _classes import create_class, initialize_class, is_function
-from _native import MISSING, find_special, get_builtin_base, refuse, store_attribute, unwrap
+from _native import MISSING, find_own_member, find_special, get_builtin_base, refuse, store_attribute, unwrap
 
 
 class auto:
@@ -68,6 +68,13 @@ def _find_member(cls: Any, value: Any) -> Any:
 class EnumType(type):
     def _complete_class(cls) -> None:
         definitions = [(name, value) for name, value in cls.__dict__.items() if _is_member_definition(cls, name, value)]
+        names = [
+            name
+            for name, value in cls.__dict__.items()
+            if (isinstance(value, auto) and value.value is MISSING) or name == "_generate_next_value_"
+        ]
+        if "_generate_next_value_" in names[1:]:
+            raise TypeError("_generate_next_value_ must be defined before members")
         for base in cls.__bases__:
             if isinstance(base, EnumType) and base._member_map_:
                 raise TypeError(f"<enum {cls.__name__!r}> cannot extend {base!r}")
@@ -86,6 +93,8 @@ class EnumType(type):
             store_attribute(cls, name, value)
         values = []
         for name, definition in definitions:
+            if name in find_own_member(cls, "<repeated>", ()):
+                raise TypeError(f"{name!r} is already defined")
             values.append(
                 _resolve_value(definition, lambda: cls._generate_next_value_(name, 1, len(values), values[:]))
             )

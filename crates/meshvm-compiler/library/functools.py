@@ -4,10 +4,18 @@ from collections import namedtuple
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from _classes import is_function
-from _native import MISSING, get_attributes, is_object
+from _native import MISSING, get_attributes
 
-_CacheInfo = namedtuple("CacheInfo", "hits misses maxsize currsize")
+# A builtin has no `__doc__` here.
+_COPIED_NAMES = ("__name__", "__qualname__", "__doc__")
+
+
+class CacheInfo(namedtuple("CacheInfo", "hits misses maxsize currsize")):
+    __slots__ = ()
+    hits: int
+    misses: int
+    maxsize: int | None
+    currsize: int
 
 
 def reduce(function: Callable[[Any, Any], Any], iterable: Iterable[Any], initial: Any = MISSING, /) -> Any:
@@ -31,18 +39,20 @@ class partial:
         return self.func(*self.args, *arguments, **(self.keywords | keywords))
 
 
-def update_wrapper(wrapper: Any, wrapped: Any) -> Any:
-    has_attributes = is_function(wrapped) or is_object(wrapped)
-    for name in ("__name__", "__qualname__", "__doc__") if has_attributes else ("__name__", "__qualname__"):
+def update_wrapper(wrapper: Any, wrapped: Any, assigned: Any = _COPIED_NAMES, updated: Any = ("__dict__",)) -> Any:
+    for name in _COPIED_NAMES[:2] if assigned == _COPIED_NAMES and type(wrapped) is type(len) else assigned:
         if (value := getattr(wrapped, name, MISSING)) is not MISSING:
             setattr(wrapper, name, value)
-    wrapper.__dict__.update(get_attributes(wrapped) or {})
+    for name in updated:
+        getattr(wrapper, name).update(
+            get_attributes(wrapped) or {} if name == "__dict__" else getattr(wrapped, name, {})
+        )
     wrapper.__wrapped__ = wrapped
     return wrapper
 
 
-def wraps(wrapped: Any) -> Callable[[Any], Any]:
-    return lambda wrapper: update_wrapper(wrapper, wrapped)
+def wraps(wrapped: Any, assigned: Any = _COPIED_NAMES, updated: Any = ("__dict__",)) -> Callable[[Any], Any]:
+    return lambda wrapper: update_wrapper(wrapper, wrapped, assigned, updated)
 
 
 def lru_cache(maxsize: Any = 128, typed: bool = False) -> Any:
@@ -89,7 +99,7 @@ def _add_cache(function: Callable[..., Any], capacity: int | None, is_typed: boo
 
     update_wrapper(call_cached, function)
     call_cached.cache_clear = clear_cache
-    call_cached.cache_info = lambda: _CacheInfo(hit_count, miss_count, capacity, len(results))
+    call_cached.cache_info = lambda: CacheInfo(hit_count, miss_count, capacity, len(results))
     call_cached.cache_parameters = lambda: {"maxsize": capacity, "typed": is_typed}
     return call_cached
 
@@ -136,12 +146,14 @@ def cmp_to_key(mycmp: Callable[[Any, Any], Any]) -> Callable[[Any], Any]:
 
 
 def total_ordering(cls: Any) -> Any:
+    if issubclass(cls, (int, float, str, tuple, list, set, frozenset, dict)):
+        return cls
     names = ("__lt__", "__le__", "__gt__", "__ge__")
     defined_names = [name for name in names if getattr(cls, name) is not getattr(object, name)]
     if not defined_names:
         raise ValueError("must define at least one ordering operation: < > <= >=")
     for name in names:
-        if name not in defined_names and not issubclass(cls, (int, float, str, tuple, list, set, frozenset, dict)):
+        if name not in defined_names:
             setattr(cls, name, _derive_comparison(name, defined_names[0]))
     return cls
 

@@ -39,8 +39,8 @@ fn is_derived_from(heap: &Heap, class: Value, base: ExceptionClass) -> bool {
 const OBJECT_ATTRIBUTES: &str = "__abstractmethods__ __annotations__ __base__ __dataclass_fields__ __dataclass_params__ \
     __dir__ __getattribute__ __getstate__ __reduce__ __reduce_ex__ __sizeof__ __subclasses__ __subclasshook__ __weakref__";
 /// The special attributes that the class runtime gives to every builtin type that has them in CPython.
-const COMPLETE_SPECIAL_ATTRIBUTES: &str = "__call__ __contains__ __delitem__ __dict__ __enter__ __exit__ __getitem__ \
-    __isabstractmethod__ __iter__ __len__ __match_args__ __post_init__ __next__ __setitem__ __wrapped__";
+const COMPLETE_SPECIAL_ATTRIBUTES: &str = "__contains__ __delitem__ __dict__ __enter__ __exit__ __getitem__ \
+    __isabstractmethod__ __iter__ __len__ __match_args__ __missing__ __next__ __post_init__ __setitem__ __wrapped__";
 
 /// The error for reading the attribute `name`, which `object` does not have.
 #[cold]
@@ -62,7 +62,7 @@ fn is_omitted_attribute(heap: &Heap, object: Value, name: &str) -> bool {
         owners.any(|(base, _)| is_derived_from(heap, class, *base))
     };
     match object.kind() {
-        Kind::Class if name == "mro" => true,
+        Kind::Class if matches!(name, "mro" | "__call__") => true,
         Kind::Class | Kind::Instance | Kind::Super if !heap.has_builtin_base(object) => {
             OBJECT_ATTRIBUTES.split(' ').any(|other| other == name)
         }

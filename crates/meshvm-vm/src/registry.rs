@@ -86,7 +86,7 @@ impl Registry {
         registry.add_builtin("_native.repeat_instruction", "replies", Implementation::RepeatInstruction);
         for name in type_names {
             if !registry.builtins.contains_key(&get_builtin_value(name)) {
-                registry.add_builtin(name, "", Implementation::Abstract);
+                registry.add_builtin(name, "*args, **kwargs", Implementation::Abstract);
             }
             registry.builtins.entry(get_builtin_value(name)).and_modify(|builtin| builtin.is_type = true);
         }

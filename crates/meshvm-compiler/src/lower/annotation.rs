@@ -13,7 +13,7 @@ const ANNOTATION_BUILTINS: [&str; 2] = ["bytearray", "complex"];
 pub(super) const TYPE_NAMES: [&str; 11] =
     ["list", "dict", "set", "frozenset", "type", "tuple", "int", "float", "str", "bytes", "bool"];
 /// The library classes whose subscript is a type, unlike that of an enum.
-const GENERIC_CLASSES: [&str; 5] = ["Counter", "OrderedDict", "defaultdict", "deque", "ChainMap"];
+const GENERIC_CLASSES: [&str; 4] = ["Counter", "OrderedDict", "defaultdict", "deque"];
 
 /// Returns the outermost name of `annotation`, such as `ClassVar` for `typing.ClassVar[int]`.
 pub(super) fn get_annotation_head(annotation: &Expr) -> &str {

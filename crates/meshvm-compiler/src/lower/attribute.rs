@@ -9,7 +9,8 @@ use super::{Lowerer, hints};
 use crate::source::Refusal;
 
 /// The attributes of builtin objects that exist only with the class runtime.
-const RUNTIME_ATTRIBUTES: [&str; 10] = [
+const RUNTIME_ATTRIBUTES: [&str; 11] = [
+    "__match_args__",
     "__class__",
     "__dict__",
     "__doc__",

@@ -12,7 +12,9 @@ use crate::ir::{Constant, Expression, ExpressionKind, Item, Signature, Statement
 use crate::source::{Refusal, Result};
 
 /// The special methods that the VM would never call, with their alternatives.
-const REFUSED_METHODS: [(&str, &str); 6] = [
+const REFUSED_METHODS: [(&str, &str); 8] = [
+    ("__class__", "use a subclass"),
+    ("__subclasshook__", "inherit from the class"),
     ("__del__", "release the resource in `__exit__`, and use `with`"),
     ("__getattribute__", "use `__getattr__` or a property"),
     ("__getstate__", "define `__copy__` and `__deepcopy__`"),
@@ -127,6 +129,15 @@ impl<'a> Lowerer<'a> {
             ("<qualname>", Constant::Str(qualified_name.into())),
         ];
         entries.extend((!annotations.is_empty()).then(|| ("<annotations>", Constant::Tuple(annotations.into()))));
+        // An enum refuses a member that is defined twice.
+        let assignment_counts =
+            Bindings::of_statements(class.body.iter().filter(|statement| statement.is_assign_stmt())).binding_counts;
+        let repeated_names: Vec<_> = assignment_counts
+            .iter()
+            .filter(|(_, count)| **count > 1)
+            .map(|(name, _)| Constant::Str((*name).into()))
+            .collect();
+        entries.extend((!repeated_names.is_empty()).then(|| ("<repeated>", Constant::Tuple(repeated_names.into()))));
         let docstring = get_docstring(&class.body).filter(|_| !self.is_in_library());
         entries.extend(docstring.map(|text| ("__doc__", Constant::Str(text.into()))));
         body.push(StatementKind::Return(self.build_namespace(entries, line)).at_line(line));

@@ -194,8 +194,13 @@ impl<'a> Lowerer<'a> {
             .iter()
             .position(Pattern::is_match_star)
             .map_or(Constant::None, |index| Constant::Int(index as i64));
-        let arguments =
-            vec![subject.read_at(line), Constant::Int(patterns.len() as i64).at_line(line), star_index.at_line(line)];
+        let arguments = vec![
+            subject.read_at(line),
+            Constant::Int(patterns.len() as i64).at_line(line),
+            star_index.at_line(line),
+            Constant::Bool(patterns.iter().any(|item| item.as_match_star().is_some_and(|star| star.name.is_some())))
+                .at_line(line),
+        ];
         let parts = self.call_library("_patterns", "match_sequence", arguments, line);
         Ok(self.lower_parts(parts, patterns, captures)?.1)
     }

@@ -55,6 +55,15 @@ impl<'a> Lowerer<'a> {
                 value: self.lower_expression(&assignment.value)?,
                 targets: assignment.targets.iter().map(|target| self.lower_target(target)).collect::<Result<_>>()?,
             },
+            Stmt::AugAssign(assignment)
+                if let Expr::Name(name) = &*assignment.target
+                    && self.get_scope().kind == ScopeKind::Class
+                    && !self.get_scope().symbols.contains_key(name.id.as_str()) =>
+            {
+                let outer_value = self.lower_expression(&assignment.target)?;
+                output.push(Statement::assign(self.resolve_target(&name.id, name)?, outer_value));
+                return self.try_lower_statement(statement, output);
+            }
             Stmt::AugAssign(assignment) => StatementKind::Augment {
                 target: self.lower_target(&assignment.target)?,
                 operator: convert_operator(assignment.op, assignment)?,

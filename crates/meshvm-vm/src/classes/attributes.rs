@@ -45,7 +45,7 @@ impl Heap {
 
     /// `object.__dict__`, if it can have one.
     #[inline]
-    pub(super) fn open_attributes(&mut self, object: Value) -> Result<Option<Value>> {
+    pub(crate) fn open_attributes(&mut self, object: Value) -> Result<Option<Value>> {
         let Some(offset) = self.locate_attributes(object) else { return Ok(None) };
         if !self.load(offset)?.has_tag(Kind::Dict) {
             let attributes = self.new_table(Kind::Dict, 0)?;

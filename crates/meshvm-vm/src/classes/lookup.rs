@@ -5,7 +5,7 @@ use std::cell::Cell;
 use either::Either;
 
 use super::OBJECT_TYPE;
-use crate::fault::{Result, new_corruption_error};
+use crate::fault::{Result, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::native::get_builtin_value;
 use crate::objects::ExceptionClass;
@@ -22,7 +22,7 @@ pub(super) enum Member {
     Builtin(Value),
 }
 
-/// The class, the class after which the search starts or `None`, and the name.
+/// The class, the class after which the search starts or `None`, and the name. `shortcuts.rs` has further kinds.
 type Query = [Value; 3];
 
 #[derive(Clone, Copy, Debug)]
@@ -45,9 +45,13 @@ impl MemberCache {
         self.generation += 1;
     }
 
-    #[inline]
-    fn get_or_search(&self, query: Query, search: impl FnOnce() -> Result<Option<Member>>) -> Result<Option<Member>> {
-        let [class, start, name] = query.map(Value::to_payload);
+    #[inline(always)]
+    pub(super) fn get_or_search(
+        &self,
+        query: Query,
+        search: impl FnOnce() -> Result<Option<Member>>,
+    ) -> Result<Option<Member>> {
+        let (class, start, name) = (query[0].to_payload(), query[1].to_payload(), query[2].to_payload());
         let hash = (class.wrapping_add(start).wrapping_mul(0x85eb_ca6b) ^ name).wrapping_mul(0x9e37_79b9);
         let entries = self.entries.get_or_init(|| Box::new([const { Cell::new(None) }; CACHE_LENGTH]));
         let slot = &entries[(hash >> (u32::BITS - CACHE_LENGTH.ilog2())) as usize];
@@ -131,17 +135,31 @@ impl Heap {
     }
 
     /// The member `name` of `class`, unless it is missing or comes from a builtin type.
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_defined_member(&self, class: Value, name: &'static str) -> Result<Option<Value>> {
-        let query = [class, Value::NONE, get_builtin_value(name)];
+        // Inlined, so that the hash of `name` is a constant.
+        self.find_hashed_member(class, name, get_builtin_value(name))
+    }
+
+    #[inline(never)]
+    fn find_hashed_member(&self, class: Value, name: &str, name_hash: Value) -> Result<Option<Value>> {
+        let query = [class, Value::NONE, name_hash];
         let member = self.members.get_or_search(query, || self.search_member(class, Value::NONE, name.as_bytes()))?;
         Ok(if let Some(Member::Defined(value)) = member { Some(value) } else { None })
     }
 
     /// The special method `name` of `value`, if that is an object whose class defines it.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_special(&self, value: Value, name: &'static str) -> Result<Option<Value>> {
         self.get_object_class(value).map_or(Ok(None), |class| self.find_defined_member(class, name))
+    }
+
+    /// Special methods are called with their receiver as the first argument, without the descriptor protocol.
+    pub(crate) fn check_special_method(&self, method: Value) -> Result<Value> {
+        match self.find_special(method, "__get__")? {
+            Some(_) => Err(unsupported!("a special method must be a function, not a {}", self.get_type_name(method))),
+            None => Ok(method),
+        }
     }
 
     pub(crate) fn has_any_special(&self, value: Value, names: &[&'static str]) -> Result<bool> {

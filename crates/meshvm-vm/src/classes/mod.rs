@@ -16,6 +16,7 @@ mod lookup;
 mod natives;
 mod protocols;
 mod runtime;
+mod shortcuts;
 
 pub(crate) use attributes::{find_attribute, get_attribute, set_attribute};
 pub(crate) use callback::{Call, Replies};

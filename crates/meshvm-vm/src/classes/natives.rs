@@ -21,6 +21,9 @@ pub(crate) const NATIVES: &[Native] = &[
     Native::new("super", "type, object, /", new_super),
     Native::new("_native.MISSING", "", |_, _| Ok(MISSING)),
     Native::new("_native.refuse", "message, /", |heap, &[message, ..]| Err(unsupported!("{}", heap.get_str(message)?))),
+    Native::new("_native.call_none", "*arguments", |_, _| {
+        Err(exception!(TypeError, "'NoneType' object is not callable"))
+    }),
     Native::new("_native.iterate", "iterable, /", |heap, &[iterable, ..]| heap.get_iterator(iterable)),
     Native::new("_native.drain", "generator, /", |heap, &[generator, ..]| {
         heap.require_drained(&[generator]).map(|()| Value::NONE)
@@ -83,6 +86,14 @@ pub(crate) const NATIVES: &[Native] = &[
             _ => Err(fault),
         })
     }),
+    Native::new("_native.read_attributes", "object, names, /", |heap, &[object, names, ..]| {
+        let mut values = heap.collect_items(names)?;
+        for value in &mut values {
+            let result = get_attribute(heap, object, *value);
+            *value = heap.resolve_tail_call(result)?;
+        }
+        heap.new_tuple(&values)
+    }),
     Native::new("_native.set_attribute", "object, name, value=, /", |heap, &[object, name, value, ..]| {
         set_attribute(heap, object, check_name(heap, name)?, value.to_option()).map(|()| Value::NONE)
     }),
@@ -118,7 +129,12 @@ fn new_super(heap: &mut Heap, &[class, receiver, ..]: &Arguments) -> Result<Valu
 /// What the class of `value` defines as `name`, or `None`.
 fn find_special(heap: &mut Heap, &[value, name, ..]: &Arguments) -> Result<Value> {
     let member = heap.get_object_class(value).map_or(Ok(None), |class| heap.find_member(class, Value::NONE, name))?;
-    Ok(if let Some(Member::Defined(method)) = member { method } else { Value::NONE })
+    let Some(Member::Defined(method)) = member else { return Ok(Value::NONE) };
+    // `__iter__ = None` disables the operation, together with its fallbacks.
+    if method == Value::NONE && heap.get_bytes(name)?.starts_with(b"__") {
+        return Ok(get_builtin_value("_native.call_none"));
+    }
+    heap.check_special_method(method)
 }
 
 /// The value, or `MISSING`, of each parameter of a generated method. `parameter_list` is as for a `Native`, without `self`.

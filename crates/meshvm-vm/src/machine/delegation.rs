@@ -15,9 +15,12 @@ use crate::registry::Builtin;
 use crate::signature::Keywords;
 use crate::value::{Block, Kind, Value};
 
+/// The cost of leaving an instruction through a fault.
+const DELEGATION_GAS: usize = 12;
+
 impl Interpreter {
     /// Starts the call that `fault` of the current instruction asks for. Any other fault is returned.
-    #[cold]
+    #[inline(never)]
     pub(super) fn delegate_instruction(&mut self, module: &Module, host: &mut dyn Host, fault: Fault) -> Result<Flow> {
         let call = match fault {
             Fault::TailCall(call) => call,
@@ -28,6 +31,7 @@ impl Interpreter {
             }
             fault => return Err(fault.into()),
         };
+        self.heap.charge(DELEGATION_GAS)?;
         let frame = self.get_frame();
         let result_register = module.functions[frame.function].find_result_register(frame.address);
         self.get_frame_mut().result_register = result_register.ok_or_else(new_corruption_error)?;
@@ -35,7 +39,8 @@ impl Interpreter {
             return self.call_value(module, host, call.callee, &call.arguments, &[]);
         }
         // Another callee may need to be repeated, and so needs a call instruction of its own.
-        let arguments: Vec<_> = [call.callee, Value::NONE].into_iter().chain(call.arguments).collect();
+        let arguments: Vec<_> =
+            [self.heap.check_special_method(call.callee)?, Value::NONE].into_iter().chain(call.arguments).collect();
         self.call_value(module, host, module.symbols.runtime.get_hook(Hook::CallResult), &arguments, &[])
     }
 

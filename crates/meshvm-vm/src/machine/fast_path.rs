@@ -178,6 +178,39 @@ impl Interpreter {
                         address = usize::from(if $condition { operation.target } else { operation.next })
                     };
                 }
+                /// Enters `callee` with the array `receivers` before the arguments of the operation.
+                macro_rules! call_function {
+                    ($callee:expr, $receivers:expr) => {{
+                        let receivers: &[Value] = &$receivers;
+                        let (callee_index, captures) = require!(get_callee(heap, $callee));
+                        let (callee, argument_count) =
+                            (require!(module.functions.get(callee_index)), usize::from(operation.target));
+                        let is_plain = callee.plain_argument_count == receivers.len() + argument_count
+                            && callee.closure_length == captures.len();
+                        require!((is_plain && frames.len() < CALL_DEPTH_MAX).then_some(()));
+                        let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
+                        if stack.len() < base + WINDOW_LENGTH {
+                            stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
+                        }
+                        let (caller_slots, slots) = stack[frame.base..].split_at_mut(function.register_count);
+                        if callee.register_count <= SMALL_FRAME_LENGTH - FRAME_HEADER_LENGTH {
+                            slots[..SMALL_FRAME_LENGTH].fill(Value::UNBOUND);
+                        } else {
+                            call_heap!(heap.charge(callee.register_count / 4));
+                            slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
+                        }
+                        copy_values(&mut slots[FRAME_HEADER_LENGTH..], receivers);
+                        let slots = &mut slots[FRAME_HEADER_LENGTH + receivers.len()..];
+                        copy_values(slots, &caller_slots[operation.left.into()..][..argument_count]);
+                        copy_values(&mut slots[argument_count..], captures);
+                        let depth = frames.len();
+                        let caller = &mut frames[depth - 1];
+                        (caller.address, caller.result_register) = (address, operation.destination.into());
+                        (frame, address) = (Frame { function: callee_index, address: 0, base, result_register: 0 }, 0);
+                        frames.push(frame);
+                        continue 'frames;
+                    }};
+                }
                 match operation.opcode {
                     Opcode::Generic => break 'operations,
                     Opcode::Move => assign!(Some(right!())),
@@ -303,35 +336,22 @@ impl Interpreter {
                     Opcode::Length => {
                         assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length)))
                     }
-                    Opcode::Call => {
-                        let (callee_index, captures) = require!(get_callee(heap, right!()));
-                        let (callee, argument_count) =
-                            (require!(module.functions.get(callee_index)), usize::from(operation.target));
-                        let is_plain =
-                            callee.plain_argument_count == argument_count && callee.closure_length == captures.len();
-                        require!((is_plain && frames.len() < CALL_DEPTH_MAX).then_some(()));
-                        let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
-                        if stack.len() < base + WINDOW_LENGTH {
-                            stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
-                        }
-                        let (caller_slots, slots) = stack[frame.base..].split_at_mut(function.register_count);
-                        if callee.register_count <= SMALL_FRAME_LENGTH - FRAME_HEADER_LENGTH {
-                            slots[..SMALL_FRAME_LENGTH].fill(Value::UNBOUND);
-                        } else {
-                            call_heap!(heap.charge(callee.register_count / 4));
-                            slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
-                        }
-                        copy_values(
-                            &mut slots[FRAME_HEADER_LENGTH..],
-                            &caller_slots[operation.left.into()..][..argument_count],
-                        );
-                        copy_values(&mut slots[FRAME_HEADER_LENGTH + argument_count..], captures);
-                        let depth = frames.len();
-                        let caller = &mut frames[depth - 1];
-                        (caller.address, caller.result_register) = (address, operation.destination.into());
-                        (frame, address) = (Frame { function: callee_index, address: 0, base, result_register: 0 }, 0);
-                        frames.push(frame);
-                        continue 'frames;
+                    Opcode::Call => call_function!(right!(), []),
+                    Opcode::CallMethod => {
+                        let receiver = registers[usize::from(operation.right)];
+                        require!(receiver.has_tag(Kind::Instance).then_some(()));
+                        let method = require!(call_heap!(heap.try_find_method(receiver, operation.constant)));
+                        call_function!(method, [receiver])
+                    }
+                    Opcode::GetAttribute => {
+                        assign!(call_heap!(heap.try_get_attribute(left!(), operation.constant)));
+                        check_heap!();
+                    }
+                    Opcode::SetAttribute => {
+                        let value = registers[usize::from(operation.destination)];
+                        require!(call_heap!(heap.try_set_attribute(left!(), operation.constant, value)));
+                        address += 1;
+                        check_heap!();
                     }
                     Opcode::CallNative => {
                         let builtin = require!(module.builtins[usize::from(operation.next)]);

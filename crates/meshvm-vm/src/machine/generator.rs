@@ -59,7 +59,13 @@ impl Interpreter {
     pub(super) fn resume_generator(&mut self, module: &Module, generator: Value) -> Result<()> {
         let [index, status, message] = self.heap.read_fields(generator)?;
         if status == GENERATOR_RUNNING {
-            return Err(exception!(ValueError, "generator already executing"));
+            let is_in_library =
+                module.functions.get(index.to_usize()).is_some_and(|function| function.code.lines[0] == 0);
+            return Err(if is_in_library {
+                unsupported!("an iterator of the library cannot be advanced by a function that it calls")
+            } else {
+                exception!(ValueError, "generator already executing")
+            });
         }
         if status == GENERATOR_FAILED {
             return Err(unsupported!(

@@ -160,6 +160,11 @@ pub(super) fn execute_instruction(
             Err(fault) if !matches!(*fault, Fault::TailCall(_)) => return Err(fault),
             _ => None,
         },
+        Instruction::SetAttribute { object, name, source }
+            if heap.try_set_attribute(read(object), get_name(name), read(source))?.is_some() =>
+        {
+            None
+        }
         Instruction::SetAttribute { object, name, source } => {
             set_attribute(heap, read(object), get_name(name), Some(read(source))).map(|()| None)?
         }

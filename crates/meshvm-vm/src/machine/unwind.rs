@@ -36,6 +36,15 @@ impl Interpreter {
         self.heap.new_exception(class.to_value(), &[message])
     }
 
+    fn convert_stop_iteration(&mut self, cause: Value) -> Result<Value> {
+        let error = self.new_exception_with_message(ExceptionClass::RuntimeError, "generator raised StopIteration")?;
+        if let Some(attributes) = self.heap.open_attributes(error)? {
+            let name = self.heap.new_str("__cause__")?;
+            self.heap.set_dict_item(attributes, name, cause)?;
+        }
+        Ok(error)
+    }
+
     fn unwind(&mut self, module: &Module, mut exception: Value) -> Result<()> {
         self.heap.charge(RAISE_GAS)?;
         loop {
@@ -56,8 +65,7 @@ impl Interpreter {
                 self.finish_generator(module, None)?;
                 let (class, _) = self.heap.get_exception_parts(exception)?;
                 if self.heap.is_subclass(class, ExceptionClass::StopIteration.to_value())? {
-                    exception = self
-                        .new_exception_with_message(ExceptionClass::RuntimeError, "generator raised StopIteration")?;
+                    exception = self.convert_stop_iteration(exception)?;
                 }
             }
             self.frames.pop();

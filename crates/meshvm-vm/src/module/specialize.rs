@@ -75,6 +75,12 @@ pub(crate) enum Opcode {
     Length,
     /// Calls `right` with `target` arguments from `left` on.
     Call,
+    /// Calls the method named `constant` of the instance in the register `right`, with arguments as in `Call`.
+    CallMethod,
+    /// `destination = left.constant`, for an instance.
+    GetAttribute,
+    /// `left.constant = destination`, for an instance.
+    SetAttribute,
     /// Like `Call`, for the builtin that is the constant `next`.
     CallNative,
     Return,
@@ -229,9 +235,25 @@ impl Specializer<'_> {
                 let opcode = match (&self.constants[usize::from(name)], count) {
                     (Constant::Str(name), 1) if name == "append" => Opcode::CallAppend,
                     (Constant::Str(name), 1 | 2) if name == "get" && first < 255 => Opcode::GetOrDefault,
-                    _ => return None,
+                    _ => {
+                        let arguments = Some(Window { first, count }.to_range())
+                            .filter(|range| range.end <= 256 && matches!(receiver, Register(_)))?;
+                        let operation =
+                            self.build(Opcode::CallMethod, destination, Register(arguments.start as u16), receiver)?;
+                        return Some(Operation {
+                            target: count,
+                            constant: self.values[usize::from(name)],
+                            ..operation
+                        });
+                    }
                 };
                 with_target(self.build(opcode, destination, receiver, Register(first)), count)
+            }
+            Instruction::GetAttribute { destination, object, name } => {
+                self.build(Opcode::GetAttribute, destination, object, Operand::Constant(name))
+            }
+            Instruction::SetAttribute { object, name, source: Register(source) } => {
+                self.build(Opcode::SetAttribute, source, object, Operand::Constant(name))
             }
             Instruction::Return { source } if !self.function.is_generator && !self.function.is_initializer() => {
                 self.build(Opcode::Return, 0, UNUSED, source)

@@ -102,12 +102,14 @@ impl Heap {
             (Kind::DictValues, _) if left == right => Err(unsupported!("dict.values() has no equality; compare lists")),
             _ if left == right => Ok(true),
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => self.is_text_equal(left, right),
-            (Kind::List, Kind::List) | (Kind::Tuple, Kind::Tuple) | (Kind::BoundMethod, Kind::BoundMethod) => {
-                let [left, right] = [left, right]
-                    .map(|value| if value.has_tag(Kind::BoundMethod) { value.with_kind(Kind::Tuple) } else { value });
-                Ok(self.get_length(left)? == self.get_length(right)?
-                    && self.find_difference(left, right, increase_depth(depth)?)?.is_none())
+            (Kind::BoundMethod, Kind::BoundMethod) => {
+                let ([left_function, left_receiver], [right_function, right_receiver]) =
+                    (self.read_fields(left)?, self.read_fields(right)?);
+                Ok(left_function == right_function && self.is_identical(left_receiver, right_receiver)?)
             }
+            (Kind::List, Kind::List) | (Kind::Tuple, Kind::Tuple) => Ok(self.get_length(left)?
+                == self.get_length(right)?
+                && self.find_difference(left, right, increase_depth(depth)?)?.is_none()),
             (Kind::Dict, Kind::Dict) => {
                 let [left, right] = [left, right].map(|dict| dict.with_kind(Kind::DictItems));
                 self.is_equal(left, right, depth)

@@ -113,3 +113,10 @@ def test_operator():
     rows = [{"a": 2, "b": 1}, {"a": 1, "b": 2}]
     return (sorted(rows, key=operator.itemgetter("a")), operator.itemgetter(1, slice(2))("abc"), operator.attrgetter("number", "text")(Version(3)),
             operator.methodcaller("split", ",", maxsplit=1)("a,b,c"), operator.abs(-1), operator.contains([1], 1), operator.iadd([1], [2]))
+
+
+def test_containers_that_contain_themselves():
+    queue, ordered, groups = deque(), OrderedDict(), defaultdict(list)
+    queue.append(queue)
+    ordered[1], groups[1] = ordered, groups
+    return queue, ordered, groups

@@ -136,6 +136,15 @@ def test_enum():
             capture(lambda: Status(99), lambda: Status["X"], lambda: Status.NEW < Status.SENT, lambda: setattr(Status, "NEW", 1)))
 
 
+def test_repeated_enum_member():
+    try:
+        class Repeated(Enum):
+            A = 1
+            A = 2
+    except TypeError:
+        return "refused"
+
+
 def test_flag():
     both = Access.READ | Access.RUN
     return (both, str(both), Access.EDIT, list(Access), list(both), Access.READ in both, ~both, both & Access.WRITE, bool(Access(0)), len(both),

@@ -219,3 +219,12 @@ def test_iterable_and_mapping():
     print(1, 2, **Settings())
     return (dict(Pairs()), tuple(Pairs()), dict(Settings(), x=1), {**Settings()}, "a" in Settings(), 0 not in Settings(),
             "abc"[Position()], "abc"[Position():], [0] * Position(), range(Position()), hex(Position()))
+
+
+def test_none_disables_an_operation():
+    class Opaque(Route):
+        __iter__ = None
+
+    route = Route()
+    print(route.__len__ == Route().__len__, [].append == [].append, Money(1).__neg__ == Money(1).__neg__)
+    return 1 in Opaque(1)
