@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use meshvm_harness::workload::{
-    Dataset, DatasetOptions, Generator, RECONCILE_SOURCE, Replay, Requests, Shape, Verdict, generate_dataset,
-    run_python_script, verify_run,
+    Dataset, DatasetOptions, Generator, InvoiceFormat, RECONCILE_SOURCE, Replay, Requests, Shape, Verdict,
+    generate_dataset, run_python_script, verify_run,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -57,8 +57,12 @@ struct ReferenceRun {
 
 impl ReferenceRun {
     fn new(source: &str) -> Self {
+        Self::with_invoice_format(source, InvoiceFormat::FixedWidth)
+    }
+
+    fn with_invoice_format(source: &str, invoice_format: InvoiceFormat) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = DatasetOptions::new(7, PROGRAM_COUNT);
+        let options = DatasetOptions { invoice_format, ..DatasetOptions::new(7, PROGRAM_COUNT) };
         let dataset = generate_dataset(&options, directory.path()).unwrap();
         let [program, results, export] = ["program.py", "results", "export"].map(|name| directory.path().join(name));
         std::fs::write(&program, source).unwrap();
@@ -105,8 +109,25 @@ fn reconciliation_check_is_exact() {
 #[test]
 fn check_of_each_shape_is_exact() {
     use Shape::*;
-    for shape in [SmallObjects, GrowingState, RewrittenState, ReadMostly, PingPong, TinyState] {
-        ReferenceRun::new(shape.source()).assert_check_is_exact(Some(shape));
+    for shape in [
+        SmallObjects,
+        GrowingState,
+        RewrittenState,
+        ReadMostly,
+        PingPong,
+        TinyState,
+        GroupedRows,
+        RangeScans,
+        GraphWalk,
+        TextReport,
+        RateTable,
+    ] {
+        let invoice_format = match shape {
+            GroupedRows => InvoiceFormat::Rows,
+            TextReport => InvoiceFormat::Text,
+            _ => InvoiceFormat::FixedWidth,
+        };
+        ReferenceRun::with_invoice_format(shape.source(), invoice_format).assert_check_is_exact(Some(shape));
     }
 }
 

@@ -21,7 +21,19 @@ fn run_case(sandbox: &Sandbox, case: &str, program_count: u64, options: &str) ->
 #[test]
 fn single_job_cases_give_right_answers() {
     let sandbox = Sandbox::new();
-    let shapes = ["small-objects", "growing-state", "rewritten-state", "read-mostly", "ping-pong", "tiny-state"];
+    let shapes = [
+        "small-objects",
+        "growing-state",
+        "rewritten-state",
+        "read-mostly",
+        "ping-pong",
+        "tiny-state",
+        "grouped-rows",
+        "range-scans",
+        "graph-walk",
+        "text-report",
+        "rate-table",
+    ];
     for case in ["scan", "hot", "large-state"].into_iter().chain(shapes) {
         let report = run_case(&sandbox, case, 30, "--nodes 3");
         assert_eq!(report["verdict"]["stop_count"], report["stop_count"]);

@@ -10,7 +10,7 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::model::LINE_WIDTH;
+use super::invoice::{InvoiceFormat, LINE_WIDTH};
 
 const MANIFEST_NUMBER_LIMIT: usize = 1_000_000_000;
 const NUMERIC_COLUMN_COUNT: usize = 8;
@@ -29,7 +29,10 @@ pub struct DatasetOptions {
     /// The skew of the manifest that a parcel leads to; 0 is uniform.
     pub zipf_exponent: f64,
     pub stop_counts: RangeInclusive<u32>,
+    /// In the fixed-width format. The others take about twice as much.
     pub invoice_bytes: RangeInclusive<usize>,
+    #[serde(default)]
+    pub invoice_format: InvoiceFormat,
     /// Datasets with different prefixes share no partition.
     pub partition_prefix: String,
 }
@@ -45,6 +48,7 @@ impl DatasetOptions {
             zipf_exponent: 0.8,
             stop_counts: 5..=40,
             invoice_bytes: 4096..=65536,
+            invoice_format: InvoiceFormat::FixedWidth,
             partition_prefix: "manifest/".to_owned(),
         }
     }
@@ -157,20 +161,20 @@ impl Generator {
         let mut rng = seed_rng(*seed, RandomStream::Inputs, program_index);
         write!(
             output,
-            r#"{{"id":"invoice-{program_index}","input":{{"first_manifest":"{}","stop_count":{},"invoice":""#,
+            r#"{{"id":"invoice-{program_index}","input":{{"first_manifest":"{}","stop_count":{},"invoice":"#,
             self.manifests[rng.random_range(0..self.manifests.len())],
             rng.random_range(stop_counts.clone()),
         )?;
         let line_count = rng.random_range(invoice_bytes.start() / LINE_WIDTH..=invoice_bytes.end() / LINE_WIDTH);
-        let invoice_offset = output.len();
-        output.resize(invoice_offset + line_count * LINE_WIDTH, 0);
-        rng.fill_bytes(&mut output[invoice_offset..]);
-        for line in output[invoice_offset..].chunks_exact_mut(LINE_WIDTH) {
+        let mut invoice = vec![0; line_count * LINE_WIDTH];
+        rng.fill_bytes(&mut invoice);
+        for line in invoice.chunks_exact_mut(LINE_WIDTH) {
             let (digits, reference) = line.split_at_mut(NUMERIC_COLUMN_COUNT);
             digits.iter_mut().for_each(|byte| *byte = b'0' + *byte % 10);
             reference.iter_mut().for_each(|byte| *byte = REFERENCE_ALPHABET[usize::from(*byte % 32)]);
         }
-        output.write_all(b"\"}}\n")
+        self.options.invoice_format.append_invoice(&invoice, output)?;
+        output.write_all(b"}}\n")
     }
 }
 

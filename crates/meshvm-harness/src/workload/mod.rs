@@ -1,6 +1,7 @@
 //! The workloads: generated data, and native checks of a run's answers.
 
 mod generator;
+mod invoice;
 mod json_lines;
 mod model;
 mod python;
@@ -11,6 +12,7 @@ mod transfers;
 mod verdict;
 
 pub use generator::{Dataset, DatasetOptions, Generator, generate_dataset};
+pub use invoice::InvoiceFormat;
 pub use python::{get_workload_directory, run_python_script};
 pub use replay::{Replay, Requests, verify_run};
 pub use shapes::Shape;

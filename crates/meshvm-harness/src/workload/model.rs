@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use compact_str::CompactString;
 use serde::Deserialize;
 
+use super::invoice::{Invoice, InvoiceLine};
 use super::store::{Manifest, Parcel};
 use super::verdict::Completion;
 
-pub(super) const LINE_WIDTH: usize = 32;
 const TICKET_KEY: &str = "ticket";
 
 #[derive(Deserialize)]
@@ -22,21 +22,14 @@ pub(super) struct InputLine {
 pub(super) struct Input {
     first_manifest: CompactString,
     stop_count: usize,
-    invoice: String,
+    invoice: Invoice,
 }
 
 /// An input, without the columns of the invoice that the program does not read.
 pub(super) struct Request {
     pub(super) first_manifest: CompactString,
     pub(super) stop_count: usize,
-    invoice_lines: Vec<InvoiceLine>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct InvoiceLine {
-    pub(super) parcel_index: u8,
-    /// Modulo 4,000.
-    billed_cents: u16,
+    pub(super) invoice_lines: Vec<InvoiceLine>,
 }
 
 impl Request {
@@ -48,12 +41,7 @@ impl Request {
 
 impl Input {
     pub(super) fn into_request(self) -> Result<Request> {
-        let parse_line = |line: &[u8]| {
-            let number = std::str::from_utf8(&line[..8]).ok()?.parse::<u32>().ok()?;
-            Some(InvoiceLine { parcel_index: (number / 1_000_000) as u8, billed_cents: (number % 4000) as u16 })
-        };
-        let lines: Option<Vec<_>> = self.invoice.as_bytes().chunks_exact(LINE_WIDTH).map(parse_line).collect();
-        let invoice_lines = lines.context("an invoice line does not start with 8 digits")?;
+        let invoice_lines = self.invoice.parse_lines().context("an invoice line is malformed")?;
         ensure!(!invoice_lines.is_empty(), "the invoice is shorter than one line");
         Ok(Request { first_manifest: self.first_manifest, stop_count: self.stop_count, invoice_lines })
     }

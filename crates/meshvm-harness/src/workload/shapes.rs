@@ -4,7 +4,7 @@
 //! changes, and writes only by adding 1 to a partition's visit count, so its answers do not depend on the order of
 //! stops.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -29,11 +29,17 @@ pub enum Shape {
     ReadMostly,
     PingPong,
     TinyState,
+    GroupedRows,
+    RangeScans,
+    GraphWalk,
+    TextReport,
+    RateTable,
 }
 
 struct Stop<'a> {
     partition: &'a CompactString,
     parcels: &'a [(CompactString, Parcel)],
+    followed_index: usize,
     followed_parcel: &'a Parcel,
 }
 
@@ -46,6 +52,11 @@ impl Shape {
             Self::ReadMostly => include_str!("../../workload/shapes/read_mostly.py"),
             Self::PingPong => include_str!("../../workload/shapes/ping_pong.py"),
             Self::TinyState => include_str!("../../workload/shapes/tiny_state.py"),
+            Self::GroupedRows => include_str!("../../workload/shapes/grouped_rows.py"),
+            Self::RangeScans => include_str!("../../workload/shapes/range_scans.py"),
+            Self::GraphWalk => include_str!("../../workload/shapes/graph_walk.py"),
+            Self::TextReport => include_str!("../../workload/shapes/text_report.py"),
+            Self::RateTable => include_str!("../../workload/shapes/rate_table.py"),
         }
     }
 
@@ -61,7 +72,7 @@ impl Shape {
             let expected = Completion {
                 value: self.compute_value(request, &stops),
                 hop_count: stops.len() as u64,
-                write_count: written_stops.len() as u64,
+                write_count: written_stops.len() as u64 * if self == Self::RangeScans { 3 } else { 1 },
             };
             let violation = (expected != reported).then(|| format!("{id}: expected {expected:?}, actual {reported:?}"));
             let written_partitions: Vec<_> = written_stops.iter().map(|stop| stop.partition.clone()).collect();
@@ -89,8 +100,13 @@ impl Shape {
                 [.., last] => &last.followed_parcel.next_manifest,
             };
             let parcels = &store.manifests.get(partition)?.parcels;
-            let (_, followed_parcel) = parcels.get(stop_index % FOLLOWED_PARCEL_COUNT)?;
-            stops.push(Stop { partition, parcels, followed_parcel });
+            let mut followed_index = stop_index % FOLLOWED_PARCEL_COUNT;
+            if self == Self::RangeScans {
+                let followed_key = format!("parcel/{followed_index:02}");
+                followed_index = parcels.partition_point(|(key, _)| **key < *followed_key);
+            }
+            let (_, followed_parcel) = parcels.get(followed_index)?;
+            stops.push(Stop { partition, parcels, followed_index, followed_parcel });
         }
         Some(stops)
     }
@@ -121,6 +137,42 @@ impl Shape {
                 let parcels_in_zone = |zone| delivered_parcels.clone().filter(move |parcel| parcel.zone == zone);
                 (1..=8).map(|zone| parcels_in_zone(zone).map(|parcel| parcel.scanned_grams).sum::<i64>()).collect()
             }
+            Self::GroupedRows => {
+                let mut refunds = BTreeMap::<_, i64>::new();
+                for line in &request.invoice_lines {
+                    let parcel = stops[usize::from(line.parcel_index) % stops.len()].followed_parcel;
+                    let excess_cents = i64::from(line.billed_cents) - 450 - parcel.scanned_grams / 100 * parcel.zone;
+                    if excess_cents > 0 {
+                        *refunds.entry(line.get_carrier()).or_default() += excess_cents;
+                    }
+                }
+                json!(refunds)
+            }
+            Self::RangeScans => {
+                let mut totals = BTreeMap::<_, i64>::new();
+                for stop in stops {
+                    let limit = 100 + stop.followed_parcel.scanned_grams as usize % 100;
+                    let range = stop.parcels[stop.followed_index + 1..].iter().take(limit);
+                    for (_, parcel) in range.filter(|(_, parcel)| parcel.status != "returned") {
+                        *totals.entry(parcel.service.as_str()).or_default() += parcel.scanned_grams * parcel.zone;
+                    }
+                }
+                json!(totals)
+            }
+            Self::GraphWalk => {
+                let grams =
+                    stops.iter().map(|stop| stop.parcels.iter().map(|(_, parcel)| parcel.scanned_grams).sum::<i64>());
+                let total: i64 = grams.rev().zip(1..).map(|(grams, traversal_count)| grams * traversal_count).sum();
+                let lanes: BTreeSet<_> = scanned_parcels.map(|parcel| (&parcel.postcode[..2], parcel.zone)).collect();
+                json!([total, lanes.len()])
+            }
+            Self::TextReport => compute_text_report(request, stops),
+            Self::RateTable => {
+                let get_rate = |postcode: i64| 450 + if postcode < 20_000 { postcode * 7919 % 1000 } else { 0 };
+                let compute_cents =
+                    |parcel: &Parcel| get_rate(parcel.postcode.parse().unwrap_or_default()) * parcel.zone;
+                followed_parcels.map(compute_cents).sum::<i64>().into()
+            }
             Self::SmallObjects => {
                 let mut accounts = BTreeMap::<_, Vec<_>>::new();
                 followed_parcels
@@ -134,4 +186,21 @@ impl Shape {
             }
         }
     }
+}
+
+fn compute_text_report(request: &Request, stops: &[Stop]) -> Value {
+    let (mut total_cents, mut report_length, mut first_lines) = (0, 0, Vec::new());
+    let mut lines = request.invoice_lines.iter();
+    for stop in stops {
+        let mut report = Vec::new();
+        for line in lines.by_ref().take(request.invoice_lines.len() / stops.len()) {
+            let cents = i64::from(line.billed_cents) + i64::from(line.parcel_index) * stop.followed_parcel.zone;
+            let (recipient, city) = (line.get_recipient(), line.get_city().to_uppercase());
+            report.push(format!("{recipient:<20}|{city:>12}|{:7}.{:02} €", cents / 100, cents % 100));
+            total_cents += cents;
+        }
+        report_length += report.join("\n").chars().count();
+        first_lines.extend(report.into_iter().next());
+    }
+    json!([total_cents, report_length, first_lines])
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use meshvm_harness::workload::{DatasetOptions, Shape};
+use meshvm_harness::workload::{DatasetOptions, InvoiceFormat, Shape};
 use serde::Serialize;
 
 use super::balance::describe_balance;
@@ -64,6 +64,16 @@ pub(crate) enum Case {
     LargeState,
     /// The state is two values
     TinyState,
+    /// The input is 64 to 1,024 small dicts, which are grouped and changed in place
+    GroupedRows,
+    /// Each stop scans a range of 100 to 200 records in one of 64 partitions, and inserts and deletes one
+    RangeScans,
+    /// A recursive walk whose tree of small objects grows by 16 nodes at each stop
+    GraphWalk,
+    /// Each stop parses and formats lines of a text of up to 64 KB that is not ASCII
+    TextReport,
+    /// Each stop reads a module-level dict of 20,000 rates
+    RateTable,
     /// 200,000 @atomic transfers between accounts of their own, against the same as plain programs
     Atomic,
     /// `atomic`, where each transfer also adds to one shared counter
@@ -126,6 +136,11 @@ impl Case {
             Self::ReadMostly => Shape::ReadMostly,
             Self::PingPong => Shape::PingPong,
             Self::TinyState => Shape::TinyState,
+            Self::GroupedRows => Shape::GroupedRows,
+            Self::RangeScans => Shape::RangeScans,
+            Self::GraphWalk => Shape::GraphWalk,
+            Self::TextReport => Shape::TextReport,
+            Self::RateTable => Shape::RateTable,
             _ => return None,
         })
     }
@@ -136,6 +151,7 @@ impl Case {
             Self::Atomic | Self::AtomicCounter => 200_000,
             Self::LargeState => 4_000,
             Self::Scan | Self::ReadMostly | Self::RewrittenState => 10_000,
+            Self::GroupedRows | Self::RangeScans | Self::GraphWalk | Self::TextReport | Self::RateTable => 10_000,
             _ => 50_000,
         };
         let program_count = settings.program_count.map_or(default_program_count, usize::from);
@@ -147,6 +163,16 @@ impl Case {
         let options = match self {
             Self::Scan | Self::ReadMostly => {
                 DatasetOptions { manifest_count: program_count.div_ceil(2), parcels_per_manifest: 256, ..options }
+            }
+            Self::RangeScans => DatasetOptions { manifest_count: 64, parcels_per_manifest: 256, ..options },
+            Self::GroupedRows => DatasetOptions {
+                invoice_format: InvoiceFormat::Rows,
+                invoice_bytes: 2048..=32768,
+                zipf_exponent: 1.2,
+                ..options
+            },
+            Self::TextReport => {
+                DatasetOptions { invoice_format: InvoiceFormat::Text, invoice_bytes: 2048..=40960, ..options }
             }
             Self::LargeState => DatasetOptions { invoice_bytes: 512 << 10..=512 << 10, ..options },
             Self::Hot | Self::Isolation => DatasetOptions { zipf_exponent: 1.2, ..options },
