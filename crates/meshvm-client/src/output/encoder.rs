@@ -8,7 +8,8 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
-use super::table::{TableBuilder, TableKind};
+use super::pipeline::Pipeline;
+use super::table::{BATCH_BYTES, TableBuilder, TableKind};
 
 const GZIP_LEVEL: u32 = 2;
 const ZSTD_LEVEL: i32 = 1;
@@ -43,7 +44,8 @@ pub struct OutputEncoder(State);
 
 enum State {
     JsonLines,
-    Gzip(Box<GzEncoder<Vec<u8>>>),
+    /// The pending lines, and the threads that make a gzip member of each batch.
+    Gzip(Vec<u8>, Pipeline<io::Result<Vec<u8>>>),
     Zstandard(zstd::Encoder<'static, Vec<u8>>),
     Parquet(TableBuilder),
 }
@@ -53,7 +55,7 @@ impl OutputEncoder {
     pub fn new(format: OutputFormat, kind: TableKind, spool_directory: &Path) -> io::Result<Self> {
         Ok(Self(match format {
             OutputFormat::JsonLines => State::JsonLines,
-            OutputFormat::Gzip => State::Gzip(GzEncoder::new(Vec::new(), flate2::Compression::new(GZIP_LEVEL)).into()),
+            OutputFormat::Gzip => State::Gzip(Vec::new(), Pipeline::new()),
             OutputFormat::Zstandard => {
                 let mut encoder = zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?;
                 encoder.include_checksum(true)?;
@@ -65,23 +67,39 @@ impl OutputEncoder {
 
     /// Takes whole `json_lines`, and writes to `output` what is ready.
     pub fn write_lines(&mut self, json_lines: &[u8], mut output: impl Write) -> io::Result<()> {
-        let compressed = match &mut self.0 {
-            State::JsonLines => return output.write_all(json_lines),
-            State::Parquet(table) => return table.write_lines(json_lines),
-            State::Gzip(encoder) => encoder.write_all(json_lines).map(|()| encoder.get_mut())?,
-            State::Zstandard(encoder) => encoder.write_all(json_lines).map(|()| encoder.get_mut())?,
-        };
-        output.write_all(compressed.drain(..).as_slice())
+        match &mut self.0 {
+            State::JsonLines => output.write_all(json_lines),
+            State::Parquet(table) => table.write_lines(json_lines),
+            State::Gzip(pending_lines, compressors) => {
+                pending_lines.extend_from_slice(json_lines);
+                let lines = (pending_lines.len() >= BATCH_BYTES).then(|| std::mem::take(pending_lines));
+                let member = lines.and_then(|lines| compressors.push_step(move || compress_member(&lines)));
+                member.map_or(Ok(()), |member| output.write_all(&member?))
+            }
+            State::Zstandard(encoder) => {
+                encoder.write_all(json_lines)?;
+                output.write_all(encoder.get_mut().drain(..).as_slice())
+            }
+        }
     }
 
     pub fn finish(self, output: &mut (dyn Write + Send)) -> io::Result<()> {
         match self.0 {
             State::JsonLines => Ok(()),
-            State::Gzip(encoder) => output.write_all(&encoder.finish()?),
+            State::Gzip(pending_lines, mut compressors) => {
+                let members = std::iter::from_fn(|| compressors.pop_output());
+                members.chain([compress_member(&pending_lines)]).try_for_each(|member| output.write_all(&member?))
+            }
             State::Zstandard(encoder) => output.write_all(&encoder.finish()?),
             State::Parquet(table) => write_parquet(table, output),
         }
     }
+}
+
+fn compress_member(text: &[u8]) -> io::Result<Vec<u8>> {
+    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::new(GZIP_LEVEL));
+    encoder.write_all(text)?;
+    encoder.finish()
 }
 
 fn write_parquet(table: TableBuilder, output: &mut (dyn Write + Send)) -> io::Result<()> {

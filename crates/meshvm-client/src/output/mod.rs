@@ -2,6 +2,7 @@
 
 mod encoder;
 mod file;
+mod pipeline;
 mod table;
 mod value_type;
 

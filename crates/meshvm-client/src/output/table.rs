@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use arrow_array::{RecordBatch, RecordBatchIterator};
 use arrow_schema::{ArrowError, Schema};
-use meshvm_document::{DocumentError, Reader, encode_json_fields, read_map};
+use meshvm_document::{DocumentError, Item, Reader, encode_json_fields};
 
+use super::pipeline::Pipeline;
 use super::value_type::{ValueType, build_columns, create_fields};
 use crate::RecordBatches;
 
-const BATCH_BYTES: usize = 1 << 20;
+/// The JSON text that one thread converts at a time.
+pub(super) const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableKind {
@@ -43,8 +45,9 @@ impl TableKind {
 
 pub struct TableBuilder {
     columns: Vec<(String, ValueType)>,
-    /// The documents of the rows that are not yet in `spool`.
-    documents: Vec<u8>,
+    pending_lines: Vec<u8>,
+    /// Gives the documents of the rows of each batch.
+    parsers: Pipeline<Result<Vec<u8>, DocumentError>>,
     spool: File,
     batch_byte_counts: Vec<usize>,
 }
@@ -57,7 +60,8 @@ impl TableBuilder {
     pub(super) fn new_in(kind: TableKind, spool_directory: &Path) -> io::Result<Self> {
         Ok(Self {
             columns: kind.list_columns().into_iter().map(|(name, value_type)| (name.to_owned(), value_type)).collect(),
-            documents: Vec::new(),
+            pending_lines: Vec::new(),
+            parsers: Pipeline::new(),
             spool: tempfile::tempfile_in(spool_directory)?,
             batch_byte_counts: Vec::new(),
         })
@@ -65,52 +69,78 @@ impl TableBuilder {
 
     /// Adds a row for each of the whole `json_lines`.
     pub fn write_lines(&mut self, json_lines: &[u8]) -> io::Result<()> {
-        let mut start = 0;
-        for end in memchr::memchr_iter(b'\n', json_lines) {
-            self.add_row(&json_lines[std::mem::replace(&mut start, end + 1)..end]).map_err(io::Error::other)?;
-            if self.documents.len() >= BATCH_BYTES {
-                self.spool_batch()?;
+        for line in split_lines(json_lines) {
+            self.pending_lines.extend_from_slice(line);
+            if self.pending_lines.len() >= BATCH_BYTES {
+                self.parse_pending_lines()?;
             }
         }
         Ok(())
     }
 
-    fn add_row(&mut self, line: &[u8]) -> Result<(), DocumentError> {
-        let start = self.documents.len();
-        encode_json_fields(line, &mut self.documents)?;
-        for entry in read_map(&self.documents[start..])? {
-            let (key, value) = entry?;
-            let index = self.columns.iter().position(|(name, _)| name == key).unwrap_or_else(|| {
-                self.columns.push((key.to_owned(), ValueType::Null));
-                self.columns.len() - 1
-            });
-            self.columns[index].1.include_value(value, 0)?;
-        }
-        Ok(())
+    fn parse_pending_lines(&mut self) -> io::Result<()> {
+        let lines = std::mem::take(&mut self.pending_lines);
+        let output = self.parsers.push_step(move || {
+            let mut documents = Vec::with_capacity(lines.len());
+            split_lines(&lines).try_for_each(|line| encode_json_fields(line, &mut documents)).map(|()| documents)
+        });
+        output.map_or(Ok(()), |documents| self.spool_batch(documents))
     }
 
-    fn spool_batch(&mut self) -> io::Result<()> {
-        self.spool.write_all(&self.documents)?;
-        self.batch_byte_counts.push(self.documents.len());
-        self.documents.clear();
+    fn spool_batch(&mut self, documents: Result<Vec<u8>, DocumentError>) -> io::Result<()> {
+        let documents = documents.map_err(io::Error::other)?;
+        self.include_rows(&documents).map_err(io::Error::other)?;
+        self.batch_byte_counts.push(documents.len());
+        self.spool.write_all(&documents)
+    }
+
+    fn include_rows(&mut self, documents: &[u8]) -> Result<(), DocumentError> {
+        let mut reader = Reader::new(documents);
+        while reader.offset() < documents.len() {
+            let Item::Map(field_count) = reader.read_item()? else { unreachable!("a row is an object") };
+            for _ in 0..field_count {
+                let key = reader.read_str()?;
+                let index = self.columns.iter().position(|(name, _)| name == key).unwrap_or_else(|| {
+                    self.columns.push((key.to_owned(), ValueType::Null));
+                    self.columns.len() - 1
+                });
+                self.columns[index].1.include_value(reader.read_value()?, 0)?;
+            }
+        }
         Ok(())
     }
 
     pub fn finish(mut self) -> io::Result<RecordBatches> {
-        self.spool_batch()?;
-        let Self { columns, mut documents, mut spool, batch_byte_counts } = self;
+        self.parse_pending_lines()?;
+        while let Some(documents) = self.parsers.pop_output() {
+            self.spool_batch(documents)?;
+        }
+        let (columns, mut spool, mut byte_counts) =
+            (Arc::new(self.columns), self.spool, self.batch_byte_counts.into_iter());
         spool.rewind()?;
         let schema = Arc::new(Schema::new(create_fields(&columns)));
-        let batch_schema = schema.clone();
-        let batches = batch_byte_counts.into_iter().map(move |byte_count| -> Result<_, ArrowError> {
-            documents.resize(byte_count, 0);
-            spool.read_exact(&mut documents)?;
-            let (mut reader, mut rows) = (Reader::new(&documents), Vec::new());
-            while reader.offset() < byte_count {
-                rows.push(reader.read_value().map_err(io::Error::other)?);
-            }
-            RecordBatch::try_new(batch_schema.clone(), build_columns(&columns, &rows).map_err(io::Error::other)?)
+        let (batch_schema, mut builders) = (schema.clone(), Pipeline::new());
+        let batches = std::iter::from_fn(move || {
+            let batch = byte_counts.find_map(|byte_count| {
+                let (schema, columns, mut documents) = (batch_schema.clone(), columns.clone(), vec![0; byte_count]);
+                let read_outcome = spool.read_exact(&mut documents);
+                builders.push_step(move || -> Result<_, ArrowError> {
+                    read_outcome?;
+                    let arrays = split_documents(&documents).and_then(|rows| build_columns(&columns, &rows));
+                    RecordBatch::try_new(schema, arrays.map_err(io::Error::other)?)
+                })
+            });
+            batch.or_else(|| builders.pop_output())
         });
         Ok(Box::new(RecordBatchIterator::new(batches, schema)))
     }
+}
+
+fn split_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    memchr::memchr_iter(b'\n', text).scan(0, |start, end| Some(&text[std::mem::replace(start, end + 1)..=end]))
+}
+
+fn split_documents(documents: &[u8]) -> Result<Vec<&[u8]>, DocumentError> {
+    let mut reader = Reader::new(documents);
+    std::iter::from_fn(|| (reader.offset() < documents.len()).then(|| reader.read_value())).collect()
 }

@@ -143,3 +143,15 @@ async fn row_without_a_usable_name_is_refused() {
         assert!(template.parse::<Template>().is_err(), "{template}");
     }
 }
+
+#[tokio::test]
+async fn output_of_many_batches_keeps_every_row_in_order() {
+    let padding = "x".repeat(2000);
+    let format_row =
+        |index| format!("{{\"partition\":\"p\",\"key\":\"{:04}\",\"value\":[\"{index}{padding}\"]}}\n", index % 3000);
+    let [text, expected] = [0..6000, 3000..6000].map(|indexes| indexes.map(format_row).collect::<String>());
+    for format in [OutputFormat::Gzip, OutputFormat::Zstandard, OutputFormat::Parquet] {
+        let (records, error) = import_bytes(&encode_lines(format, &text), &FileOptions::default()).await;
+        assert!(records == expected, "{format:?}: {error:?}");
+    }
+}
