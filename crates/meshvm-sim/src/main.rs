@@ -28,6 +28,9 @@ struct Arguments {
     /// Run only the first seed, and print its scenario and every event.
     #[arg(long)]
     trace: bool,
+    /// Print the hash of each seed's events. A refactoring of the core must not change them.
+    #[arg(long)]
+    trace_hashes: bool,
     /// Wipe several disks at once, and require only that nothing runs twice.
     #[arg(long)]
     beyond_promise: bool,
@@ -81,6 +84,11 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
                 format!("panic: {}", payload.downcast_ref::<String>().map_or("see above", String::as_str));
             Err(Violation { promise: Promise::NodesStayHealthy, description, follows_undetectable_rollback: false })
         });
+        if let Ok(report) = &result
+            && arguments.trace_hashes
+        {
+            println!("hash of seed {seed}: {:016x}", report.trace_hash);
+        }
         result.inspect_err(|violation| {
             let cause =
                 if violation.follows_undetectable_rollback { ", after a rollback without evidence" } else { "" };
