@@ -57,9 +57,9 @@ BUGS = {
     # A deposed leader carries on, and followers take its entries.
     "no-epoch-check": Bug(
         (
-            Edit("replication/group.rs", "if epoch > self.epoch() {", "if epoch > self.epoch() && !self.is_leader() {"),
+            Edit("raft/group.rs", "if epoch > self.epoch() {", "if epoch > self.epoch() && !self.is_leader() {"),
             Edit(
-                "replication/group.rs",
+                "raft/group.rs",
                 "let (kind, nonce) = (message.kind, message.nonce);",
                 """let (kind, nonce, epoch, mut message) = (message.kind, message.nonce, message.epoch, message);
                 if self.is_leader() && epoch > self.epoch() && self.raw.raft.lead_transferee.is_none() {
@@ -81,7 +81,7 @@ BUGS = {
             Edit("leader/mod.rs", "write_buffer: Vec<u8>,", "write_buffer: Vec<u8>, ledger: crate::state::Ledger,"),
             Edit("leader/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"),
             Edit(
-                "leader/stop_record.rs",
+                "leader/custody/stop_record.rs",
                 "context.counters.link_bytes_proposed +=",
                 """let queue = self.ledger.outbox.entry(destination).or_default();
                 if let Successor::Local(state) = &successor {
@@ -93,64 +93,66 @@ BUGS = {
         )
     ),
     "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
-    "voting-after-disk-loss": plant("replication/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"),
+    "voting-after-disk-loss": plant("raft/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"),
     "vote-of-an-earlier-start-counts": Bug(
-        (Edit("replication/ballot.rs", "vote.nonce == self.nonce &&", ""),),
+        (Edit("raft/ballot.rs", "vote.nonce == self.nonce &&", ""),),
         test_name="vote_for_an_earlier_start_elects_no_second_leader",
     ),
     "votes-counted-before-fsync": Bug(
-        (Edit("replication/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),
+        (Edit("raft/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),
         test_name="vote_counts_once_the_candidate_has_synced_its_own",
     ),
-    "import-applied-again": plant("leader/imports.rs", "if batch.batch_index == next_index {", "if true {"),
+    "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
-        "leader/imports.rs",
+        "leader/records/imports.rs",
         "let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)? else {",
         "let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)?.or(Some(0)) else {",
     ),
-    "import-within-a-stop": plant("leader/imports.rs", "self.interrupt_partition(partition);", ""),
-    "voting-before-catching-up": plant("replication/election.rs", "request.position >= self.get_floor()", "true"),
+    "import-within-a-stop": plant("leader/records/imports.rs", "self.interrupt_partition(&record.partition);", ""),
+    "voting-before-catching-up": plant("raft/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
-        "leader/reads.rs",
+        "leader/records/reads.rs",
         "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
         "context.respond(id, Response::Records { records, has_more });",
     ),
-    "uncommitted-tail-not-read": plant("leader/stop_record.rs", "self.proposals.expose_writes(writes, context);", ""),
+    "uncommitted-tail-not-read": plant(
+        "leader/custody/stop_record.rs", "self.proposals.expose_writes(writes, context);", ""
+    ),
     "fetched-copy-not-invalidated": plant(
-        "leader/stop_record.rs", "self.fetches.invalidate(arrival.get_queue_key());", ""
+        "leader/custody/stop_record.rs", "self.fetches.invalidate(arrival.get_queue_key());", ""
     ),
     "links-collected-early": plant(
-        "leader/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"
+        "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"
     ),
     "links-never-collected": plant(
-        "leader/collector.rs", "contains(link.home, link.serial)", "contains(link.home, u64::MAX)"
+        "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, u64::MAX)"
     ),
-    "checkpoint-before-fsync": plant("checkpoint.rs", "if position <= context.synced_position", ""),
+    "checkpoint-before-fsync": plant("node/checkpoint.rs", "if position <= context.synced_position", ""),
     "snapshot-acknowledged-before-checkpoint": plant(
-        "replica.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
+        "replica/mod.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
     ),
-    "rejoin-ignores-later-configurations": plant("replication/rejoin.rs", "self.learn_configuration(&committed);", ""),
+    "rejoin-ignores-later-configurations": plant("raft/rejoin.rs", "self.learn_configuration(&committed);", ""),
     "learner-admitted-without-nonce": plant(
-        "replication/rejoin.rs",
+        "raft/rejoin.rs",
         "committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false })",
         "matches!(committed.joiner, Some(Joiner { node, is_voter: false, .. }) if node == context.node)",
     ),
     "empty-disks-start-a-shard": plant_in_recovery(
-        "replication/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "!has_entries"
+        "raft/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "!has_entries"
     ),
     "founding-takes-a-delayed-request": plant_in_recovery(
         "node/requests.rs", "boot_id == self.context.boot_id", "true"
     ),
     "founding-ignores-entries": plant_in_recovery(
-        "replication/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "rejoin.may_initialize"
+        "raft/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "rejoin.may_initialize"
     ),
     "one-disk-continues-a-shard": plant_in_recovery(
-        "replication/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
+        "raft/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
     ),
-    "overlapping-restarts-not-marked": plant_in_audit("replication/rejoin.rs", "if has_overlap {", "if false {"),
-    "mark-not-durable": plant_in_audit("replication/mark.rs", "= (mark, mark);", "= Default::default();"),
+    "overlapping-restarts-not-marked": plant_in_audit("raft/rejoin.rs", "if has_overlap {", "if false {"),
+    "mark-not-durable": plant_in_audit("raft/mark.rs", "= (mark, mark);", "= Default::default();"),
     "audit-skips-silent-shards": plant_in_audit(
-        "audit/round.rs",
+        "recovery/round.rs",
         "let mut requests = std::mem::take(&mut self.requests);",
         """let mut requests = std::mem::take(&mut self.requests);
         if requests.values().any(|request| context.now >= request.1) {
@@ -158,7 +160,7 @@ BUGS = {
         }""",
     ),
     "audit-takes-any-replica": plant_in_audit(
-        "audit/round.rs",
+        "recovery/round.rs",
         "witness.add_answer(sender, evidence);",
         """witness.add_answer(sender, evidence);
         self.uncompared_shards.remove(&shard);
@@ -166,7 +168,7 @@ BUGS = {
         self.has_intact_witness = true;""",
     ),
     "audit-ignores-contradictions": plant_in_audit(
-        "audit/mod.rs", "find_contradiction(&evidence, map_version)", "find_contradiction(&[], map_version)"
+        "recovery/audit.rs", "find_contradiction(&evidence, map_version)", "find_contradiction(&[], map_version)"
     ),
     "recovery-reuses-serials": plant_in_recovery(
         "state/incarnation.rs", "ledger.next_serial = incarnation.get_first_number();", ""
@@ -177,7 +179,9 @@ BUGS = {
     "recovery-accepts-old-transfers": plant_in_recovery(
         "state/incarnation.rs", "(self.is_abandoned(transfer.program.job) &&", "(false &&"
     ),
-    "recovery-accepts-old-launches": plant_in_recovery("leader/launches.rs", "shard.ledger.is_abandoned(job)", "false"),
+    "recovery-accepts-old-launches": plant_in_recovery(
+        "leader/jobs/launches.rs", "shard.ledger.is_abandoned(job)", "false"
+    ),
     "recovery-reuses-sequence-numbers": plant_in_recovery(
         "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
     ),
@@ -185,7 +189,7 @@ BUGS = {
     "recovery-keeps-recent-locks": plant_in_recovery(
         "state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"
     ),
-    "follower-keeps-old-configuration": plant("replication/group.rs", "if may_change_configuration {", "if false {"),
+    "follower-keeps-old-configuration": plant("raft/group.rs", "if may_change_configuration {", "if false {"),
     "replica-deleted-before-removal": plant(
         "membership/mod.rs",
         "!published.has_node(context.node) && !replica.group.is_member(context.node)",
@@ -200,41 +204,53 @@ BUGS = {
         "stop/mod.rs", "holder.and_then(Holder::get_modifications);", "None::<&crate::locks::Footprint>;"
     ),
     "atomic-doomed-attempt-commits": plant(
-        "leader/coordinator.rs", "if is_doomed {", "if status == Status::Conflict {"
+        "leader/atomic/coordinator.rs", "if must_abort {", "if status == Status::Conflict {"
     ),
     "atomic-failure-commits": plant(
-        "leader/coordinator.rs", "commits = status == Status::Completed;", "commits = is_final;"
+        "leader/atomic/coordinator.rs", "commits = status == Status::Completed;", "commits = is_final;"
     ),
     "atomic-wound-answered-before-commit": plant(
-        "leader/coordinator.rs",
+        "leader/atomic/coordinator.rs",
         "self.proposals.add_writes(writes, Completion::Wound(attempt), context);",
         "self.proposals.add_writes(writes, Completion::Nothing, context); self.complete_wound(attempt, context);",
     ),
-    "atomic-no-wounds": plant("leader/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
-    "atomic-locks-lost-in-failover": plant("leader/participant.rs", "shard.ledger.footprint_count > 0", "false"),
+    "atomic-no-wounds": plant("leader/atomic/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
+    "atomic-locks-lost-in-failover": plant("leader/atomic/participant.rs", "shard.ledger.footprint_count > 0", "false"),
     "atomic-plain-stops-ignore-locks": plant(
-        "leader/executor.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
+        "leader/execution/executor.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
     ),
-    "atomic-fetch-ignores-locks": plant("leader/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
-    "atomic-import-ignores-locks": plant("leader/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"),
-    "atomic-scan-command-ignores-locks": plant("leader/reads.rs", "if attempts.is_empty() {", "if true {"),
+    "atomic-fetch-ignores-locks": plant(
+        "leader/execution/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""
+    ),
+    "atomic-import-ignores-locks": plant(
+        "leader/records/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"
+    ),
+    "atomic-scan-command-ignores-locks": plant("leader/records/reads.rs", "if attempts.is_empty() {", "if true {"),
     "atomic-claims-never-dropped": plant("locks/table.rs", "self.get_claims(owner).remove(access, owner)", "true"),
     "atomic-read-skips-committed-holder": plant(
-        "leader/coordinator.rs", "if !self.is_finished(query.attempt.serial, shard)? {", "if true {"
+        "leader/atomic/coordinator.rs", "if !self.is_finished(query.attempt.serial, shard)? {", "if true {"
     ),
-    "cut-no-before-images": plant("leader/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"),
-    "cut-transfers-carry-no-clock": plant("leader/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
-    "cut-omits-late-decisions": plant("leader/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
-    "cut-omits-late-adds": plant("leader/cuts.rs", "writes.absorb(patches);", ""),
-    "cut-read-before-decisions-arrive": plant("leader/cuts.rs", "transfer.clock < clock", "false"),
-    "cut-ignores-fetched-stops": plant("leader/fetch.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
-    "cut-opened-in-the-past": plant("leader/cuts.rs", "if settings.clock > self.cuts.clock", ""),
+    "cut-no-before-images": plant(
+        "leader/tail/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"
+    ),
+    "cut-transfers-carry-no-clock": plant("leader/custody/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
+    "cut-omits-late-decisions": plant("leader/tail/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
+    "cut-omits-late-adds": plant("leader/tail/cuts.rs", "writes.absorb(patches);", ""),
+    "cut-read-before-decisions-arrive": plant("leader/tail/cuts.rs", "transfer.clock < clock", "false"),
+    "cut-ignores-fetched-stops": plant(
+        "leader/execution/fetch.rs", "!self.preserve_records(&writes, shard, context)?", "false"
+    ),
+    "cut-opened-in-the-past": plant("leader/tail/cuts.rs", "if settings.clock > self.cuts.clock", ""),
     "cut-lost-in-failover": plant("leader/mod.rs", "Cuts::load(shard, context.now)?", "Cuts::default()"),
-    "cut-ignores-imports": plant("leader/imports.rs", "!self.preserve_records(&writes, shard, context)?", "false"),
-    "backup-has-later-results": plant("leader/executor.rs", "self.preserve_program(&arrival, shard, context)?;", ""),
-    "backup-has-later-launches": plant("leader/launches.rs", "self.preserve_launches(&writes, context);", ""),
-    "backup-permits-purges": plant("leader/purge.rs", "self.cuts.includes_jobs()", "false"),
-    "cut-never-times-out": plant("leader/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
+    "cut-ignores-imports": plant(
+        "leader/records/imports.rs", "!self.preserve_records(&writes, shard, context)?", "false"
+    ),
+    "backup-has-later-results": plant(
+        "leader/execution/executor.rs", "self.preserve_program(&arrival, shard, context)?;", ""
+    ),
+    "backup-has-later-launches": plant("leader/jobs/launches.rs", "self.preserve_launches(&writes, context);", ""),
+    "backup-permits-purges": plant("leader/jobs/purge.rs", "self.cuts.includes_jobs()", "false"),
+    "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",
         "self.last_stop_job = Some(program.job);",
@@ -243,22 +259,24 @@ BUGS = {
         }""",
     ),
     "input-part-taken-for-the-whole": Bug(
-        (Edit("leader/remote_input.rs", "&& entry.get().range == range", "&& let range = entry.get().range"),)
+        (Edit("leader/execution/remote_input.rs", "&& entry.get().range == range", "&& let range = entry.get().range"),)
     ),
     "input-part-of-another-home": Bug(
         (
             Edit(
-                "leader/remote_input.rs",
+                "leader/execution/remote_input.rs",
                 "waits.insert((home, serial), wait)",
                 "waits.insert((ShardId(1), serial), wait)",
             ),
-            Edit("leader/remote_input.rs", "waits.entry((home, serial))", "waits.entry((ShardId(1), serial))"),
-            Edit("leader/remote_input.rs", "&& entry.get().arrival.input.get_hash() == input_hash", ""),
+            Edit(
+                "leader/execution/remote_input.rs", "waits.entry((home, serial))", "waits.entry((ShardId(1), serial))"
+            ),
+            Edit("leader/execution/remote_input.rs", "&& entry.get().arrival.input.get_hash() == input_hash", ""),
         )
     ),
     "input-wait-ends-without-a-new-offer": plant(
-        "leader/remote_input.rs",
-        "self.inbox.give_up(&wait.arrival)",
+        "leader/execution/remote_input.rs",
+        "self.inbox.evict_arrival(&wait.arrival)",
         "matches!(wait.arrival.origin, super::inbox::Origin::Transfer { .. })",
     ),
     "checkpoint-writes-two-runs": plant(
@@ -267,17 +285,17 @@ BUGS = {
         "older.chain(newer)",
     ),
     "input-cache-never-swept": plant(
-        "leader/remote_input.rs", "!shard.ledger.finished_serials.contains(serial)", "true"
+        "leader/execution/remote_input.rs", "!shard.ledger.finished_serials.contains(serial)", "true"
     ),
     "purge-before-the-last-result": plant(
-        "leader/purge.rs", "|| progress.finished_count() < progress.get_final_result_count()", ""
+        "leader/jobs/purge.rs", "|| progress.finished_count() < progress.get_final_result_count()", ""
     ),
     "purge-ends-after-one-batch": plant(
-        "leader/purge.rs", "if let Some(next_key) = next_key {", "if let Some(next_key) = next_key && false {"
+        "leader/jobs/purge.rs", "if let Some(next_key) = next_key {", "if let Some(next_key) = next_key && false {"
     ),
-    "purge-skips-a-key-per-batch": plant("leader/purge.rs", "Key::from_slice(key)", "keys::get_successor(key)"),
+    "purge-skips-a-key-per-batch": plant("leader/jobs/purge.rs", "Key::from_slice(key)", "keys::get_successor(key)"),
     "purge-reopens-the-job": plant(
-        "leader/launches.rs",
+        "leader/jobs/launches.rs",
         "if self.job_flags.is_closed(job) {",
         "if self.job_flags.is_closed(job) && shard.ledger.jobs.contains_key(&job) {",
     ),

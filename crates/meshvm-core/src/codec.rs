@@ -16,8 +16,9 @@ pub(crate) fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
 
 /// Decodes one value from the start of `bytes` and advances past it.
 pub(crate) fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes)
-        .map_err(|error| FatalError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>())))?;
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|error| {
+        FatalError::ViolatedInvariant(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
+    })?;
     *bytes = rest;
     Ok(value)
 }

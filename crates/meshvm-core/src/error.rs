@@ -14,7 +14,7 @@ pub enum FatalError {
     /// Data with a valid checksum cannot be decoded, or violates an invariant. The other replicas may have the same
     /// data, so the node leaves its files alone.
     #[error("an invariant is violated: {0}")]
-    Corrupt(String),
+    ViolatedInvariant(String),
     /// The disk has changed or lost bytes that were synced. The node sets its files aside and rebuilds from its peers.
     #[error("stored data is damaged: {0}")]
     Damaged(String),

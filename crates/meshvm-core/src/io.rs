@@ -1,14 +1,10 @@
-//! The boundary between the core and its driver: what the core reads synchronously, receives and emits.
+//! The clock, the log and the store, which the driver provides and the core reads synchronously.
 
 use std::io;
 use std::ops::{Add, Sub};
-use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{NodeId, Request, Response};
-
-use crate::{Checkpoint, PeerMessage};
 
 /// The time since an arbitrary origin, by the driver's monotonic clock. Only liveness depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +37,7 @@ pub trait LogReader {
 /// A node's write-ahead log. After a crash it holds a prefix of the appended records, at least the synced ones.
 pub trait Log: LogReader {
     /// Queues one record, `header` followed by `payload`, without blocking, and returns the position of the first
-    /// byte of `header`. The driver writes and syncs it soon, then reports [`Input::LogSynced`].
+    /// byte of `header`. The driver writes and syncs it soon, then reports [`crate::Input::LogSynced`].
     fn append(&mut self, header: &[u8], payload: Bytes) -> LogPosition;
 
     /// A position after every appended record and not after any future record.
@@ -65,7 +61,7 @@ pub trait StoreView {
     fn scan(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>>;
 }
 
-/// One change that a [`Checkpoint`] makes to the store.
+/// One change that a [`crate::Checkpoint`] makes to the store.
 #[derive(Debug)]
 pub enum StoreWrite<'a> {
     Put { key: &'a [u8], value: &'a [u8] },
@@ -76,28 +72,3 @@ pub enum StoreWrite<'a> {
 /// Chosen by the driver to match a response to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
-
-pub enum Input {
-    /// Messages may be lost, duplicated and reordered.
-    Message { sender: NodeId, message: PeerMessage },
-    /// The core answers each request once, unless the node stops.
-    Request { id: RequestId, request: Request },
-    /// Every record before this position, an earlier value of [`Log::end`], is durable.
-    LogSynced(LogPosition),
-    /// The last [`Effects::checkpoint`] is durable, and this view shows it.
-    CheckpointWritten(Rc<dyn StoreView>),
-    /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
-    PeerUnreachable(NodeId),
-    /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
-    MemoryMeasured(usize),
-}
-
-/// What the driver must do. The core emits a message or response only once its preconditions are durable.
-#[derive(Default)]
-pub struct Effects {
-    /// Never addressed to the node itself.
-    pub messages: Vec<(NodeId, PeerMessage)>,
-    pub responses: Vec<(RequestId, Response)>,
-    /// To be written atomically and durably, in the background. At most one is in progress.
-    pub checkpoint: Option<Checkpoint>,
-}

@@ -32,49 +32,34 @@
 //! | Load | `memory`, `pacing`, `balancer`, `throttle` |
 //! | A node's caches | `modules`, `finished_programs` |
 
-mod audit;
-mod balancer;
-mod checkpoint;
 mod codec;
 mod config;
 mod context;
-mod delegate;
-mod elected_leader;
 mod error;
-mod failover_priority;
-mod finished_programs;
-mod idle;
+mod flow;
 mod io;
 mod leader;
-mod liveness;
 mod locks;
 mod membership;
-mod memory;
-mod message;
 mod metrics;
-mod modules;
 mod node;
-mod pacing;
-mod planner;
+mod placement;
+mod raft;
+mod recovery;
 mod replica;
-mod replication;
 mod routing;
-mod shard_override;
-mod startup;
 mod state;
 mod stop;
 mod store;
-mod throttle;
 mod token;
+mod wire;
 
-pub use checkpoint::Checkpoint;
-pub use config::{Config, Identity};
-pub use error::FatalError;
-pub use io::{Effects, Input, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp};
-pub use memory::MEMORY_PRESSURE_PERCENT;
-pub use message::{Lane, PeerMessage};
-pub use node::Node;
-pub use startup::Startup;
+pub use self::config::{Config, Identity};
+pub use self::error::FatalError;
+pub use self::flow::MEMORY_PRESSURE_PERCENT;
+pub use self::io::{Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp};
+pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
+pub use self::wire::{Lane, PeerMessage};
 
 /// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
 pub const DISK_FORMAT_VERSION: u32 = 2;

@@ -135,7 +135,7 @@ pub(crate) struct Transfer {
     pub chain: ChainSize,
     /// The log entry that committed the stop and its link. It is set when that entry is applied.
     pub link_index: u64,
-    /// The cut clock of the source when it logged the transfer (see `leader/cuts.rs`).
+    /// The cut clock of the source when it logged the transfer (see `leader/tail/cuts.rs`).
     pub clock: u32,
 }
 

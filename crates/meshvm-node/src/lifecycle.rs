@@ -68,7 +68,7 @@ impl From<FatalError> for NodeError {
     fn from(error: FatalError) -> Self {
         match error {
             FatalError::Io(error) => error.into(),
-            FatalError::Corrupt(cause) => Self::InvariantViolated(cause),
+            FatalError::ViolatedInvariant(cause) => Self::InvariantViolated(cause),
             FatalError::Damaged(cause) => Self::Damaged(cause),
         }
     }

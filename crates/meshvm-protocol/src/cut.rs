@@ -56,7 +56,7 @@ pub enum CutRequest {
     Open(CutSettings, CutScope),
     /// Advances the shard's clock to the cut, if that is open.
     Start,
-    /// Valid once every shard has answered `Start` with `is_settled`.
+    /// Valid once every shard has answered `Start` with `has_delivered_decisions`.
     Read {
         /// Selects the partitions that start with this.
         partition_prefix: String,
@@ -75,7 +75,7 @@ pub struct CutStatus {
     pub clock: u32,
     pub is_open: bool,
     /// Answers `Start`: every decision that this shard logged before the cut is committed at its participants.
-    pub is_settled: bool,
+    pub has_delivered_decisions: bool,
 }
 
 /// The client's side of opening a cut, as rounds in which one request goes to every shard of its scope.
@@ -121,7 +121,7 @@ impl CutOpener {
                 self.has_opened = true;
                 CutRequest::Open(settings, self.scope)
             }
-            CutRequest::Start if statuses.iter().all(|status| status.is_settled) => return true,
+            CutRequest::Start if statuses.iter().all(|status| status.has_delivered_decisions) => return true,
             _ => CutRequest::Start,
         };
         false
@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn cut_starts_only_if_no_shard_has_passed_it_after_all_have_opened_it() {
-        let create_status = |clock| CutStatus { clock, is_open: true, is_settled: false };
+        let create_status = |clock| CutStatus { clock, is_open: true, has_delivered_decisions: false };
         for (last_clock, expected) in [(4, CutRequest::Start), (5, CutRequest::Close)] {
             let mut opener = CutOpener::new(CutId(0), CutScope::Records, CUT_TIMEOUT_MAX);
             for clocks in [[4, 2], [4, 2], [last_clock, 2]] {

@@ -2,69 +2,31 @@
 
 mod outgoing;
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
-use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use meshvm_protocol::{ClusterMap, NodeId, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, Response, ShardId};
 use meshvm_vm::Machine;
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
 use self::outgoing::Receipts;
-use crate::balancer::Balancer;
 use crate::config::{Config, Identity};
-use crate::delegate::FetchPlan;
-use crate::failover_priority::FailoverPriority;
-use crate::finished_programs::FinishedPrograms;
-use crate::io::{Effects, Log, LogPosition, LogReader, StoreView, Timestamp};
-use crate::liveness::Liveness;
+use crate::flow::{Memory, Pacer, Throttle};
+use crate::io::{LogPosition, RequestId, Timestamp};
+use crate::leader::FinishedPrograms;
 use crate::locks::draw_next_priority;
-use crate::memory::Memory;
-use crate::message::{Body, GroupMessage};
 use crate::metrics::Counters;
-use crate::modules::ModuleCache;
-use crate::pacing::Pacer;
+use crate::placement::FetchPlan;
+use crate::raft::{Balancer, FailoverPriority, Liveness};
 use crate::routing::{Router, Routes};
-use crate::store::{Table, TableId};
-use crate::throttle::Throttle;
+use crate::stop::ModuleCache;
+use crate::store::{SharedLog, Tables};
 use crate::token::QueueKey;
+use crate::wire::{Body, GroupMessage, PeerMessage};
 
 /// A contended lock queries the homes of its holders, so every node hears of it about this often.
 const LOCK_WAIT_MEMORY: Duration = Duration::from_millis(500);
-
-/// The node's log, shared with the Raft groups, which read old entries back.
-#[derive(Clone)]
-pub(crate) struct SharedLog(pub Rc<RefCell<Box<dyn Log>>>);
-
-impl SharedLog {
-    pub(crate) fn end(&self) -> LogPosition {
-        self.0.borrow().end()
-    }
-}
-
-impl LogReader for SharedLog {
-    fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes> {
-        self.0.borrow().read(position, length)
-    }
-}
-
-/// Hands out the ids of new tables, and remembers the tables that the next checkpoint deletes.
-pub(crate) struct Tables {
-    pub store: Rc<dyn StoreView>,
-    pub next_id: TableId,
-    pub dropped: Vec<TableId>,
-}
-
-impl Tables {
-    pub(crate) fn create(&mut self) -> Table {
-        self.next_id.0 += 1;
-        Table::new(TableId(self.next_id.0 - 1), self.store.clone())
-    }
-}
 
 pub(crate) struct Context {
     pub node: NodeId,
@@ -102,7 +64,8 @@ pub(crate) struct Context {
     pub snapshot_download_count: usize,
     pub snapshot_throttle: Throttle,
     consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
-    effects: Effects,
+    messages: Vec<(NodeId, PeerMessage)>,
+    responses: Vec<(RequestId, Response)>,
     random_count: u64,
     /// A Lamport clock, so that priorities follow the order in which programs started, on any node.
     last_priority: u64,
@@ -140,7 +103,8 @@ impl Context {
             snapshot_download_count: 0,
             snapshot_throttle: Throttle::new(config.snapshot_bytes_per_second),
             consensus_batches: BTreeMap::new(),
-            effects: Effects::default(),
+            messages: Vec::new(),
+            responses: Vec::new(),
             random_count: 0,
             last_priority: 0,
             last_lock_wait: None,

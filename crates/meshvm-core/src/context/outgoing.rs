@@ -8,9 +8,9 @@ use meshvm_protocol::{NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
 use super::Context;
-use crate::io::{Effects, RequestId};
-use crate::message::{Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, PayloadId, RelayHeader};
+use crate::io::RequestId;
 use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
+use crate::wire::{Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, PayloadId, PeerMessage, RelayHeader};
 
 /// The size at which a batch of consensus messages is closed.
 const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
@@ -26,7 +26,7 @@ impl Context {
         if node == self.node {
             self.local_messages.push_back(body);
         } else if body.get_lane() == Lane::Consensus {
-            self.effects.messages.push((node, body.into()));
+            self.messages.push((node, body.into()));
         } else {
             self.router.send(node, body, self.get_detour_timeout(), self.now);
         }
@@ -51,14 +51,14 @@ impl Context {
     /// Offers a transfer, and returns `false` if its queue is congested and only the token was sent.
     pub(crate) fn offer(&mut self, destination: ShardId, token: FencingToken, state: &State) -> bool {
         // An atomic program holds locks, so it does not spend a round trip to ask for room.
-        let has_room =
+        let has_capacity =
             token.transfer.get_attempt_id().is_atomic() || !self.congested_queues.contains_key(&token.transfer.queue);
-        if has_room {
+        if has_capacity {
             self.send_state(destination, token, state.clone());
         } else {
             self.send_to_leader(destination, CustodyMessage::Probe(vec![token]));
         }
-        has_room
+        has_capacity
     }
 
     pub(crate) fn send_state(&mut self, destination: ShardId, token: FencingToken, state: State) {
@@ -127,7 +127,7 @@ impl Context {
     }
 
     pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
-        self.effects.responses.push((id, response));
+        self.responses.push((id, response));
     }
 
     pub(crate) fn refuse(&mut self, id: RequestId, error: RequestError) {
@@ -135,15 +135,19 @@ impl Context {
         self.respond(id, Response::Error(error));
     }
 
-    /// Moves the buffered messages and responses to `effects`, consensus first.
-    pub(crate) fn drain_effects(&mut self, effects: &mut Effects) {
-        effects.messages.append(&mut self.effects.messages);
-        for (node, (messages, _)) in mem::take(&mut self.consensus_batches) {
-            if !messages.is_empty() {
-                effects.messages.push((node, self.build_consensus_batch(messages).into()));
+    /// Appends the buffered messages, consensus first, and the buffered responses.
+    pub(crate) fn drain_outgoing(
+        &mut self,
+        messages: &mut Vec<(NodeId, PeerMessage)>,
+        responses: &mut Vec<(RequestId, Response)>,
+    ) {
+        messages.append(&mut self.messages);
+        for (node, (batch, _)) in mem::take(&mut self.consensus_batches) {
+            if !batch.is_empty() {
+                messages.push((node, self.build_consensus_batch(batch).into()));
             }
         }
-        self.router.drain_due(&mut effects.messages, self.now);
-        effects.responses.append(&mut self.effects.responses);
+        self.router.drain_due(messages, self.now);
+        responses.append(&mut self.responses);
     }
 }

@@ -4,7 +4,7 @@ use meshvm_protocol::{RequestError, ShardId};
 
 use crate::error::FatalError;
 
-pub(super) enum Failure {
+pub(crate) enum Failure {
     /// Follows from the request or from this node's load, so it is sent at once.
     Immediate(RequestError),
     /// Follows from the shard's state, so it is sent once that state is committed.
@@ -18,18 +18,18 @@ impl From<FatalError> for Failure {
     }
 }
 
-pub(super) fn create_invalid_failure(message: String) -> Failure {
+pub(crate) fn create_invalid_failure(message: String) -> Failure {
     Failure::Immediate(RequestError::Invalid(message))
 }
 
-pub(super) fn check_length(name: &str, length: usize, length_max: usize) -> Result<(), Failure> {
+pub(crate) fn check_length(name: &str, length: usize, length_max: usize) -> Result<(), Failure> {
     if length > length_max {
         return Err(create_invalid_failure(format!("{name} has {length} bytes, but the limit is {length_max}")));
     }
     Ok(())
 }
 
-pub(super) fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Result<(), Failure> {
+pub(crate) fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Result<(), Failure> {
     if expected != actual {
         return Err(create_invalid_failure(format!("{name:?} belongs to shard {expected}, not to shard {actual}")));
     }

@@ -16,37 +16,16 @@
 //! | Exports and backups | `cuts`, `before_images`, `backup` |
 //! | The metadata shard | `catalog` |
 
-mod backup;
-mod before_images;
-mod catalog;
-mod collector;
-mod coordinator;
-mod cuts;
-mod executor;
+mod atomic;
+mod custody;
+mod execution;
+mod export;
 mod failure;
-mod fetch;
-mod imports;
-mod inbox;
-mod input_prefetch;
-mod launch_queries;
-mod launcher;
-mod launches;
-mod module_waits;
-mod outbox;
-mod participant;
-mod partition_cache;
-mod partition_list;
-mod proposals;
-mod purge;
-mod reads;
-mod rebuild;
-mod remote_input;
+mod jobs;
+mod records;
 mod requests;
-mod results;
 mod retry;
-mod stop_record;
-mod trace_requests;
-mod waiters;
+mod tail;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -54,38 +33,24 @@ use std::time::Duration;
 use meshvm_protocol::{Epoch, JobProgress, NodeId, RequestError, Response, ShardId};
 use meshvm_vm::State;
 
-pub(crate) use self::catalog::read_last_job;
-use self::collector::Sweep;
-use self::coordinator::Coordinator;
-use self::cuts::Cuts;
-use self::executor::Executor;
-use self::fetch::Fetches;
-pub(crate) use self::fetch::{CopyVersion, FetchedStop};
-use self::imports::Imports;
-use self::inbox::Inbox;
-use self::input_prefetch::InputPrefetcher;
-use self::launcher::Launcher;
-use self::module_waits::ModuleWaits;
-use self::outbox::Outbox;
-use self::participant::{Release, load_locks};
-use self::proposals::{Completion, Inbound, Proposals};
-use self::purge::Purges;
-use self::reads::BlockedReads;
-use self::rebuild::Rebuilder;
-use self::remote_input::RemoteInputs;
-pub(crate) use self::remote_input::read_input_part;
-
-use self::results::ResultReaders;
-use self::waiters::Waiters;
+use self::atomic::{Coordinator, Release, Waiters, load_locks};
+pub(crate) use self::custody::FinishedPrograms;
+use self::custody::{Inbox, Outbox, Rebuilder, Sweep};
+pub(crate) use self::execution::read_input_part;
+use self::execution::{Executor, Fetches, InputPrefetcher, ModuleWaits, RemoteInputs};
+pub(crate) use self::jobs::read_last_job;
+use self::jobs::{Launcher, Purges, ResultReaders};
+use self::records::{BlockedReads, Imports};
+use self::tail::{Completion, Cuts, Inbound, Proposals};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
 use crate::locks::LockTable;
-use crate::message::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
-use crate::replication::Group;
+use crate::raft::Group;
 use crate::state::{Applied, Command, JobFlags, Shard};
 use crate::store::Memtable;
 use crate::token::{FencingToken, TransferKind, hash_state};
+use crate::wire::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
 
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -275,7 +240,7 @@ impl Leader {
             CustodyMessage::AttemptQuery { attempt, wounds, reply_to } => {
                 self.handle_attempt_query(attempt, wounds, reply_to, shard, context)?;
             }
-            CustodyMessage::AttemptDoomed(attempt) => self.handle_doomed_attempt(attempt, context),
+            CustodyMessage::AttemptAborted(attempt) => self.handle_aborted_attempt(attempt, context),
             CustodyMessage::CommitQuery { query, reply_to } => {
                 self.handle_commit_query(query, reply_to, shard, context)?
             }

@@ -5,13 +5,12 @@
 
 use meshvm_protocol::{CutRequest, JobNumber, Response, ShardId, ShardRequest};
 
-use super::backup::refuse_during_restore;
+use super::Leader;
+use super::export::refuse_during_restore;
 use super::failure::{Failure, create_invalid_failure};
-use super::imports::ImportBatch;
-use super::launch_queries::{read_definition, read_launches};
-use super::launches::LaunchBatch;
-use super::proposals::Completion;
-use super::{Leader, catalog};
+use super::jobs::{LaunchBatch, decide_catalog_request, read_definition, read_launches};
+use super::records::ImportBatch;
+use super::tail::Completion;
 use crate::context::Context;
 use crate::error::{FatalError, create_busy_error};
 use crate::io::RequestId;
@@ -79,7 +78,8 @@ impl Leader {
                 request,
                 ShardRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)) | ShardRequest::PurgeJob { .. }
             );
-        if is_bulk && (!context.memory.uncommitted_requests.has_room() || context.memory.must_await_checkpoint()) {
+        if is_bulk && (!context.memory.uncommitted_requests.is_below_limit() || context.memory.must_await_checkpoint())
+        {
             return Err(Failure::Immediate(create_busy_error(format!(
                 "node {} is waiting for its disk",
                 context.node
@@ -92,7 +92,7 @@ impl Leader {
             }
             request if shard.id == ShardId::METADATA => {
                 refuse_during_restore(&self.proposals.read(shard))?;
-                let (writes, response) = catalog::decide_request(request, shard, &self.proposals.read(shard))?;
+                let (writes, response) = decide_catalog_request(request, shard, &self.proposals.read(shard))?;
                 self.preserve_catalog(&writes, shard, context)?;
                 self.respond_after(writes, id, response, 0, context);
             }

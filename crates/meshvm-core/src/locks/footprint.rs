@@ -98,7 +98,8 @@ impl Footprint {
     pub(crate) fn into_writes(mut self, reader: &TableReader<'_>) -> Result<Memtable> {
         for (key, adds) in self.adds {
             let sum = reader.get_inline(&key)?.and_then(|document| adds.apply(document));
-            let sum = sum.ok_or_else(|| FatalError::Corrupt(format!("{adds:?} do not apply to the record {key:?}")))?;
+            let sum = sum
+                .ok_or_else(|| FatalError::ViolatedInvariant(format!("{adds:?} do not apply to the record {key:?}")))?;
             self.writes.put(key, sum[..].into());
         }
         Ok(self.writes)

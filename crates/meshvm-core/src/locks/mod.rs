@@ -7,6 +7,6 @@ mod access;
 mod footprint;
 mod table;
 
-pub(crate) use access::{Access, AccessIndex, KeyRange, Owner, draw_next_priority};
-pub(crate) use footprint::{Footprint, FootprintRecord};
-pub(crate) use table::{Holder, LockTable, ReleasedLocks};
+pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner, draw_next_priority};
+pub(crate) use self::footprint::{Footprint, FootprintRecord};
+pub(crate) use self::table::{Holder, LockTable, ReleasedLocks};

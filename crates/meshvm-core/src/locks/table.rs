@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::{Access, AccessIndex, Footprint, FootprintRecord, Owner};
 use crate::error::Result;
-use crate::memory::{Pool, Reservation};
+use crate::flow::{Pool, Reservation};
 use crate::store::Key;
 use crate::token::{AttemptId, QueueKey};
 

@@ -8,18 +8,19 @@ use meshvm_protocol::{
     Response, ShardId,
 };
 
-use super::{Report, encode_map, placement};
+use super::{encode_map, placement};
 use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::replica::Replica;
 use crate::state::ControlEntry;
+use crate::wire::Report;
 
 #[derive(Default)]
 pub(crate) struct Authority {
     /// The epoch and the version of the last proposal.
     proposal: (Epoch, u64),
     /// The version in which the planner found nothing to do. The first placement needs no planning.
-    settled_version: u64,
+    planned_version: u64,
     configurations: Vec<(ShardId, Configuration)>,
     /// Whether each reported node is alive.
     liveness: BTreeMap<NodeId, bool>,
@@ -46,7 +47,7 @@ impl Authority {
     fn propose_map(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
         placement::plan_moves(&mut map);
         if map == context.map {
-            self.settled_version = map.version;
+            self.planned_version = map.version;
             return;
         }
         map.version += 1;
@@ -61,8 +62,8 @@ impl Authority {
             self.configurations.clear();
             return self.liveness.clear();
         };
-        let is_settled = self.settled_version == context.map.version;
-        if (is_settled && self.liveness.is_empty()) || !self.can_propose(replica, context) {
+        let is_plan_current = self.planned_version == context.map.version;
+        if (is_plan_current && self.liveness.is_empty()) || !self.can_propose(replica, context) {
             return;
         }
         let mut map = context.map.clone();
@@ -79,7 +80,7 @@ impl Authority {
                 tracing::warn!(%node, "the node was silent for the rebuild timeout, so its replicas will move");
             }
         }
-        if !is_settled || map != context.map {
+        if !is_plan_current || map != context.map {
             self.propose_map(map, replica, context);
         }
     }

@@ -11,18 +11,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, Configuration, NodeId, ShardId};
-use serde::{Deserialize, Serialize};
+use meshvm_protocol::{ClusterMap, NodeId, ShardId};
 
 use self::authority::Authority;
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
-use crate::message::Body;
+use crate::raft::{Group, LogRecord, RaftLog};
 use crate::replica::Replica;
-use crate::replication::{Group, LogRecord, RaftLog};
 use crate::state::{EncodedMap, Shard};
+use crate::wire::{Body, MembershipMessage, Report};
 
 /// The least time between two copies of one map to one node.
 const MAP_RESEND_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,24 +29,6 @@ const MAP_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 type Replicas = BTreeMap<ShardId, Replica>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum MembershipMessage {
-    Map(EncodedMap),
-    /// Asks for a map that is later than this version.
-    MapRequest(u64),
-    Report(Report),
-}
-
-/// For the leader of the metadata shard. It also shows that its sender is alive.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    map_version: u64,
-    /// Committed, and later than those in the map.
-    configurations: Vec<(ShardId, Configuration)>,
-    /// Silent for the rebuild timeout.
-    dead_nodes: Vec<NodeId>,
-}
 
 #[derive(Default)]
 pub(crate) struct Membership {

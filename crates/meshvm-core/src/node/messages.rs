@@ -5,12 +5,9 @@ use std::time::Duration;
 use meshvm_protocol::NodeId;
 
 use super::Node;
-use crate::audit::AuditResponse;
 use crate::error::FatalError;
-use crate::membership::MembershipMessage;
-use crate::message::{Body, GroupMessage, Lane, PeerMessage};
 use crate::replica::Replica;
-use crate::replication::RejoinAnswer;
+use crate::wire::{AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer};
 
 /// How long a congested queue gets tokens instead of states after its last complaint.
 const CONGESTION_DURATION: Duration = Duration::from_millis(100);

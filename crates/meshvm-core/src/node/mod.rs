@@ -1,8 +1,12 @@
 //! A node: it dispatches inputs to its replicas and schedules their work.
 
+mod checkpoint;
+mod driver_interface;
+mod idle;
 mod inspection;
 mod messages;
 mod requests;
+mod startup;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -10,19 +14,22 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, ShardId};
 
-use crate::audit::Auditor;
-use crate::balancer::ShardLoad;
-use crate::checkpoint::Checkpointer;
+pub use self::checkpoint::Checkpoint;
+use self::checkpoint::Checkpointer;
+pub use self::driver_interface::{Effects, Input};
+use self::idle::IdleDetector;
+pub use self::startup::Startup;
 use crate::context::Context;
-use crate::delegate::Delegate;
 use crate::error::FatalError;
-use crate::idle::IdleDetector;
-use crate::io::{Effects, Input, Timestamp};
+use crate::io::Timestamp;
 use crate::leader::Leader;
 use crate::membership::Membership;
-use crate::message::Body;
+use crate::placement::Delegate;
+use crate::raft::ShardLoad;
+use crate::recovery::Auditor;
 use crate::replica::Replica;
 use crate::store::keys;
+use crate::wire::Body;
 
 /// The resolution of all timeouts while any is pending.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -108,7 +115,7 @@ impl Node {
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
             effects.checkpoint = Some(checkpoint);
         }
-        context.drain_effects(effects);
+        context.drain_outgoing(&mut effects.messages, &mut effects.responses);
 
         self.deadline = if has_more_work || !context.local_messages.is_empty() {
             now

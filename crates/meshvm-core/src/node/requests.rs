@@ -5,10 +5,10 @@ use meshvm_protocol::{
 };
 
 use super::Node;
-use crate::audit::accept_disks;
 use crate::error::FatalError;
 use crate::io::RequestId;
 use crate::leader::Leader;
+use crate::recovery::accept_disks;
 use crate::replica::Replica;
 
 impl Node {
@@ -44,7 +44,14 @@ impl Node {
                 self.membership.authority.handle_request(change, replica, &mut self.context)
             }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
-                Some(replica) => return replica.handle_request(id, request, &mut self.context),
+                Some(replica) => match request {
+                    ShardRequest::Recover { incarnation, step }
+                        if replica.needs_audit() || replica.get_working_leader().is_some() =>
+                    {
+                        replica.commit_recovery_step(incarnation, step, &mut self.context)?
+                    }
+                    _ => return replica.handle_request(id, request, &mut self.context),
+                },
                 None if self.context.has_shard(shard) => {
                     let map = &self.context.map;
                     let leader = Some(self.context.get_presumed_leader(shard))

@@ -5,5 +5,5 @@ mod load;
 mod router;
 mod routes;
 
-pub(crate) use router::Router;
-pub(crate) use routes::Routes;
+pub(crate) use self::router::Router;
+pub(crate) use self::routes::Routes;

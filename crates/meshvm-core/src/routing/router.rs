@@ -16,7 +16,7 @@ use super::grid::Grid;
 use super::load::MessageRate;
 use crate::config::Config;
 use crate::io::Timestamp;
-use crate::message::{Body, PeerMessage, RelayHeader};
+use crate::wire::{Body, PeerMessage, RelayHeader};
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this wait for a pong, another path of the same length is preferred.

@@ -4,11 +4,10 @@ use meshvm_protocol::{JobNumber, ShardId, Status};
 use smallvec::SmallVec;
 
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
-use super::{ControlEntry, HomeJob, Shard};
+use super::{ControlEntry, EntryId, HomeJob, Shard};
 use crate::codec::decode_next;
 use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
-use crate::replication::EntryId;
 use crate::store::{Key, LinkId, Value, keys};
 use crate::token::{ProgramKey, Transfer, TransferId};
 
@@ -181,7 +180,10 @@ impl Shard {
         let ProgramKey { job, serial, .. } = program;
         let program_id = self.table.read().get_inline(&keys::encode_program_id(serial))?;
         let (Some(program_id), Some(home_job)) = (program_id, self.ledger.jobs.get_mut(&job)) else {
-            return Err(FatalError::Corrupt(format!("shard {} has no launch record of {program:?}", self.id)));
+            return Err(FatalError::ViolatedInvariant(format!(
+                "shard {} has no launch record of {program:?}",
+                self.id
+            )));
         };
         let result_key = allocate_result(job, home_job, keys::decode_program_id_value(program_id)?.1, status);
         self.ledger.finished_serials.insert(serial..serial + 1);

@@ -236,7 +236,8 @@ impl<'a> BlockReader<'a> {
             }
             Payload::Attached { offset, length } => {
                 let data = self.attachments.get(offset..).and_then(|rest| rest.get(..length));
-                let data = data.ok_or_else(|| FatalError::Corrupt(format!("{payload:?} is outside its entry")))?;
+                let data =
+                    data.ok_or_else(|| FatalError::ViolatedInvariant(format!("{payload:?} is outside its entry")))?;
                 LoggedValue::new(LogSlice::new(self.attachment_position + offset as u64, data), None)
             }
         }))

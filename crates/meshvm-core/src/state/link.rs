@@ -8,8 +8,8 @@ use bytes::Bytes;
 use meshvm_protocol::{pack_quickly, unpack};
 use serde::{Deserialize, Serialize};
 
+use super::trailer::{close_trace, split_trace};
 use crate::codec::{decode_next, encode_into};
-use crate::stop::{close_trace, split_trace};
 use crate::store::Slice;
 use crate::token::{ChainSize, LinkLocation};
 

@@ -8,21 +8,21 @@ mod command;
 mod control;
 mod incarnation;
 pub(crate) mod link;
+mod trailer;
 
 use std::collections::BTreeMap;
 
-use meshvm_protocol::{Configuration, Incarnation, JobNumber, JobProgress, RecoveryStep, ShardId};
+use meshvm_protocol::{Configuration, Epoch, Incarnation, JobNumber, JobProgress, RecoveryStep, ShardId};
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use apply::Applied;
-pub(crate) use command::{
+pub(crate) use self::apply::Applied;
+pub(crate) use self::command::{
     Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, has_program_effects,
 };
-pub(crate) use control::{ControlEntry, EncodedMap};
-
-use crate::replication::EntryId;
+pub(crate) use self::control::{ControlEntry, EncodedMap};
+pub(crate) use self::trailer::{close_trace, split_trace, strip_trace};
 use crate::store::Table;
 use crate::token::{Transfer, TransferId};
 
@@ -152,4 +152,11 @@ impl Ledger {
     pub(crate) fn count_unacknowledged(&self) -> u64 {
         self.outbox.values().map(|queue| queue.unacknowledged.len() as u64).sum()
     }
+}
+
+/// Names a log entry. Of two logs, the one with the greater last id is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub epoch: Epoch,
+    pub index: u64,
 }

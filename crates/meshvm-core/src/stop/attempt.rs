@@ -37,7 +37,8 @@ impl Attempt {
     pub(crate) fn split(bytes: &Bytes) -> Result<(Bytes, Self)> {
         let parts =
             bytes.split_last_chunk().and_then(|(rest, length)| rest.split_at_checked(u32::from_le_bytes(*length) as _));
-        let (image, trailer) = parts.ok_or_else(|| FatalError::Corrupt("an atomic state has no trailer".to_owned()))?;
+        let (image, trailer) =
+            parts.ok_or_else(|| FatalError::ViolatedInvariant("an atomic state has no trailer".to_owned()))?;
         Ok((bytes.slice_ref(image), decode(trailer)?))
     }
 }

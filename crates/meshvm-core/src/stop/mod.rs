@@ -4,6 +4,7 @@
 mod attempt;
 mod host;
 mod locking_host;
+mod modules;
 mod prepared;
 mod trace;
 
@@ -15,12 +16,12 @@ use self::host::StopHost;
 pub(crate) use self::host::scan_partition;
 pub(crate) use self::locking_host::AccessTracker;
 use self::locking_host::LockingHost;
+pub(crate) use self::modules::{LoadedJob, ModuleCache};
 pub(crate) use self::prepared::{Ending, PreparedStop};
-pub(crate) use self::trace::{Tracer, close_trace, split_trace, strip_trace};
+pub(crate) use self::trace::Tracer;
 use crate::context::Context;
 use crate::error::Result;
 use crate::locks::{Holder, LockTable};
-use crate::modules::LoadedJob;
 use crate::store::{GapCache, Key, Memtable, TableReader, keys};
 
 /// A machine that has grown beyond this is freed instead of reused.

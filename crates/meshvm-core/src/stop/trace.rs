@@ -1,29 +1,11 @@
-//! The last trailer of every image and outcome that travels: the program's trace, then its length.
-//!
-//! It is hashed and rebuilt with the state. A link logs only the entry that its stop appended.
+//! Appends the entry of one stop to a program's trace (see `state::trailer`).
 
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, StopExit, TraceEntry, Usage, append_trace_entry};
 
 use crate::context::Context;
+use crate::state::{close_trace, split_trace};
 use crate::token::FencingToken;
-
-type Length = u16;
-
-/// Returns what precedes the trace, and the trace. Both are empty for the empty image of a launch.
-pub(crate) fn split_trace(bytes: &[u8]) -> (&[u8], &[u8]) {
-    let Some((rest, length)) = bytes.split_last_chunk() else { return (&[], &[]) };
-    rest.split_at(rest.len().saturating_sub(Length::from_le_bytes(*length).into()))
-}
-
-pub(crate) fn strip_trace(bytes: &Bytes) -> Bytes {
-    bytes.slice(..split_trace(bytes).0.len())
-}
-
-/// Ends the trace that is `buffer[start..]`.
-pub(crate) fn close_trace(buffer: &mut Vec<u8>, start: usize) {
-    buffer.extend_from_slice(&((buffer.len() - start) as Length).to_le_bytes());
-}
 
 /// Adds one entry to the trace with which a program arrived.
 pub(crate) struct Tracer<'a> {

@@ -122,7 +122,7 @@ pub(crate) fn decode_record(key: &[u8]) -> Result<(&str, &str)> {
         let (partition, key) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
         Some((str::from_utf8(partition).ok()?, str::from_utf8(key).ok()?))
     };
-    split_names().ok_or_else(|| FatalError::Corrupt(format!("{key:?} is not the key of a record")))
+    split_names().ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not the key of a record")))
 }
 
 /// Names a link within its shard. New links have the highest keys, so adding one touches little memory.
@@ -230,13 +230,17 @@ pub(crate) fn decode_program_id_value(value: &[u8]) -> Result<(Option<JobNumber>
         Some((job, program_id)) => (Some(JobNumber(u64::from_be_bytes(*job))), program_id),
         None => (None, value),
     };
-    Ok((job, str::from_utf8(program_id).map_err(|_| FatalError::Corrupt(format!("{value:?} is not a program id")))?))
+    Ok((
+        job,
+        str::from_utf8(program_id)
+            .map_err(|_| FatalError::ViolatedInvariant(format!("{value:?} is not a program id")))?,
+    ))
 }
 
 /// Returns the serial or the job number that follows the space of `key`.
 pub(crate) fn decode_first_number(key: &[u8]) -> Result<u64> {
     let number = key.get(1..).and_then(<[u8]>::first_chunk).map(|bytes| u64::from_be_bytes(*bytes));
-    number.ok_or_else(|| FatalError::Corrupt(format!("key {key:?} has no number")))
+    number.ok_or_else(|| FatalError::ViolatedInvariant(format!("key {key:?} has no number")))
 }
 
 pub(crate) fn is_input_hash(key: &[u8]) -> bool {

@@ -71,7 +71,7 @@ impl LoggedValue {
 }
 
 pub(crate) fn unpack_commands(packed: &[u8]) -> Result<Bytes> {
-    unpack(packed, COMMAND_BYTES_MAX).map_err(|error| FatalError::Corrupt(error.to_string()))
+    unpack(packed, COMMAND_BYTES_MAX).map_err(|error| FatalError::ViolatedInvariant(error.to_string()))
 }
 
 #[derive(Clone, Debug)]

@@ -1,0 +1,10 @@
+//! Flow control: memory pools, quotas and rate limits.
+
+mod memory;
+mod pacing;
+mod throttle;
+
+pub use self::memory::MEMORY_PRESSURE_PERCENT;
+pub(crate) use self::memory::{Memory, Pool, Reservation};
+pub(crate) use self::pacing::Pacer;
+pub(crate) use self::throttle::Throttle;

@@ -1,0 +1,265 @@
+//! Stops that have met a lock.
+//!
+//! A waiter depends on one blocker at a time: the nearest older waiter, or else a holder. So a release examines only
+//! the stops that it can unblock. A waiter waits for older owners only, and wounds younger holders, so there is no
+//! deadlock. It keeps its claims until it has run to an end, so younger stops cannot starve it. A plain stop
+//! waits only for holders, as the next in age, so plain stops and atomic programs take turns at a contended lock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meshvm_protocol::{JobNumber, LOCK_WAIT_COUNT_MAX, LockWait};
+use meshvm_vm::State;
+use rustc_hash::FxHashMap;
+
+use super::participant::{Release, describe_access};
+use crate::context::Context;
+use crate::flow::Reservation;
+use crate::io::Timestamp;
+use crate::leader::Leader;
+use crate::leader::custody::{Arrival, Origin};
+use crate::locks::{Access, Owner};
+use crate::state::JobFlags;
+use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
+use crate::wire::CustodyMessage;
+
+/// Queries are repeated after this, in case they or their answers were lost.
+const QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// A report names the jobs of this many holders per lock.
+const REPORTED_HOLDER_COUNT_MAX: usize = 16;
+
+enum Phase {
+    Blocked {
+        blocker: Option<AttemptId>,
+        /// Without room for it, the state is requested again later.
+        arrival: Option<Box<(Origin, State, Reservation)>>,
+    },
+    /// On its way to the executor, or running.
+    Woken,
+}
+
+struct Waiter {
+    owner: Owner,
+    token: FencingToken,
+    claims: Vec<Access>,
+    phase: Phase,
+    /// Whether the attempt has locks, on any shard, and so can be wounded.
+    has_locks: bool,
+    must_abort: bool,
+    reservation: Reservation,
+}
+
+impl Waiter {
+    /// Whether the stop will end its program without accessing a record.
+    fn must_end(&self, job_flags: &JobFlags) -> bool {
+        self.must_abort || job_flags.is_cancelled(self.token.transfer.program.job)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Waiters {
+    waiters: FxHashMap<AttemptId, Waiter>,
+    /// By blocker. May include waiters that have another blocker by now.
+    dependents: FxHashMap<AttemptId, Vec<AttemptId>>,
+    /// The attempts whose homes were queried in this interval, and whether with a wound.
+    recent_queries: FxHashMap<AttemptId, bool>,
+    next_queries: Timestamp,
+}
+
+impl Waiters {
+    pub(crate) fn len(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub(crate) fn needs_tick(&self) -> bool {
+        !self.waiters.is_empty() || !self.recent_queries.is_empty()
+    }
+
+    /// The owner as which the stop has waited, if it has.
+    pub(crate) fn get_owner(&self, id: AttemptId) -> Option<Owner> {
+        self.waiters.get(&id).map(|waiter| waiter.owner)
+    }
+
+    pub(crate) fn must_abort(&self, id: AttemptId) -> bool {
+        self.waiters.get(&id).is_some_and(|waiter| waiter.must_abort)
+    }
+}
+
+impl Leader {
+    /// Makes a stop wait whose `conflicts` were blocked. It has released its partition.
+    pub(crate) fn block_stop(
+        &mut self,
+        arrival: Arrival,
+        mut owner: Owner,
+        has_locks: bool,
+        conflicts: BTreeSet<Access>,
+        context: &mut Context,
+    ) {
+        let Origin::Transfer { token, .. } = arrival.origin else { unreachable!("stop 0 accesses no records") };
+        context.counters.lock_waits += 1;
+        context.last_lock_wait = Some(context.now);
+        let memory = &context.memory;
+        if !owner.id.is_atomic() && !memory.locks.is_below_limit() && self.waiters.get_owner(owner.id).is_none() {
+            // The custodian's next probe brings it back. Atomic programs are limited when they start.
+            return self.inbox.remove_admission(token.id);
+        }
+        if !owner.id.is_atomic() {
+            let holder = conflicts.iter().filter_map(|access| self.locks.find_youngest_holder(access)).max();
+            let new_owner = Owner::follow(holder.expect("only holders block a plain stop"), owner.id);
+            owner = self.waiters.get_owner(owner.id).unwrap_or(new_owner);
+        }
+        let waiter = self.waiters.waiters.entry(owner.id).or_insert_with(|| Waiter {
+            owner,
+            token,
+            claims: Vec::new(),
+            phase: Phase::Woken,
+            has_locks,
+            must_abort: false,
+            reservation: memory.locks.reserve(2 * size_of::<Waiter>()),
+        });
+        for access in conflicts {
+            if self.locks.add_claim(access.clone(), owner, token.transfer.queue) {
+                waiter.reservation.grow(access.memory_bytes());
+                waiter.claims.push(access);
+            }
+        }
+        let state_bytes = measure_state(&arrival.state);
+        if !owner.id.is_atomic() {
+            *self.inbox.blocked_bytes.entry(token.transfer.queue).or_default() += state_bytes;
+        }
+        let reservation = memory
+            .blocked_states
+            .try_reserve(state_bytes)
+            .or_else(|| (memory.inbox.used() < memory.inbox.limit / 2).then(|| memory.inbox.reserve(state_bytes)));
+        let arrival = reservation.map(|reservation| Box::new((arrival.origin, arrival.state, reservation)));
+        waiter.phase = Phase::Blocked { blocker: None, arrival };
+        self.examine_waiter(owner.id, context);
+    }
+
+    /// Requests the states for which there is room, except those of woken waiters that a new lock has blocked again.
+    pub(crate) fn request_states(&mut self, context: &mut Context) {
+        let is_blocked = |id| {
+            self.waiters.waiters.get(&id).is_some_and(|waiter| {
+                !waiter.must_end(&self.job_flags)
+                    && waiter.claims.iter().any(|access| self.locks.is_blocked(access, waiter.owner))
+            })
+        };
+        for id in self.inbox.request_states(self.shard, is_blocked, context) {
+            let waiter = self.waiters.waiters.get_mut(&id).expect("a blocked stop is a waiter");
+            waiter.phase = Phase::Blocked { blocker: None, arrival: None };
+            self.examine_waiter(id, context);
+        }
+    }
+
+    /// Wakes the waiter, or chooses its blocker.
+    fn examine_waiter(&mut self, id: AttemptId, context: &mut Context) {
+        let Some(waiter) = self.waiters.waiters.get_mut(&id) else { return };
+        let must_end = waiter.must_end(&self.job_flags);
+        let Phase::Blocked { blocker, arrival } = &mut waiter.phase else { return };
+        let (owner, claims, locks) = (waiter.owner, &waiter.claims, &self.locks);
+        let claimant = claims.iter().filter_map(|access| locks.find_older_claimant(access, owner)).max();
+        let find_holder = |access| locks.iter_conflicting_holders(access).find(|&holder| holder != owner);
+        let Some(next_blocker) = claimant.or_else(|| claims.iter().find_map(find_holder)).filter(|_| !must_end) else {
+            match arrival.take().map(|arrival| *arrival) {
+                Some((origin, state, _)) => self.inbox.enqueue(Arrival::new(origin, state, context)),
+                None => self.inbox.request_again(waiter.token.id, context),
+            }
+            if !id.is_atomic() {
+                self.inbox.blocked_bytes.remove(&waiter.token.transfer.queue);
+            }
+            waiter.phase = Phase::Woken;
+            return;
+        };
+        if blocker.replace(next_blocker.id) != Some(next_blocker.id) {
+            self.waiters.dependents.entry(next_blocker.id).or_default().push(id);
+        }
+        let mut queries = Vec::from_iter(waiter.has_locks.then_some((id, false)));
+        if claimant.is_none() {
+            let younger_holders = claims.iter().flat_map(|access| locks.iter_younger_holders(access, owner));
+            queries.extend(younger_holders.map(|holder| (holder.id, true)));
+            queries.push((next_blocker.id, false));
+        }
+        for (attempt, wounds) in queries {
+            if self.waiters.recent_queries.get(&attempt).is_none_or(|&has_wounded| wounds && !has_wounded) {
+                self.waiters.recent_queries.insert(attempt, wounds);
+                let query = CustodyMessage::AttemptQuery { attempt, wounds, reply_to: self.shard };
+                context.send_to_leader(attempt.home, query);
+            }
+        }
+    }
+
+    /// Call when `blocker` has released its locks or claims.
+    pub(crate) fn notify_dependents(&mut self, blocker: AttemptId, context: &mut Context) {
+        for id in self.waiters.dependents.remove(&blocker).unwrap_or_default() {
+            if let Some(Waiter { phase: Phase::Blocked { blocker: current, .. }, .. }) =
+                self.waiters.waiters.get_mut(&id)
+                && current.take_if(|current| *current == blocker).is_some()
+            {
+                self.examine_waiter(id, context);
+            }
+        }
+    }
+
+    /// Drops the claims of a stop that has run to an end, and returns whether it had waited.
+    pub(crate) fn remove_waiter(&mut self, id: AttemptId, context: &mut Context) -> bool {
+        let Some(Waiter { owner, token, claims, .. }) = self.waiters.waiters.remove(&id) else { return false };
+        claims.into_iter().for_each(|access| self.locks.remove_claim(access, owner, token.transfer.queue));
+        self.notify_dependents(id, context);
+        true
+    }
+
+    /// The home has committed that `attempt` will abort.
+    pub(crate) fn handle_aborted_attempt(&mut self, attempt: AttemptId, context: &mut Context) {
+        self.releases.push_back(Release { attempt, commit_clock: None, inbound: None });
+        if let Some(waiter) = self.waiters.waiters.get_mut(&attempt) {
+            waiter.must_abort = true;
+            self.examine_waiter(attempt, context);
+        }
+    }
+
+    /// Repeats the queries, and ends the waiters of cancelled jobs.
+    pub(crate) fn tick_waiters(&mut self, context: &mut Context) {
+        if context.now >= self.waiters.next_queries {
+            self.waiters.next_queries = context.now + QUERY_INTERVAL;
+            self.waiters.recent_queries.clear();
+            self.inbox.blocked_bytes.clear();
+            let ids: Vec<_> = self.waiters.waiters.keys().copied().collect();
+            ids.into_iter().for_each(|id| self.examine_waiter(id, context));
+        }
+    }
+
+    /// Returns the locks with the most waiting stops of `job`.
+    pub(crate) fn list_lock_waits(&self, job: JobNumber) -> Vec<LockWait> {
+        let mut waits: BTreeMap<_, (&Access, u64)> = BTreeMap::new();
+        for waiter in self.waiters.waiters.values().filter(|waiter| waiter.token.transfer.program.job == job) {
+            if let Some(access) = self.find_blocked_claim(waiter) {
+                waits.entry(access.get_key()).or_insert((access, 0)).1 += 1;
+            }
+        }
+        let mut waits: Vec<_> = waits.into_values().collect();
+        waits.sort_by_key(|&(_, waiting_count)| std::cmp::Reverse(waiting_count));
+        waits
+            .into_iter()
+            .take(LOCK_WAIT_COUNT_MAX)
+            .filter_map(|(access, count)| self.describe_lock(access, count))
+            .collect()
+    }
+
+    /// Returns the lock for which the transfer `id` waits.
+    pub(crate) fn find_lock_wait(&self, id: TransferId) -> Option<LockWait> {
+        let waiter = self.waiters.waiters.values().find(|waiter| waiter.token.id == id)?;
+        self.describe_lock(self.find_blocked_claim(waiter)?, 1)
+    }
+
+    fn find_blocked_claim<'a>(&self, waiter: &'a Waiter) -> Option<&'a Access> {
+        // The last of equal keys is the strongest access, which conflicts with the most holders.
+        waiter.claims.iter().rfind(|access| self.locks.is_blocked(access, waiter.owner))
+    }
+
+    fn describe_lock(&self, access: &Access, waiting_count: u64) -> Option<LockWait> {
+        let (partition, key) = describe_access(access)?;
+        let holders = self.locks.iter_conflicting_holders(access).take(REPORTED_HOLDER_COUNT_MAX);
+        let holder_jobs = holders.filter_map(|owner| Some(self.locks.get_holder(owner.id)?.job)).collect();
+        Some(LockWait { partition, key, is_prefix: matches!(access, Access::Scan(_)), waiting_count, holder_jobs })
+    }
+}

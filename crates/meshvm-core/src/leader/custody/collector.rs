@@ -1,0 +1,98 @@
+//! Deletes the links that no rebuild can need: those of finished programs, and those behind a later checkpoint.
+//!
+//! Both facts are committed and permanent, so they are safe to act on however late they arrive.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::io::Timestamp;
+use crate::leader::Leader;
+use crate::leader::tail::Completion;
+use crate::state::link::get_previous_link;
+use crate::state::{Command, Shard};
+use crate::store::{Key, LinkId, Memtable, keys};
+use crate::wire::CustodyMessage;
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval doubles up to this while the shard has no stops and one sweep covers its links. Each costs three syncs.
+const IDLE_SWEEP_INTERVAL_MAX: Duration = Duration::from_secs(4);
+/// A sweep examines this many links, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
+const SWEEP_LINK_COUNT_MIN: u64 = 4096;
+const SWEEP_LINKS_PER_STOP: u64 = 2;
+/// A shard with this many stops per interval is busy.
+const BUSY_STOP_COUNT: u64 = 128;
+
+/// A cursor that goes round the shard's links, the oldest first.
+pub(crate) struct Sweep {
+    next_key: Key,
+    next_time: Timestamp,
+    interval: Duration,
+    stop_count: u64,
+}
+
+impl Sweep {
+    pub(crate) fn new(shard: &Shard) -> Self {
+        Self {
+            next_key: Key::new(),
+            next_time: Timestamp::default(),
+            interval: SWEEP_INTERVAL,
+            stop_count: shard.stop_count,
+        }
+    }
+}
+
+impl Leader {
+    /// Collects the links of the programs that the node knows to be finished.
+    pub(crate) fn sweep_links(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        let sweep = &mut self.sweep;
+        if context.now < sweep.next_time || shard.ledger.link_counts.is_empty() {
+            return Ok(());
+        }
+        let new_stop_count = shard.stop_count - sweep.stop_count;
+        let is_idle = new_stop_count == 0 && shard.ledger.count_links() <= SWEEP_LINK_COUNT_MIN;
+        sweep.interval = if is_idle { IDLE_SWEEP_INTERVAL_MAX.min(2 * sweep.interval) } else { SWEEP_INTERVAL };
+        (sweep.next_time, sweep.stop_count) = (context.now + sweep.interval, shard.stop_count);
+        // Under load, a later sweep finds more garbage for the same work.
+        if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
+            return Ok(());
+        }
+        let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
+        let first_key = std::mem::take(&mut sweep.next_key);
+        let mut links = Vec::new();
+        self.proposals.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
+            if budget == 0 {
+                sweep.next_key = key.into();
+                return Ok(ControlFlow::Break(()));
+            }
+            budget -= 1;
+            links.extend(
+                keys::decode_link(key).filter(|link| context.finished_programs.contains(link.home, link.serial)),
+            );
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if !links.is_empty() {
+            self.propose_collection(links, context);
+        }
+        Ok(())
+    }
+
+    /// Deletes `link` and passes the request on to its predecessor. If that is lost, a sweep finds the rest.
+    pub(crate) fn collect_superseded(&mut self, link: LinkId, shard: &Shard, context: &mut Context) -> Result<()> {
+        let Some(value) = self.proposals.read(shard).get(&keys::encode_link(link))? else { return Ok(()) };
+        if let Some(previous) = get_previous_link(&value.read(&context.log)?) {
+            context.send_to_leader(previous.shard, CustodyMessage::DropLink(LinkId { index: previous.index, ..link }));
+        }
+        self.propose_collection(vec![link], context);
+        Ok(())
+    }
+
+    fn propose_collection(&mut self, links: Vec<LinkId>, context: &mut Context) {
+        context.counters.links_collected += links.len() as u64;
+        let mut deletions = Memtable::default();
+        links.iter().for_each(|&link| deletions.delete(keys::encode_link(link)));
+        self.proposals.open_batch().add(&Command::CollectLinks(links), Completion::Nothing);
+        self.proposals.expose_writes(deletions, context);
+    }
+}

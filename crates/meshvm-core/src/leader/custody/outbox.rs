@@ -1,0 +1,255 @@
+//! The sending side of custody transfer: offers, ghosts, probes and acknowledgements.
+//!
+//! The replicated outbox is the truth. This is the leader's volatile view of it, with the ghosts, which are only a
+//! cache of what the custody chain can rebuild. So finishing a stop never waits for room, here or downstream.
+
+use std::mem;
+use std::time::Duration;
+
+use meshvm_protocol::{Epoch, NodeId, ShardId};
+use meshvm_vm::{InputPart, State};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::flow::Reservation;
+use crate::io::Timestamp;
+use crate::placement::{FetchPlan, plan_fetch};
+use crate::state::Shard;
+use crate::token::{FencingToken, Transfer, TransferId, measure_state};
+use crate::wire::CustodyMessage;
+
+// Probes only repair losses: a change of leader is followed by a probe at once. Their delays are multiples of the
+// routing timeout.
+const FIRST_PROBE_FACTOR: u32 = 2;
+/// Also for a transfer that waits in a congested queue. A delegate gets half, as an early probe costs a rebuild.
+const PROBE_FACTOR_MAX: u32 = 8;
+const SCAN_INTERVAL: Duration = Duration::from_millis(100);
+const TOKENS_PER_PROBE_MAX: usize = 1024;
+/// Acknowledgements are logged with other commands, or alone after this long.
+const ACKNOWLEDGEMENT_LOG_DELAY: Duration = Duration::from_millis(200);
+
+/// The destination shard and the sequence number.
+pub(crate) type OutboxKey = (ShardId, u64);
+
+struct Ghost {
+    state: State,
+    is_waiting: bool,
+    reservation: Reservation,
+}
+
+impl Ghost {
+    fn try_keep(state: State, is_waiting: bool, context: &mut Context) -> Option<Self> {
+        let (memory, bytes) = (&context.memory, measure_state(&state));
+        let moving = if is_waiting { None } else { memory.moving_ghosts.try_reserve(bytes) };
+        let is_waiting = moving.is_none();
+        let reservation = moving.or_else(|| memory.waiting_ghosts.try_reserve(bytes));
+        context.counters.ghosts_evicted += u64::from(reservation.is_none());
+        Some(Self { state, is_waiting, reservation: reservation? })
+    }
+}
+
+fn record_delay(transfer: &Transfer, context: &Context) -> Option<Reservation> {
+    Some(context.modules.get_delayed_states(transfer.program.job)?.reserve(transfer.state_bytes as usize))
+}
+
+struct Outbound {
+    transfer: Transfer,
+    ghost: Option<Ghost>,
+    /// Counts the transfer against its job once it is known to wait.
+    delay: Option<Reservation>,
+    last_offer: Timestamp,
+    /// 0 makes the probe due at once.
+    probe_factor: u32,
+    /// The time of the offer, unless the transfer had to wait for room or for a new leader.
+    timed_since: Option<Timestamp>,
+}
+
+impl Outbound {
+    fn without_ghost(transfer: Transfer, probe_factor: u32, now: Timestamp) -> Self {
+        Self { transfer, ghost: None, delay: None, last_offer: now, probe_factor, timed_since: None }
+    }
+}
+
+pub(crate) struct Outbox {
+    shard: ShardId,
+    epoch: Epoch,
+    node: NodeId,
+    unacknowledged: FxHashMap<OutboxKey, Outbound>,
+    next_scan: Timestamp,
+    unlogged_acknowledgements: Vec<OutboxKey>,
+    log_deadline: Timestamp,
+}
+
+impl Outbox {
+    /// Revives the transfers of earlier leaders. Their destinations get tokens, and request the states they lack.
+    pub(crate) fn revive(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
+        let mut unacknowledged = FxHashMap::default();
+        for (&destination, queue) in &shard.ledger.outbox {
+            for (&sequence, &transfer) in &queue.unacknowledged {
+                let outbound = Outbound::without_ghost(transfer, 0, context.now);
+                unacknowledged.insert((destination, sequence), outbound);
+            }
+        }
+        context.counters.transfers_revived += unacknowledged.len() as u64;
+        let mut outbox = Self {
+            shard: shard.id,
+            epoch,
+            node: context.node,
+            unacknowledged,
+            next_scan: context.now,
+            unlogged_acknowledgements: Vec::new(),
+            log_deadline: context.now,
+        };
+        outbox.tick(context);
+        outbox
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.unacknowledged.len()
+    }
+
+    pub(crate) fn needs_tick(&self) -> bool {
+        !self.unacknowledged.is_empty() || !self.unlogged_acknowledgements.is_empty()
+    }
+
+    pub(crate) fn get_transfer(&self, key: OutboxKey) -> Option<Transfer> {
+        self.unacknowledged.get(&key).map(|outbound| outbound.transfer)
+    }
+
+    pub(crate) fn get_ghost(&self, key: OutboxKey) -> Option<(&Transfer, &State)> {
+        self.unacknowledged.get(&key).and_then(|outbound| Some((&outbound.transfer, &outbound.ghost.as_ref()?.state)))
+    }
+
+    /// Keeps `part` until the state is requested.
+    pub(crate) fn attach_input_part(&mut self, key: OutboxKey, part: InputPart) {
+        if let Some(ghost) = self.unacknowledged.get_mut(&key).and_then(|outbound| outbound.ghost.as_mut()) {
+            ghost.reservation.grow(part.bytes.len());
+            ghost.state.input_parts.push(part);
+        }
+    }
+
+    fn create_token(&self, sequence: u64, transfer: Transfer) -> FencingToken {
+        FencingToken {
+            id: TransferId { source: self.shard, sequence },
+            source_epoch: self.epoch,
+            custodian: self.node,
+            transfer,
+        }
+    }
+
+    /// Hands on a transfer that has just been committed.
+    pub(crate) fn offer(&mut self, key: OutboxKey, transfer: Transfer, state: State, context: &mut Context) {
+        let (destination, token) = (key.0, self.create_token(key.1, transfer));
+        if let Some(bytes_max) = plan_fetch(destination, &token, context) {
+            self.delegate(key, transfer, context);
+            return context.fetch_plans.push(FetchPlan { destination, token, state, bytes_max });
+        }
+        let has_sent_state = context.offer(destination, token, &state);
+        let ghost = Ghost::try_keep(state, !has_sent_state, context);
+        let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR } else { PROBE_FACTOR_MAX };
+        self.unacknowledged.insert(
+            key,
+            Outbound {
+                transfer,
+                ghost,
+                delay: if has_sent_state { None } else { record_delay(&transfer, context) },
+                last_offer: context.now,
+                probe_factor,
+                timed_since: has_sent_state.then_some(context.now),
+            },
+        );
+    }
+
+    /// Hands on a transfer that has no state.
+    pub(crate) fn offer_token(&mut self, key: OutboxKey, transfer: Transfer, context: &mut Context) {
+        context.send_to_leader(key.0, CustodyMessage::Probe(vec![self.create_token(key.1, transfer)]));
+        self.unacknowledged.insert(key, Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now));
+    }
+
+    /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
+    pub(crate) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
+        let outbound = Outbound::without_ghost(transfer, PROBE_FACTOR_MAX / 2, context.now);
+        self.unacknowledged.insert(key, outbound);
+        self.create_token(key.1, transfer)
+    }
+
+    /// Sends the state that the destination has requested. Returns `false` if it must be rebuilt first.
+    pub(crate) fn resend_state(&mut self, key: OutboxKey, rebuilt_state: Option<State>, context: &mut Context) -> bool {
+        let Some(outbound) = self.unacknowledged.get_mut(&key) else { return true };
+        let state = match (&outbound.ghost, rebuilt_state) {
+            (Some(ghost), _) => ghost.state.clone(),
+            (None, Some(state)) => {
+                outbound.ghost = Ghost::try_keep(state.clone(), true, context);
+                state
+            }
+            (None, None) => return false,
+        };
+        (outbound.last_offer, outbound.probe_factor, outbound.timed_since) = (context.now, FIRST_PROBE_FACTOR, None);
+        let transfer = outbound.transfer;
+        context.send_state(key.0, self.create_token(key.1, transfer), state);
+        true
+    }
+
+    /// Returns the transfer, unless it was already acknowledged.
+    pub(crate) fn acknowledge(&mut self, key: OutboxKey, context: &mut Context) -> Option<Transfer> {
+        let (outbound, now) = (self.unacknowledged.remove(&key)?, context.now);
+        if let Some(offered) = outbound.timed_since {
+            context.routes.record_hop_latency(now - offered);
+        }
+        if self.unlogged_acknowledgements.is_empty() {
+            self.log_deadline = now + ACKNOWLEDGEMENT_LOG_DELAY;
+        }
+        self.unlogged_acknowledgements.push(key);
+        Some(outbound.transfer)
+    }
+
+    pub(crate) fn take_acknowledgements(&mut self, has_open_batch: bool, now: Timestamp) -> Option<Vec<OutboxKey>> {
+        let is_due = !self.unlogged_acknowledgements.is_empty() && (has_open_batch || now >= self.log_deadline);
+        is_due.then(|| {
+            // In order, they compress better.
+            self.unlogged_acknowledgements.sort_unstable();
+            mem::take(&mut self.unlogged_acknowledgements)
+        })
+    }
+
+    /// Probes every transfer to `destinations` at once, because their new leaders have none of them.
+    pub(crate) fn probe_destinations(&mut self, destinations: &[ShardId], context: &mut Context) {
+        let mut has_transfers = false;
+        for (_, outbound) in self.unacknowledged.iter_mut().filter(|(key, _)| destinations.contains(&key.0)) {
+            (outbound.probe_factor, outbound.timed_since) = (0, None);
+            has_transfers = true;
+        }
+        if has_transfers {
+            self.next_scan = context.now;
+        }
+    }
+
+    /// Probes the transfers that have been unacknowledged for too long.
+    pub(crate) fn tick(&mut self, context: &mut Context) {
+        if context.now < self.next_scan {
+            return;
+        }
+        self.next_scan = context.now + SCAN_INTERVAL;
+        let (mut overdue, timeout) = (Vec::new(), context.routes.get_timeout());
+        for (&key, outbound) in &mut self.unacknowledged {
+            if context.now - outbound.last_offer < timeout * outbound.probe_factor {
+                continue;
+            }
+            outbound.last_offer = context.now;
+            outbound.probe_factor = (2 * outbound.probe_factor).clamp(FIRST_PROBE_FACTOR, PROBE_FACTOR_MAX);
+            // A slow destination must not keep other jobs from starting programs.
+            if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {
+                outbound.ghost = Ghost::try_keep(ghost.state, true, context);
+            }
+            outbound.delay = outbound.delay.take().or_else(|| record_delay(&outbound.transfer, context));
+            overdue.push((key, outbound.transfer));
+        }
+        context.counters.tokens_probed += overdue.len() as u64;
+        overdue.sort_unstable_by_key(|(key, _)| *key);
+        let by_destination = overdue.chunk_by(|(first, _), (second, _)| first.0 == second.0);
+        for chunk in by_destination.flat_map(|transfers| transfers.chunks(TOKENS_PER_PROBE_MAX)) {
+            let tokens = chunk.iter().map(|&((_, sequence), transfer)| self.create_token(sequence, transfer));
+            context.send_to_leader(chunk[0].0.0, CustodyMessage::Probe(tokens.collect()));
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! Leaves a large launch input at its home, and reads the parts that a stop needs from there.
+//!
+//! Most of a state is often its input, of which a stop reads a few bytes. Such a program travels as its image alone. A
+//! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does
+//! not pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
+//!
+//! The input is immutable and committed, so any replica of the home can serve it, at any time. The constants are
+//! explained in journal/remote-input.md.
+
+use std::collections::hash_map::Entry;
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{INPUT_BYTES_MAX, Placement, ShardId, unpack};
+use meshvm_vm::{InputPart, MissingInput};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::flow::{Pool, Reservation};
+use crate::io::Timestamp;
+use crate::leader::Leader;
+use crate::leader::custody::Arrival;
+use crate::leader::retry::RetryTimer;
+use crate::state::{HomeJob, Shard};
+use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
+use crate::wire::{Body, InputRange, PayloadId};
+
+/// Above this many programs in flight per pair of nodes, requests share their system calls.
+const UNBATCHED_PROGRAM_COUNT: f64 = 0.5;
+/// However many requests share a system call, each costs this share of an unbatched one.
+const BATCHED_COST_DIVISOR: usize = 16;
+/// A program must save at least this many batched requests per hop, which also pays for running a short stop again.
+const INPUT_COST_FACTOR_MIN: usize = 2;
+/// Requests are widened to multiples of this, and by this much, because reads tend to be close together.
+const PART_ALIGNMENT: usize = 128;
+/// Bounds the round trips of one stop. On a contended partition, each run may need another part.
+const PART_COUNT_MAX: usize = 7;
+/// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
+const BYTES_PER_GAS: usize = 3;
+const RETRY_COUNT_MAX: u32 = 6;
+const COUNT_INTERVAL: Duration = Duration::from_millis(100);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+struct Wait {
+    arrival: Arrival,
+    range: InputRange,
+    timer: RetryTimer,
+}
+
+#[derive(Default)]
+pub(crate) struct RemoteInputs {
+    /// At the home, by serial: the unpacked inputs, counted against the node and against their job.
+    resident: FxHashMap<u64, (Bytes, InputHash, Reservation, Option<Reservation>)>,
+    /// At a stop, by home and serial.
+    waits: FxHashMap<(ShardId, u64), Wait>,
+    next_sweep: Timestamp,
+    /// The unfinished programs of all jobs with this home, and when to count them again.
+    unfinished_count: (u64, Timestamp),
+}
+
+impl RemoteInputs {
+    pub(crate) fn needs_tick(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
+    pub(crate) fn is_waiting(&self, id: TransferId) -> bool {
+        self.waits.values().any(|wait| wait.arrival.is_transfer(id))
+    }
+
+    /// Takes `input` out of the state that a plain program's stop 0 has produced, if it should stay at the home.
+    pub(crate) fn leave_at_home(
+        &mut self,
+        program: ProgramKey,
+        input: &mut Bytes,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> InputReference {
+        if input.len() >= estimate_request_cost(self.count_unfinished(program, shard, context.now), context)
+            && context.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
+            && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
+        {
+            let job_reservation =
+                context.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
+            let hash = InputHash::compute(input);
+            self.resident.insert(program.serial, (mem::take(input), hash, reservation, job_reservation));
+            return InputReference::AtHome(hash);
+        }
+        InputReference::Absent
+    }
+
+    /// Returns the unfinished programs of this home. Those of other jobs than `program`'s are counted periodically.
+    fn count_unfinished(&mut self, program: ProgramKey, shard: &Shard, now: Timestamp) -> u64 {
+        let count = |job: &HomeJob| job.progress.launched_count - job.progress.finished_count();
+        if now >= self.unfinished_count.1 {
+            self.unfinished_count = (shard.ledger.jobs.values().map(count).sum(), now + COUNT_INTERVAL);
+        }
+        self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job]))
+    }
+
+    /// Repeats the requests to `homes`, whose leaders have changed.
+    pub(crate) fn repeat_requests(&mut self, homes: &[ShardId], reply_to: ShardId, context: &mut Context) {
+        for (_, wait) in self.waits.iter_mut().filter(|((home, _), _)| homes.contains(home)) {
+            wait.timer = RetryTimer::default();
+            wait.send_due_request(reply_to, context);
+        }
+    }
+
+    pub(crate) fn release(&mut self, serial: u64) {
+        self.resident.remove(&serial);
+    }
+}
+
+/// Returns what one request per hop costs, in bytes that a program could carry instead, if each home has
+/// `unfinished_count` programs.
+fn estimate_request_cost(unfinished_count: u64, context: &Context) -> usize {
+    let program_count = unfinished_count * u64::from(context.map.data_shard_count());
+    // With relays, the requests of all of a node's programs leave in the same rounds, on few connections.
+    let link_count =
+        context.map.members.len().pow(if context.router.has_relays() && unfinished_count > 1 { 1 } else { 2 });
+    let programs_per_link = program_count as f64 / link_count as f64;
+    let unbatched_bytes = context.config.input_request_cost_bytes;
+    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_link).min(1.0);
+    (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
+}
+
+/// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of
+/// work.
+pub(crate) fn choose_range(missing: MissingInput, part_count: usize, gas: u64, context: &Context) -> InputRange {
+    let MissingInput { range, input_length } = missing;
+    let request_bytes = context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * BYTES_PER_GAS;
+    let is_part_cheaper = part_count < PART_COUNT_MAX
+        && range.len() <= input_length / 4
+        && (part_count + 1) * request_bytes <= input_length;
+    let end = (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT).min(input_length);
+    is_part_cheaper.then_some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
+}
+
+/// Answers a request at any replica of the home, unless its input has another hash than `expected_hash`. Only the leader
+/// has `inputs`, and so a cache.
+pub(crate) fn read_input_part(
+    inputs: Option<&mut RemoteInputs>,
+    serial: u64,
+    range: InputRange,
+    expected_hash: Option<InputHash>,
+    read_packed_input: impl FnOnce() -> Result<Option<Bytes>>,
+    cache_pool: &Pool,
+) -> Result<Option<Bytes>> {
+    let select_part = |input: &Bytes, hash: InputHash| match range {
+        _ if expected_hash.is_some_and(|expected_hash| expected_hash != hash) => {
+            tracing::error!(serial, "the launch input does not have the hash that its program's token names");
+            None
+        }
+        Some((start, end)) => input.get(start as usize..end as usize).map(Bytes::copy_from_slice),
+        None => Some(input.clone()),
+    };
+    let mut resident = inputs.map(|inputs| &mut inputs.resident);
+    if let Some(Entry::Occupied(entry)) = resident.as_mut().map(|resident| resident.entry(serial)) {
+        let (input, hash, ..) = entry.get();
+        let part = select_part(input, *hash);
+        // A program that takes its whole input needs it here no longer.
+        if range.is_none() {
+            entry.remove();
+        }
+        return Ok(part);
+    }
+    let Some(input) = read_packed_input()?.and_then(|packed| unpack(&packed, INPUT_BYTES_MAX).ok()) else {
+        return Ok(None);
+    };
+    let hash = InputHash::compute(&input);
+    if let Some(resident) = resident.filter(|_| range.is_some())
+        && let Some(reservation) = cache_pool.try_reserve(input.len())
+    {
+        resident.insert(serial, (input.clone(), hash, reservation, None));
+    }
+    Ok(select_part(&input, hash))
+}
+
+impl Leader {
+    pub(crate) fn get_remote_inputs(&mut self) -> &mut RemoteInputs {
+        &mut self.remote_inputs
+    }
+
+    /// Sets `arrival` aside until it has what it was `missing` after `gas` units of work.
+    pub(crate) fn request_input(
+        &mut self,
+        arrival: Arrival,
+        missing: MissingInput,
+        gas: u64,
+        is_contended: bool,
+        context: &mut Context,
+    ) {
+        // On a partition with locks, each further round trip could lose the stop its turn, or prolong that turn.
+        let range = choose_range(missing, arrival.input_request_count, gas, context).filter(|_| !is_contended);
+        context.counters.inputs_requested += u64::from(range.is_none());
+        context.counters.input_parts_requested += u64::from(range.is_some());
+        let ProgramKey { home, serial, .. } = arrival.get_program();
+        let mut wait = Wait { arrival, range, timer: RetryTimer::default() };
+        wait.send_due_request(self.shard, context);
+        self.remote_inputs.waits.insert((home, serial), wait);
+    }
+
+    pub(crate) fn handle_input_part(
+        &mut self,
+        home: ShardId,
+        serial: u64,
+        range: InputRange,
+        input_hash: Option<InputHash>,
+        bytes: Bytes,
+    ) {
+        if let Entry::Occupied(entry) = self.remote_inputs.waits.entry((home, serial))
+            && entry.get().arrival.input.get_hash() == input_hash
+            && entry.get().range == range
+        {
+            let mut arrival = entry.remove().arrival;
+            match range {
+                Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
+                None => arrival.set_input(bytes),
+            }
+            self.inbox.enqueue_first(arrival);
+        } else if let Some((start, _)) = range {
+            self.handle_prefetched_part(home, serial, input_hash, InputPart { offset: start as usize, bytes });
+        }
+    }
+
+    pub(crate) fn tick_remote_inputs(&mut self, shard: &Shard, context: &mut Context) {
+        // A late request may have cached the input of a program whose result was already proposed.
+        if context.now >= self.remote_inputs.next_sweep {
+            self.remote_inputs.next_sweep = context.now + SWEEP_INTERVAL;
+            self.remote_inputs.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
+        }
+        self.remote_inputs.waits.retain(|_, wait| {
+            wait.send_due_request(self.shard, context);
+            !(wait.timer.is_exhausted(RETRY_COUNT_MAX) && self.inbox.evict_arrival(&wait.arrival))
+        });
+    }
+}
+
+impl Wait {
+    fn send_due_request(&mut self, reply_to: ShardId, context: &mut Context) {
+        let Some(request_index) = self.timer.take_due_request(context.now, context.routes.get_timeout()) else {
+            return;
+        };
+        let ProgramKey { home, serial, .. } = self.arrival.get_program();
+        let payload =
+            PayloadId::InputPart { home, serial, range: self.range, input_hash: self.arrival.input.get_hash() };
+        // Every other request asks one of the replicas, in case only the link to their leader is down.
+        let replicas = context.map.get_replicas(home);
+        match replicas.get(request_index / 2).filter(|_| request_index % 2 == 1) {
+            Some(&replica) => context.send(replica, Body::PayloadRequest { shard: home, reply_to, payload }),
+            None => context.request_payload(home, payload, reply_to),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn home_serves_only_the_input_that_the_token_names() {
+        let (mut inputs, pool) = (RemoteInputs::default(), Pool::new(1000));
+        let read_packed_input = || Ok(Some(meshvm_protocol::pack(b"input")));
+        let [hash, other_hash] = [b"input", b"inpuT"].map(|input| Some(InputHash::compute(input)));
+        // The first request fills the cache, and a request for the whole input empties it.
+        for (range, input_hash, expected) in [
+            (Some((1, 3)), other_hash, None),
+            (Some((1, 3)), other_hash, None),
+            (Some((1, 3)), hash, Some("np")),
+            (Some((1, 3)), None, Some("np")),
+            (None, other_hash, None),
+            (None, other_hash, None),
+            (None, hash, Some("input")),
+        ] {
+            let part = read_input_part(Some(&mut inputs), 7, range, input_hash, read_packed_input, &pool).unwrap();
+            assert_eq!(part, expected.map(Bytes::from));
+        }
+    }
+}

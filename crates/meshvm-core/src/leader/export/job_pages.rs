@@ -1,0 +1,178 @@
+//! Reads the jobs of a cut, page by page.
+//!
+//! It reads only applied state. That includes all commands below the cut, and the images of all later commands in it.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use meshvm_protocol::{
+    BATCH_BYTES, CatalogEntry, JobCursor, JobEntry, JobNumber, JobPage, JobRecord, JobSummary, ProgramState, ShardId,
+};
+use rustc_hash::FxHashSet;
+
+use crate::codec::decode;
+use crate::context::Context;
+use crate::error::{FatalError, Result, create_busy_error};
+use crate::leader::failure::{Failure, check_length};
+use crate::leader::jobs::decode_job;
+use crate::leader::tail::{CutValue, read_launch, read_unfinished_state, scan_cut};
+use crate::state::{Shard, split_trace};
+use crate::store::{Key, UnpackedCommands, keys};
+use crate::token::ProgramKey;
+
+/// A key of job data has some numbers and at most one name.
+pub(crate) const JOB_KEY_BYTES_MAX: usize = 2 * meshvm_protocol::NAME_BYTES_MAX;
+/// What a page counts for each key beyond its bytes. It bounds the number of lookups for one page.
+const KEY_OVERHEAD_BYTES: usize = 256;
+
+/// Adds entries from a key on, until the page is full.
+type Section = fn(&mut PageBuilder<'_>, &[u8]) -> Result<(), Failure>;
+
+const METADATA_SECTIONS: &[Section] = &[add_catalog];
+const HOME_SECTIONS: &[Section] = &[add_unfinished_programs, add_results, add_abandoned_programs];
+
+struct PageBuilder<'a> {
+    shard: &'a Shard,
+    context: &'a Context,
+    clock: u32,
+    entries: Vec<JobEntry>,
+    bytes: usize,
+    /// Set once the page is full.
+    next_key: Option<Key>,
+}
+
+impl PageBuilder<'_> {
+    /// Call for each visited key, also if it has no entry.
+    fn finish_key(&mut self, key: &[u8], value_bytes: usize) -> ControlFlow<()> {
+        self.bytes += KEY_OVERHEAD_BYTES + key.len() + value_bytes;
+        if self.bytes < BATCH_BYTES {
+            return ControlFlow::Continue(());
+        }
+        self.next_key = Some(keys::get_successor(key));
+        ControlFlow::Break(())
+    }
+
+    /// Whether the program was launched, started or finished after the cut.
+    fn has_changed(&self, job: JobNumber, program_id: &str) -> Result<bool> {
+        let image_key = keys::encode_before_image(self.clock, &keys::encode_input_hash(job, program_id));
+        Ok(self.shard.table.read().get(&image_key)?.is_some())
+    }
+}
+
+/// Returns a page of the cut at `clock`, and its size.
+pub(crate) fn read_job_page(
+    clock: u32,
+    mut cursor: JobCursor,
+    shard: &Shard,
+    context: &Context,
+) -> Result<(JobPage, usize), Failure> {
+    check_length("the cursor", cursor.first_key.len(), JOB_KEY_BYTES_MAX)?;
+    let sections = if shard.id == ShardId::METADATA { METADATA_SECTIONS } else { HOME_SECTIONS };
+    let mut page = PageBuilder { shard, context, clock, entries: Vec::new(), bytes: 0, next_key: None };
+    let mut next = None;
+    for (section_index, add_entries) in sections.iter().enumerate().skip(cursor.section_index) {
+        add_entries(&mut page, &std::mem::take(&mut cursor.first_key))?;
+        if let Some(key) = &page.next_key {
+            next = Some(JobCursor { section_index, first_key: Bytes::copy_from_slice(key) });
+            break;
+        }
+    }
+    Ok((JobPage { entries: page.entries, next, incarnation: shard.ledger.incarnation }, page.bytes))
+}
+
+fn add_catalog(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let reader = page.shard.table.read();
+    for prefix in (0..=u8::MAX).map(|space| [space]).filter(|prefix| keys::is_catalog_data(prefix)) {
+        let flow = scan_cut(&reader, page.clock, &prefix, first_key, |key, value| {
+            let value = match value {
+                CutValue::Current(value) => Some(value),
+                CutValue::Image(image) => decode(image)?,
+            };
+            let Some(value) = value else { return Ok(page.finish_key(key, 0)) };
+            if key.starts_with(&keys::encode_catalog("")) {
+                let JobRecord { name, number, phase, created_at_ms, .. } = decode_job(value)?;
+                page.entries.push(JobEntry::Summary(JobSummary { name, number, phase, created_at_ms }));
+            }
+            let entry = CatalogEntry { key: Bytes::copy_from_slice(key), value: Bytes::copy_from_slice(value) };
+            page.entries.push(JobEntry::Catalog(entry));
+            Ok(page.finish_key(key, value.len()))
+        })?;
+        if flow.is_break() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn add_unfinished_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let (shard, reader) = (page.shard, page.shard.table.read());
+    let (mut defined_jobs, mut lacks_job_number) = (FxHashSet::default(), false);
+    let _ = scan_cut(&reader, page.clock, &keys::get_program_id_prefix(), first_key, |key, value| {
+        let (launch, state) = match value {
+            CutValue::Image(image) => decode(image)?,
+            CutValue::Current(stored_id) => {
+                let (Some(job), program_id) = keys::decode_program_id_value(stored_id)? else {
+                    lacks_job_number = true;
+                    return Ok(ControlFlow::Break(()));
+                };
+                if page.has_changed(job, program_id)? {
+                    return Ok(page.finish_key(key, 0));
+                }
+                let program = ProgramKey { job, home: shard.id, serial: keys::decode_first_number(key)? };
+                (read_launch(job, program_id, shard)?, read_unfinished_state(program, shard, page.context)?)
+            }
+        };
+        let mut bytes = launch.program_id.len();
+        if let ProgramState::Queued { packed_input } = &state {
+            bytes += packed_input.len();
+            if defined_jobs.insert(launch.job) {
+                let definition = reader.get_inline(&keys::encode_job_definition(launch.job))?;
+                let definition =
+                    definition.ok_or_else(|| FatalError::ViolatedInvariant(format!("{launch:?} has no definition")))?;
+                bytes += definition.len();
+                page.entries.push(JobEntry::Definition(launch.job, decode(definition)?));
+            }
+        }
+        page.entries.push(JobEntry::Program(launch, state));
+        Ok(page.finish_key(key, bytes))
+    })?;
+    if lacks_job_number {
+        let reason = "a backup must wait for the programs that were launched before the upgrade from format version 1";
+        return Err(Failure::Immediate(create_busy_error(reason)));
+    }
+    Ok(())
+}
+
+fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let (shard, mut cache) = (page.shard, UnpackedCommands::default());
+    Ok(shard.table.read().scan(&keys::get_result_prefix(), first_key, |key, value| {
+        let job = JobNumber(keys::decode_first_number(key)?);
+        let program_id =
+            keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
+        // A job leaves the ledger when its purge begins.
+        if !shard.ledger.jobs.contains_key(&job) || page.has_changed(job, program_id)? {
+            return Ok(page.finish_key(key, 0));
+        }
+        let stored = value.read_cached(&page.context.log, &mut cache)?;
+        let (outcome, trace) = split_trace(&stored);
+        let state =
+            ProgramState::Finished { packed_outcome: stored.slice_ref(outcome), trace: stored.slice_ref(trace) };
+        page.entries.push(JobEntry::Program(read_launch(job, program_id, shard)?, state));
+        Ok(page.finish_key(key, stored.len()))
+    })?)
+}
+
+fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let shard = page.shard;
+    for (&job, home_job) in shard.ledger.jobs.iter().take_while(|(job, _)| shard.ledger.is_abandoned(**job)) {
+        if page.next_key.is_none() && home_job.progress.finished_count() < home_job.progress.launched_count {
+            let prefix = keys::encode_input_hash(job, "");
+            shard.table.read().scan(&prefix, first_key, |key, _| {
+                let launch = read_launch(job, &String::from_utf8_lossy(&key[prefix.len()..]), shard)?;
+                page.entries.push(JobEntry::Program(launch, ProgramState::Abandoned));
+                Ok(page.finish_key(key, 0))
+            })?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! Client requests to the metadata shard, which names and numbers jobs. It is on no hop's path.
+
+mod submissions;
+mod unreleased_jobs;
+mod version_1;
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{
+    JobDefinition, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest,
+};
+use twox_hash::XxHash3_128;
+
+use super::launch_queries::read_definition;
+use crate::codec::{decode, encode};
+use crate::error::FatalError;
+use crate::leader::failure::{Failure, check_length, create_invalid_failure};
+use crate::state::Shard;
+use crate::store::{Memtable, TableReader, keys};
+
+const PAGE_LENGTH: usize = 1000;
+/// Precedes a stored `JobRecord`. A record of format version 1 starts with the length of its name, which is never 0.
+const RECORD_MARKER: u8 = 0;
+
+/// Returns the writes that `request` makes, and the response to send once they are committed.
+pub(crate) fn decide_catalog_request(
+    request: ShardRequest,
+    shard: &Shard,
+    reader: &TableReader<'_>,
+) -> Result<(Memtable, Response), Failure> {
+    let mut catalog = Catalog { shard, reader: reader.overlay([]), writes: Memtable::default() };
+    let response = match request {
+        ShardRequest::CreateJob { name, definition, created_at_ms } => {
+            let job = match catalog.find_matching_job(&name, &definition)? {
+                Some(job) => job,
+                None => catalog.create_job(name, &definition, created_at_ms)?,
+            };
+            catalog.save_job(&job)?;
+            Response::Job(job)
+        }
+        ShardRequest::GetJob { name } => Response::Job(catalog.get_job(name)?),
+        ShardRequest::GetJobDefinition { job } => read_definition(job, reader)?,
+        ShardRequest::UpdateJob { name, event } => {
+            let mut job = catalog.get_job(name)?;
+            job.apply_event(event);
+            if job.phase == JobPhase::Deleted
+                && let Some(busy_error) = catalog.delete_submissions(job.number)?
+            {
+                return Ok((catalog.writes, Response::Error(busy_error)));
+            }
+            catalog.save_job(&job)?;
+            Response::Job(job)
+        }
+        ShardRequest::ListJobs { start_after } => Response::Jobs(catalog.list_jobs(start_after)?),
+        ShardRequest::Submission { job_name, request } => catalog.decide_submission_request(job_name, request)?,
+        _ => return Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned())),
+    };
+    Ok((catalog.writes, response))
+}
+
+/// Returns the highest job number that the metadata shard may have assigned.
+pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<JobNumber, FatalError> {
+    let counter = reader.get_inline(&keys::encode_job_counter())?.map_or(Ok(0), decode)?;
+    Ok(JobNumber(shard.ledger.incarnation.get_first_number().max(counter)))
+}
+
+pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
+    match value {
+        [RECORD_MARKER, record @ ..] => decode(record),
+        record => version_1::decode_job(record),
+    }
+}
+
+/// The transaction of one request. `reader` does not see `writes`.
+struct Catalog<'a> {
+    shard: &'a Shard,
+    reader: TableReader<'a>,
+    writes: Memtable,
+}
+
+impl Catalog<'_> {
+    fn find_job(&self, name: &str) -> Result<Option<JobRecord>, Failure> {
+        check_length("the job id", name.len(), NAME_BYTES_MAX)?;
+        Ok(self.reader.get_inline(&keys::encode_catalog(name))?.map(decode_job).transpose()?)
+    }
+
+    fn get_job(&self, name: String) -> Result<JobRecord, Failure> {
+        self.find_job(&name)?.ok_or(Failure::Confirmed(RequestError::JobNotFound(name)))
+    }
+
+    /// Fails if the job is deleted or has another definition.
+    fn find_matching_job(&self, name: &str, definition: &JobDefinition) -> Result<Option<JobRecord>, Failure> {
+        match self.find_job(name)? {
+            Some(job) if job.phase >= JobPhase::Deleting => Err(Failure::Confirmed(RequestError::JobDeleted)),
+            Some(job) if job.definition_hash != XxHash3_128::oneshot(&encode(definition)) => {
+                Err(Failure::Confirmed(RequestError::JobConflict(job.name)))
+            }
+            job => Ok(job),
+        }
+    }
+
+    /// Assigns a number and stores the definition. The caller saves the record.
+    fn create_job(
+        &mut self,
+        name: String,
+        definition: &JobDefinition,
+        created_at_ms: u64,
+    ) -> Result<JobRecord, Failure> {
+        if name.is_empty() {
+            return Err(create_invalid_failure("the job id is empty".to_owned()));
+        }
+        let number = JobNumber(1 + read_last_job(self.shard, &self.reader)?.0);
+        self.writes.put(keys::encode_job_counter(), encode(&number)[..].into());
+        let definition_hash = self.save_definition(number, definition)?;
+        Ok(JobRecord { name, number, definition_hash, created_at_ms, ..Default::default() })
+    }
+
+    /// Returns the hash of `definition`.
+    fn save_definition(&mut self, job: JobNumber, definition: &JobDefinition) -> Result<u128, Failure> {
+        check_length("the module", definition.module.len(), meshvm_vm::bytecode::PROGRAM_BYTES_MAX)?;
+        let encoded = encode(definition);
+        self.writes.put(keys::encode_job_definition(job), encoded[..].into());
+        Ok(XxHash3_128::oneshot(&encoded))
+    }
+
+    fn save_job(&mut self, job: &JobRecord) -> Result<(), FatalError> {
+        self.writes.put(keys::encode_catalog(&job.name), encode(&(RECORD_MARKER, job))[..].into());
+        self.index_job(job)
+    }
+
+    fn list_jobs(&self, start_after: Option<String>) -> Result<Vec<JobRecord>, Failure> {
+        check_length("the job id", start_after.as_ref().map_or(0, String::len), NAME_BYTES_MAX)?;
+        let first_key = start_after.map(|name| keys::get_successor(&keys::encode_catalog(&name)));
+        let mut jobs = Vec::new();
+        self.reader.scan(&keys::encode_catalog(""), &first_key.unwrap_or_default(), |_, value| {
+            jobs.extend(Some(decode_job(value.expect_inline())?).filter(|job| job.phase != JobPhase::Deleted));
+            Ok(limit_page(jobs.len()))
+        })?;
+        Ok(jobs)
+    }
+}
+
+fn limit_page(item_count: usize) -> ControlFlow<()> {
+    if item_count < PAGE_LENGTH { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+}

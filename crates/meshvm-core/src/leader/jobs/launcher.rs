@@ -1,0 +1,162 @@
+//! Starts the acknowledged launches of a home shard as memory allows. Until then they wait on disk.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use meshvm_protocol::JobNumber;
+use meshvm_vm::State;
+use rangemap::RangeSet;
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::error::{FatalError, Result};
+use crate::flow::{Pool, Reservation};
+use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::state::{HomeJob, Shard};
+use crate::store::{UnpackedCommands, keys};
+use crate::token::ProgramKey;
+
+/// Programs in motion go first: nothing starts while this many queues are runnable.
+const RUNNABLE_COUNT_MAX: usize = 32;
+/// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
+const GUARANTEED_PROGRAM_COUNT: u64 = 16;
+const ATTEMPTS_PER_STEP: usize = 16;
+/// The number of programs of an atomic job that a home runs at first.
+const INITIAL_WINDOW: u64 = 4;
+/// A window grows by one for each attempt that met no lock, and shrinks by this for each other one. So it settles
+/// where a third of the attempts wait, beyond which two-phase locking thrashes (see `journal/atomic.md`).
+const WINDOW_DECREMENT: u64 = 2;
+/// The growth until the first attempt waits, so that a short job without conflicts is not spent on opening its window.
+const INITIAL_WINDOW_INCREMENT: u64 = 3;
+
+struct Window {
+    size: u64,
+    increment: u64,
+}
+
+#[derive(Default)]
+struct Backlog {
+    serials: RangeSet<u64>,
+    count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Launcher {
+    backlogs: BTreeMap<JobNumber, Backlog>,
+    queued_count: u64,
+    /// By atomic job, the limit on its running programs, if it differs from `INITIAL_WINDOW`.
+    windows: FxHashMap<JobNumber, Window>,
+    cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
+    last_read: UnpackedCommands,
+    /// Jobs take turns.
+    last_job: JobNumber,
+}
+
+impl Launcher {
+    pub(crate) fn new(shard: &Shard) -> Self {
+        let queued_jobs = shard.ledger.jobs.iter().filter(|(_, job)| job.progress.queued_count > 0);
+        let backlogs: BTreeMap<_, _> = queued_jobs
+            .map(|(&number, job)| {
+                (number, Backlog { serials: job.queued_serials.clone(), count: job.progress.queued_count })
+            })
+            .collect();
+        Self { queued_count: backlogs.values().map(|backlog| backlog.count).sum(), backlogs, ..Self::default() }
+    }
+
+    pub(crate) fn queued_count(&self) -> u64 {
+        self.queued_count
+    }
+
+    /// Adds committed launches, whose serials are consecutive.
+    pub(crate) fn enqueue(&mut self, job: JobNumber, first_serial: u64, packed_inputs: Vec<Bytes>, context: &Context) {
+        for (serial, input) in (first_serial..).zip(packed_inputs) {
+            self.enqueue_serial(job, serial);
+            if let Some(reservation) = context.memory.launch_inputs.try_reserve(size_of::<Arrival>() + input.len()) {
+                self.cached_inputs.insert(serial, (input, reservation));
+            }
+        }
+    }
+
+    /// The lowest serial starts first, so a repeated attempt goes ahead of new programs.
+    pub(crate) fn enqueue_serial(&mut self, job: JobNumber, serial: u64) {
+        let backlog = self.backlogs.entry(job).or_default();
+        backlog.serials.insert(serial..serial + 1);
+        backlog.count += 1;
+        self.queued_count += 1;
+    }
+
+    /// Call when an attempt of `job` has ended.
+    pub(crate) fn adjust_window(&mut self, job: JobNumber, was_contended: bool, shard: &Shard) {
+        let window =
+            self.windows.entry(job).or_insert(Window { size: INITIAL_WINDOW, increment: INITIAL_WINDOW_INCREMENT });
+        if was_contended {
+            *window = Window { size: window.size.saturating_sub(WINDOW_DECREMENT).max(1), increment: 1 };
+        } else if self.backlogs.contains_key(&job) {
+            window.size += window.increment;
+        }
+        let progress = shard.ledger.jobs.get(&job).map(|job| &job.progress);
+        if progress.is_none_or(|progress| progress.finished_count() == progress.launched_count) {
+            self.windows.remove(&job);
+        }
+    }
+
+    /// Moves launches to `inbox`, with the packed input as their state's input, and returns whether any moved.
+    pub(crate) fn start_programs(&mut self, shard: &Shard, inbox: &mut Inbox, context: &Context) -> Result<bool> {
+        let queued_count = self.queued_count;
+        for _ in 0..ATTEMPTS_PER_STEP {
+            let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
+            let Some((&job, backlog)) = later_jobs.next().or(self.backlogs.first_key_value()) else { break };
+            self.last_job = job;
+            let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
+            let running_count = progress.launched_count - progress.finished_count() - backlog.count;
+            // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
+            let is_delayed = context
+                .modules
+                .get_delayed_states(job)
+                .is_some_and(|pool| pool.used() >= context.memory.job_delay_limit);
+            let resident_bytes = context.modules.get_resident_inputs(job).map_or(0, Pool::used);
+            let has_capacity = resident_bytes <= context.memory.resident_inputs.limit / 2
+                && !is_delayed
+                && context.memory.can_start_program()
+                && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
+            let is_admitted = !is_atomic
+                || running_count == 0
+                || shard.ledger.job_flags.is_cancelled(job)
+                || (running_count < self.windows.get(&job).map_or(INITIAL_WINDOW, |window| window.size)
+                    && context.memory.locks.is_below_limit());
+            if is_admitted
+                && (has_capacity || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.is_below_limit()))
+            {
+                let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
+                let state = State { input: self.take_input(program, shard, context)?, ..State::default() };
+                inbox.enqueue(Arrival::new(Origin::Launch(program), state, context));
+            } else if self.backlogs.len() == 1 {
+                break;
+            }
+        }
+        Ok(self.queued_count < queued_count)
+    }
+
+    fn dequeue(&mut self, job: JobNumber) -> u64 {
+        let backlog = self.backlogs.get_mut(&job).expect("the job has a backlog");
+        let serial = backlog.serials.first().expect("a backlog is not empty").start;
+        backlog.serials.remove(serial..serial + 1);
+        backlog.count -= 1;
+        self.queued_count -= 1;
+        if backlog.count == 0 {
+            self.backlogs.remove(&job);
+        }
+        serial
+    }
+
+    fn take_input(&mut self, program: ProgramKey, shard: &Shard, context: &Context) -> Result<Bytes> {
+        if let Some((input, _)) = self.cached_inputs.remove(&program.serial) {
+            return Ok(input);
+        }
+        let input = shard.table.read().get(&keys::encode_launch_input(program.serial))?;
+        input
+            .ok_or_else(|| FatalError::ViolatedInvariant(format!("{program:?} has no launch input")))?
+            .read_cached(&context.log, &mut self.last_read)
+    }
+}

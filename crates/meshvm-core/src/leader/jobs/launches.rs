@@ -1,0 +1,113 @@
+//! Validates and logs a batch of launches at their home shard. `launcher` starts them once they are committed.
+
+use std::time::Duration;
+
+use meshvm_protocol::{INPUT_BYTES_MAX, JobDefinition, JobNumber, Launch, NAME_BYTES_MAX, RequestError};
+
+use crate::codec::{decode, encode};
+use crate::context::Context;
+use crate::io::RequestId;
+use crate::leader::Leader;
+use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
+use crate::leader::requests::{REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES};
+use crate::leader::tail::Completion;
+use crate::state::{Command, LaunchRecord, Shard};
+use crate::store::{Memtable, encode_writes, keys};
+
+/// What a launch adds to its log entry besides its id and its input.
+const LAUNCH_OVERHEAD_BYTES: usize = 48;
+const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct LaunchBatch {
+    pub job: JobNumber,
+    pub definition: JobDefinition,
+    pub launches: Vec<Launch>,
+    pub run_id: Option<u64>,
+}
+
+impl Leader {
+    pub(crate) fn handle_launches(
+        &mut self,
+        request: RequestId,
+        LaunchBatch { job, definition, launches, run_id }: LaunchBatch,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let input_bytes: usize =
+            launches.iter().map(|launch| launch.program_id.len() + launch.packed_input.len()).sum();
+        let entry_bytes = input_bytes + launches.len() * LAUNCH_OVERHEAD_BYTES + definition.module.len();
+        check_length("the launch batch", entry_bytes, REQUEST_BYTES_MAX)?;
+        if self.job_flags.is_closed(job) {
+            return Err(Failure::Confirmed(RequestError::JobDeleted));
+        }
+        let reader = self.proposals.read(shard);
+        let mut writes = Memtable::default();
+        let (definition_key, encoded_definition) = (keys::encode_job_definition(job), encode(&definition));
+        let is_atomic = match reader.get_inline(&definition_key)? {
+            Some(stored) if stored == encoded_definition => None,
+            Some(_) => return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}")))),
+            None => {
+                let loaded = context.modules.load(job, &definition);
+                writes.put(definition_key, encoded_definition[..].into());
+                Some(loaded.map_err(|error| create_invalid_failure(error.to_string()))?.module.is_atomic())
+            }
+        };
+        let mut new_launches = Vec::new();
+        for launch in launches {
+            check_length("a program id", launch.program_id.len(), NAME_BYTES_MAX)?;
+            check_length("a packed input", launch.packed_input.len(), INPUT_BYTES_MAX + 1)?;
+            check_shard(&launch.program_id, context.map.locate_program(job, &launch.program_id), shard.id)?;
+            let key = keys::encode_input_hash(job, &launch.program_id);
+            let known_hash = reader.overlay([&writes]).get_inline(&key)?;
+            match known_hash.map(|hash| hash == launch.input_hash) {
+                Some(true) => {}
+                Some(false) => return Err(Failure::Confirmed(RequestError::LaunchConflict(launch.program_id))),
+                None => {
+                    writes.put(key, launch.input_hash[..].into());
+                    new_launches.push(launch);
+                }
+            }
+        }
+        let mut new_count = new_launches.len() as u64;
+        if let Some(key) = run_id.map(|run_id| keys::encode_launch_count(job, run_id)) {
+            new_count += reader.get_inline(&key)?.map_or(Ok(0), decode::<u64>)?;
+            if !new_launches.is_empty() {
+                writes.put(key, encode(&new_count)[..].into());
+            }
+        }
+        drop(reader);
+        // A launch that the shard lacks may be among those that it has lost.
+        if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || !shard.ledger.jobs.contains_key(&job)) {
+            return Err(Failure::Confirmed(RequestError::JobAbandoned));
+        }
+        if !new_launches.is_empty() && self.launcher.queued_count() >= context.config.backlog_max {
+            let reason = format!("shard {} has {} launches that wait to start", shard.id, self.launcher.queued_count());
+            return Err(Failure::Immediate(RequestError::Busy {
+                reason,
+                retry_after_ms: BACKLOG_RETRY_DELAY.as_millis() as u32,
+            }));
+        }
+
+        self.preserve_launches(&writes, context);
+        let batch = self.proposals.open_batch();
+        let bytes = REQUEST_OVERHEAD_BYTES + 2 * (input_bytes + writes.memory_bytes());
+        batch.reservations.push(context.memory.uncommitted_requests.reserve(bytes));
+        let records = new_launches
+            .iter()
+            .map(|launch| LaunchRecord {
+                program_id: &launch.program_id,
+                input: batch.entry.add_payload(&launch.packed_input),
+            })
+            .collect();
+        let packed_inputs = new_launches.iter().map(|launch| launch.packed_input.clone()).collect();
+        let command = Command::Launch {
+            job,
+            is_atomic,
+            launches: records,
+            writes: encode_writes(&writes, &mut self.write_buffer),
+        };
+        batch.add(&command, Completion::Launch { request, job, packed_inputs, new_count });
+        self.proposals.expose_writes(writes, context);
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+//! Jobs at their home shards, from `launches` and `launcher` to `results` and `purge`, and the metadata shard's
+//! `catalog`.
+
+mod catalog;
+mod launch_queries;
+mod launcher;
+mod launches;
+mod purge;
+mod results;
+mod trace_requests;
+
+pub(crate) use self::catalog::{decide_catalog_request, decode_job, read_last_job};
+pub(crate) use self::launch_queries::{read_definition, read_launches};
+pub(crate) use self::launcher::Launcher;
+pub(crate) use self::launches::LaunchBatch;
+pub(crate) use self::purge::Purges;
+pub(crate) use self::results::ResultReaders;

@@ -1,0 +1,84 @@
+//! Removes what a shard stores of a deleted job.
+//!
+//! Each request deletes a bounded number of keys, and its client repeats it. Deleting all at once would take memory
+//! and time in proportion to the job, on every replica.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{JobNumber, RequestError, Response};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::error::create_busy_error;
+use crate::io::RequestId;
+use crate::leader::Leader;
+use crate::leader::failure::Failure;
+use crate::leader::tail::Completion;
+use crate::state::{Command, Shard};
+use crate::store::{Key, Memtable, keys};
+
+/// The tombstones of one request take about this part of the memtables' limit.
+const MEMTABLE_SHARE_DIVISOR: usize = 32;
+/// With a tiny memory budget, a round trip per key would make a purge very slow.
+const KEY_COUNT_MIN: usize = 8;
+
+/// A purge that this leader has begun.
+#[derive(Default)]
+pub(crate) struct Purge {
+    /// Saves each request a scan over the tombstones of the previous ones.
+    next_key: Key,
+    deleted_count: usize,
+}
+
+pub(crate) type Purges = FxHashMap<JobNumber, Purge>;
+
+impl Leader {
+    pub(crate) fn purge_job(
+        &mut self,
+        request: RequestId,
+        job: JobNumber,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<(), Failure> {
+        let progress = shard.ledger.get_progress(job);
+        if !shard.ledger.job_flags.is_closed(job) || progress.finished_count() < progress.get_final_result_count() {
+            let message = format!("job number {job} is not closed, or has unfinished programs on shard {}", shard.id);
+            return Err(Failure::Confirmed(RequestError::Invalid(message)));
+        }
+        // Also before this shard has reached the cut, because the catalog may have logged the deletion after it.
+        if self.cuts.includes_jobs() {
+            return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
+        }
+        // First, so that no client reads a list of results that has gaps.
+        self.proposals.open_batch().add(&Command::PurgeJob(job), Completion::Nothing);
+
+        let purge = self.purges.remove(&job).unwrap_or_default();
+        let (mut deletions, mut next_key) = (Memtable::default(), None);
+        let bytes_max = context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR;
+        // In key order.
+        for prefix in [
+            keys::encode_input_hash(job, ""),
+            keys::encode_result_prefix(job),
+            keys::encode_job_definition(job),
+            keys::encode_launch_count_prefix(job),
+        ] {
+            self.proposals.read(shard).scan(&prefix, &purge.next_key, |key, _| {
+                if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
+                    next_key.get_or_insert_with(|| Key::from_slice(key));
+                    return Ok(ControlFlow::Break(()));
+                }
+                deletions.delete(key.into());
+                Ok(ControlFlow::Continue(()))
+            })?;
+        }
+        let mut response = Response::Done;
+        if let Some(next_key) = next_key {
+            let deleted_count = purge.deleted_count + deletions.len();
+            self.purges.insert(job, Purge { next_key, deleted_count });
+            response =
+                Response::Error(create_busy_error(format!("{deleted_count} keys of the job are deleted so far")));
+        }
+        self.respond_after(deletions, request, response, 0, context);
+        Ok(())
+    }
+}

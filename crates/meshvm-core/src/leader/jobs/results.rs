@@ -1,0 +1,89 @@
+//! Serves a home shard's results to clients that poll for them.
+//!
+//! Only applied results are read, and the list only grows, so no answer needs a quorum. A slow client costs no
+//! memory, because results stay in the table until it asks.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{BATCH_BYTES, JobNumber, ProgramResult, RequestError, Response};
+
+use crate::context::Context;
+use crate::error::{FatalError, Result};
+use crate::io::{RequestId, Timestamp};
+use crate::state::{Shard, strip_trace};
+use crate::store::{UnpackedCommands, keys};
+
+struct Reader {
+    request: RequestId,
+    job: JobNumber,
+    first_index: u64,
+    deadline: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct ResultReaders(Vec<Reader>);
+
+impl ResultReaders {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add(
+        &mut self,
+        request: RequestId,
+        job: JobNumber,
+        first_index: u64,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let reader =
+            Reader { request, job, first_index, deadline: context.now + context.map.get_result_poll_timeout() };
+        if reader.is_due(shard, context.now) {
+            return reader.answer(shard, context);
+        }
+        self.0.push(reader);
+        Ok(())
+    }
+
+    pub(crate) fn answer_due(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        let now = context.now;
+        self.0.extract_if(.., |reader| reader.is_due(shard, now)).try_for_each(|reader| reader.answer(shard, context))
+    }
+
+    pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
+        self.0.into_iter().map(|reader| reader.request)
+    }
+}
+
+impl Reader {
+    fn is_due(&self, shard: &Shard, now: Timestamp) -> bool {
+        let job = shard.ledger.jobs.get(&self.job);
+        now >= self.deadline
+            || shard.ledger.is_abandoned(self.job)
+            || job.is_some_and(|job| job.progress.finished_count() > self.first_index)
+    }
+
+    fn answer(self, shard: &Shard, context: &mut Context) -> Result<()> {
+        if shard.ledger.job_flags.is_closed(self.job) && !shard.ledger.jobs.contains_key(&self.job) {
+            context.refuse(self.request, RequestError::JobDeleted);
+            return Ok(());
+        }
+        let (mut results, mut bytes) = (Vec::new(), 0);
+        let mut cache = UnpackedCommands::default();
+        let first_key = keys::encode_result(self.job, self.first_index, &[]);
+        shard.table.read().scan(&keys::encode_result_prefix(self.job), &first_key, |key, value| {
+            let program_id =
+                keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
+            let packed_outcome = strip_trace(&value.read_cached(&context.log, &mut cache)?);
+            bytes += key.len() + packed_outcome.len();
+            results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
+            Ok(if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        if results.is_empty() && shard.ledger.is_abandoned(self.job) {
+            context.refuse(self.request, RequestError::JobAbandoned);
+        } else {
+            context.respond(self.request, Response::Results(results));
+        }
+        Ok(())
+    }
+}

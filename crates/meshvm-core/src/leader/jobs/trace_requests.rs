@@ -1,0 +1,134 @@
+//! Answers the requests with which a client finds a program and reads its trace.
+//!
+//! No index exists for this, so programs pay nothing for it. Each request scans a bounded number of keys instead.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse, TransferLocation};
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::leader::Leader;
+use crate::state::link::{get_previous_link, read_trace_change};
+use crate::state::{Shard, split_trace};
+use crate::store::{LinkId, keys};
+use crate::token::{TransferId, TransferKind};
+
+const SCANNED_KEY_COUNT_MAX: u64 = 10_000;
+
+impl Leader {
+    pub(crate) fn answer_trace_request(
+        &self,
+        job: JobNumber,
+        request: TraceRequest,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<TraceResponse> {
+        let response = match request {
+            TraceRequest::FindUnfinished { program_id, first_serial } => {
+                Some(find_unfinished(job, &program_id, first_serial, shard)?)
+            }
+            TraceRequest::FindResult { program_id, first_index } => {
+                find_result(job, &program_id, first_index, shard, context)?
+            }
+            TraceRequest::FindTransfer { home, serials } => {
+                find_transfer(job, home, &serials, shard).map(TraceResponse::Transfer)
+            }
+            TraceRequest::ReadLink { home, serial, index } => {
+                read_link(LinkId { index, home, serial }, shard, context)?
+            }
+            TraceRequest::DescribeWait { source, sequence } => {
+                let id = TransferId { source, sequence };
+                (!shard.ledger.is_consumed(id)).then(|| TraceResponse::Wait(self.describe_wait(id)))
+            }
+        };
+        Ok(response.unwrap_or(TraceResponse::NotFound))
+    }
+
+    fn describe_wait(&self, id: TransferId) -> StopWait {
+        let wait = self.find_lock_wait(id).map(StopWait::Lock).or_else(|| self.executor.describe_wait(id));
+        let wait = wait.or_else(|| self.module_waits.is_waiting(id).then_some(StopWait::Module));
+        let wait = wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input));
+        wait.unwrap_or_else(|| self.inbox.describe_wait(id))
+    }
+}
+
+fn find_unfinished(job: JobNumber, program_id: &str, first_serial: u64, shard: &Shard) -> Result<TraceResponse> {
+    let (mut serials, mut next_serial, mut key_count) = (Vec::new(), None, 0);
+    if shard.table.read().get(&keys::encode_input_hash(job, program_id))?.is_none() {
+        return Ok(TraceResponse::Unfinished { serials, is_queued: false, next_serial });
+    }
+    shard.table.read().scan(&keys::get_program_id_prefix(), &keys::encode_program_id(first_serial), |key, value| {
+        let serial = keys::decode_first_number(key)?;
+        key_count += 1;
+        if key_count > SCANNED_KEY_COUNT_MAX {
+            next_serial = Some(serial);
+            return Ok(ControlFlow::Break(()));
+        }
+        if keys::decode_program_id_value(value.expect_inline())?.1 == program_id {
+            serials.push(serial);
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let home_job = shard.ledger.jobs.get(&job);
+    let is_queued = home_job.is_some_and(|job| serials.iter().any(|serial| job.queued_serials.contains(serial)));
+    Ok(TraceResponse::Unfinished { serials, is_queued, next_serial })
+}
+
+fn find_result(
+    job: JobNumber,
+    program_id: &str,
+    first_index: u64,
+    shard: &Shard,
+    context: &Context,
+) -> Result<Option<TraceResponse>> {
+    let (mut response, mut index) = (None, first_index);
+    shard.table.read().scan(
+        &keys::encode_result_prefix(job),
+        &keys::encode_result(job, first_index, &[]),
+        |key, value| {
+            if index - first_index == SCANNED_KEY_COUNT_MAX {
+                response = Some(TraceResponse::NextIndex(index));
+            } else if keys::decode_result(key) == Some(program_id) {
+                let stored = value.read(&context.log)?;
+                let (outcome, trace) = split_trace(&stored);
+                response = Some(TraceResponse::Finished {
+                    packed_outcome: stored.slice_ref(outcome),
+                    trace: stored.slice_ref(trace),
+                });
+            }
+            index += 1;
+            Ok(if response.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        },
+    )?;
+    Ok(response)
+}
+
+fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) -> Option<TransferLocation> {
+    let queues = shard.ledger.outbox.iter();
+    let transfers =
+        queues.flat_map(|(&destination, queue)| queue.unacknowledged.iter().map(move |entry| (destination, entry)));
+    let locations = transfers.filter_map(|(destination, (&sequence, transfer))| {
+        let program = transfer.program;
+        let is_match = (program.job, program.home) == (job, home) && serials.contains(&program.serial);
+        (is_match && !matches!(transfer.kind, TransferKind::Decision { .. })).then_some(TransferLocation {
+            attempt: transfer.attempt,
+            stop_index: transfer.stop_index,
+            serial: program.serial,
+            source: shard.id,
+            link_index: transfer.link_index,
+            destination,
+            sequence,
+        })
+    });
+    locations.max()
+}
+
+fn read_link(id: LinkId, shard: &Shard, context: &Context) -> Result<Option<TraceResponse>> {
+    let link = shard.table.read().get(&keys::encode_link(id))?.map(|value| value.read(&context.log)).transpose()?;
+    Ok(link.and_then(|link| {
+        let (kept_bytes, suffix) = read_trace_change(&link)?;
+        let previous = get_previous_link(&link).map(|location| (location.shard, location.index));
+        Some(TraceResponse::Link { previous, kept_bytes, suffix: link.slice_ref(suffix) })
+    }))
+}

@@ -1,0 +1,372 @@
+//! A shard's part in consistent cuts (see `meshvm_protocol::CutRequest`).
+//!
+//! Once the shard's clock has reached an open cut, the first change of each record logs its before-image. The cut is
+//! the records overlaid with those images. An atomic program is in the cut if its home decided it below the cut's
+//! clock, even if the decision arrives here later. The clock, the open cuts and the images are in the replicated
+//! table, so a new leader continues them.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, CutStatus,
+    RequestError, Response, ShardId,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::before_images::{collect_before_images, patch_before_images, read_cut_page};
+use super::proposals::Completion;
+use crate::codec::{decode, decode_next, encode};
+use crate::context::Context;
+use crate::error::{Result, create_busy_error};
+use crate::io::{RequestId, Timestamp};
+use crate::leader::Leader;
+use crate::leader::export::{read_job_page, refuse_during_restore};
+use crate::leader::failure::{Failure, create_invalid_failure};
+use crate::leader::records::{check_cursor, measure_record};
+use crate::locks::Footprint;
+use crate::state::Shard;
+use crate::store::{Key, Memtable, keys};
+use crate::token::{AttemptId, TransferKind};
+
+const OPEN_CUT_COUNT_MAX: usize = 16;
+/// A client may advance the clock by at most this, so that it cannot exhaust the clock by mistake.
+const CLOCK_STEP_MAX: u32 = 1 << 16;
+/// The number of before-images of closed cuts that one tick deletes.
+const DELETION_COUNT_MAX: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct OpenCut {
+    id: CutId,
+    settings: CutSettings,
+    /// The scopes are stored after `Cuts`, because format version 1 has none.
+    #[serde(skip)]
+    scope: CutScope,
+    /// A new leader restarts both timeouts.
+    #[serde(skip)]
+    opened_at: Timestamp,
+    #[serde(skip)]
+    renewed_at: Timestamp,
+}
+
+/// Includes the uncommitted tail.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Cuts {
+    pub clock: u32,
+    open_cuts: Vec<OpenCut>,
+    /// The before-images from this key on may belong to closed cuts.
+    #[serde(skip)]
+    deletion_cursor: Option<Key>,
+}
+
+impl Cuts {
+    pub(crate) fn load(shard: &Shard, now: Timestamp) -> Result<Self> {
+        let Some(mut stored) = shard.table.read().get_inline(&keys::encode_cuts())? else { return Ok(Self::default()) };
+        let mut cuts = Self { deletion_cursor: Some(keys::get_before_image_prefix()), ..decode_next(&mut stored)? };
+        for cut in &mut cuts.open_cuts {
+            (cut.opened_at, cut.renewed_at) = (now, now);
+            if !stored.is_empty() {
+                cut.scope = decode_next(&mut stored)?;
+            }
+        }
+        Ok(cuts)
+    }
+
+    /// Counts the open cuts, and one for all closed cuts whose before-images are not deleted yet.
+    pub(crate) fn count_stored(&self) -> usize {
+        self.open_cuts.len() + usize::from(self.deletion_cursor.is_some())
+    }
+
+    /// Whether other shards may have passed a cut that this one has not reached. What a client starts now may follow
+    /// from something after that cut, so it must not be in the cut.
+    pub(crate) fn is_starting(&self) -> bool {
+        self.open_cuts.iter().any(|cut| cut.settings.clock > self.clock)
+    }
+
+    /// Returns the distinct clocks of the open cuts that the shard has reached. Cuts with one clock share images.
+    fn list_started_clocks(&self) -> SmallVec<[u32; 4]> {
+        self.list_clocks(|_| true)
+    }
+
+    /// The same for the cuts that include jobs.
+    pub(crate) fn list_job_clocks(&self) -> SmallVec<[u32; 4]> {
+        self.list_clocks(|cut| cut.scope == CutScope::RecordsAndJobs)
+    }
+
+    fn list_clocks(&self, is_selected: impl Fn(&&OpenCut) -> bool) -> SmallVec<[u32; 4]> {
+        let mut clocks: SmallVec<_> = self
+            .open_cuts
+            .iter()
+            .filter(is_selected)
+            .map(|cut| cut.settings.clock)
+            .filter(|&clock| clock <= self.clock)
+            .collect();
+        clocks.dedup();
+        clocks
+    }
+
+    /// Returns the started clocks of the cuts that lack a decision at `decision_clock`, and of those that have it.
+    fn split_started_clocks(&self, decision_clock: u32) -> (Vec<u32>, Vec<u32>) {
+        self.list_started_clocks().into_iter().partition(|&clock| clock <= decision_clock)
+    }
+
+    /// Whether an open cut includes jobs, even if the shard has not reached it.
+    pub(crate) fn includes_jobs(&self) -> bool {
+        self.open_cuts.iter().any(|cut| cut.scope == CutScope::RecordsAndJobs)
+    }
+
+    fn has_readable_jobs(&self, id: CutId) -> bool {
+        !self.list_clocks(|cut| cut.id == id && cut.scope == CutScope::RecordsAndJobs).is_empty()
+    }
+
+    /// Returns the clock of the cut, if it is open.
+    fn renew(&mut self, id: CutId, now: Timestamp) -> Option<u32> {
+        let cut = self.open_cuts.iter_mut().find(|cut| cut.id == id)?;
+        cut.renewed_at = now;
+        Some(cut.settings.clock)
+    }
+}
+
+/// Returns the bytes of before-images that one command may have. They are in memory twice until it is committed.
+pub(crate) fn get_copy_limit(context: &Context) -> usize {
+    CUT_COPY_BYTES_MAX.min(context.memory.uncommitted_stops.limit / 2)
+}
+
+/// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
+fn has_delivered_decisions(shard: &Shard, clock: u32) -> Result<bool> {
+    let committed = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Cuts>).transpose()?;
+    let mut transfers = shard.ledger.outbox.values().flat_map(|queue| queue.unacknowledged.values());
+    Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
+        && !transfers
+            .any(|transfer| transfer.kind == TransferKind::Decision { commits: true } && transfer.clock < clock))
+}
+
+impl Leader {
+    pub(crate) fn handle_cut_request(
+        &mut self,
+        request_id: RequestId,
+        id: CutId,
+        request: CutRequest,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let clock = self.cuts.renew(id, context.now);
+        let mut status = CutStatus { clock: self.cuts.clock, is_open: clock.is_some(), has_delivered_decisions: false };
+        match (request, clock) {
+            (CutRequest::Renew, _) => {
+                context.respond(request_id, Response::CutStatus(status));
+                return Ok(());
+            }
+            (CutRequest::Read { partition_prefix, start_after, limit }, Some(clock)) if clock <= self.cuts.clock => {
+                start_after.iter().try_for_each(check_cursor)?;
+                let (records, next) =
+                    read_cut_page(&self.proposals.read(shard), clock, &partition_prefix, start_after, limit)?;
+                let bytes = records.iter().map(measure_record).sum();
+                self.respond_after(
+                    Memtable::default(),
+                    request_id,
+                    Response::CutPage { records, next },
+                    bytes,
+                    context,
+                );
+                return Ok(());
+            }
+            (CutRequest::ReadJobs(cursor), Some(clock)) if self.cuts.has_readable_jobs(id) => {
+                let (page, bytes) = read_job_page(clock, cursor, shard, context)?;
+                self.respond_after(Memtable::default(), request_id, Response::JobPage(page), bytes, context);
+                return Ok(());
+            }
+            (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
+                return Err(Failure::Confirmed(RequestError::CutClosed(shard.id)));
+            }
+            (CutRequest::Open(settings, scope), None) if settings.clock > self.cuts.clock => {
+                if shard.id == ShardId::METADATA {
+                    refuse_during_restore(&self.proposals.read(shard))?;
+                }
+                self.open_cut(id, settings, scope, context)?;
+                status.is_open = true;
+            }
+            (CutRequest::Start, Some(clock)) => {
+                self.advance_cut_clock(clock, context);
+                status.has_delivered_decisions = has_delivered_decisions(shard, clock)?;
+            }
+            (CutRequest::ReleaseJobs, _) => {
+                if let Some(cut) = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id) {
+                    cut.scope = CutScope::Records;
+                    self.propose_cuts(context);
+                }
+            }
+            (CutRequest::Close, _) => {
+                self.close_cuts(|cut| cut.id == id, context);
+                status.is_open = false;
+            }
+            (CutRequest::Open(..) | CutRequest::Start, _) => {}
+        }
+        self.respond_after(Memtable::default(), request_id, Response::CutStatus(status), 0, context);
+        Ok(())
+    }
+
+    fn open_cut(
+        &mut self,
+        id: CutId,
+        settings: CutSettings,
+        scope: CutScope,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        // Exports do not advance the clock of the metadata shard, so it may be behind by any amount.
+        let clock_max =
+            if self.shard == ShardId::METADATA { u32::MAX } else { self.cuts.clock.saturating_add(CLOCK_STEP_MAX) };
+        if settings.clock > clock_max
+            || settings.start_timeout > CUT_START_TIMEOUT_MAX
+            || settings.timeout > CUT_TIMEOUT_MAX
+        {
+            let limits =
+                CutSettings { clock: clock_max, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
+            return Err(create_invalid_failure(format!("{settings:?} exceed the limits {limits:?}")));
+        }
+        if self.cuts.open_cuts.len() >= OPEN_CUT_COUNT_MAX {
+            let reason = format!("{OPEN_CUT_COUNT_MAX} exports or backups are in progress, which is the limit");
+            return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        context.counters.cuts_opened += 1;
+        self.cuts.open_cuts.push(OpenCut { id, settings, scope, opened_at: context.now, renewed_at: context.now });
+        self.cuts.open_cuts.sort_by_key(|cut| cut.settings.clock);
+        self.propose_cuts(context);
+        Ok(())
+    }
+
+    fn close_cuts(&mut self, is_selected: impl Fn(&OpenCut) -> bool, context: &Context) {
+        if self.cuts.open_cuts.extract_if(.., |cut| is_selected(cut)).count() > 0 {
+            self.cuts.deletion_cursor = Some(keys::get_before_image_prefix());
+            self.propose_cuts(context);
+        }
+    }
+
+    fn propose_cuts(&mut self, context: &Context) {
+        let mut writes = Memtable::default();
+        let mut encoded = encode(&self.cuts);
+        encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.scope)));
+        writes.put(keys::encode_cuts(), encoded[..].into());
+        self.proposals.add_writes(writes, Completion::Nothing, context);
+    }
+
+    /// Must be called with the clock of a transfer before the command that consumes it. Advancing is always safe: a
+    /// shard that has passed a cut refuses to open it.
+    pub(crate) fn advance_cut_clock(&mut self, clock: u32, context: &Context) {
+        if clock > self.cuts.clock {
+            self.cuts.clock = clock;
+            self.propose_cuts(context);
+        }
+    }
+
+    /// Must be called before the command of each plain stop and import. If it returns `false`, it has logged only some
+    /// of the before-images, and the command must be tried again later.
+    #[inline]
+    pub(crate) fn preserve_records(&mut self, writes: &Memtable, shard: &Shard, context: &mut Context) -> Result<bool> {
+        if self.cuts.open_cuts.is_empty() {
+            return Ok(true);
+        }
+        let keys = writes.iter_from(&[]).map(|(key, _)| key);
+        let (images, is_complete) = collect_before_images(
+            &self.proposals.read(shard),
+            keys,
+            &self.cuts.list_started_clocks(),
+            get_copy_limit(context),
+        )?;
+        self.propose_before_images(images, context);
+        Ok(is_complete)
+    }
+
+    /// The same for the commit of `attempt`, whose home decided it at `decision_clock`.
+    pub(crate) fn preserve_locked_records(
+        &mut self,
+        attempt: AttemptId,
+        decision_clock: u32,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<bool> {
+        if self.cuts.open_cuts.is_empty() {
+            return Ok(true);
+        }
+        let Some(Footprint { writes, adds, .. }) = self.locks.index_modifications(attempt)? else { return Ok(true) };
+        let keys = writes.iter_from(&[]).map(|(key, _)| key).chain(adds.keys().map(|key| &key[..]));
+        let earlier_cuts = self.cuts.split_started_clocks(decision_clock).0;
+        let (images, is_complete) =
+            collect_before_images(&self.proposals.read(shard), keys, &earlier_cuts, get_copy_limit(context))?;
+        self.propose_before_images(images, context);
+        Ok(is_complete)
+    }
+
+    /// Returns the writes of the command that commits `footprint`, whose home decided it at `decision_clock`.
+    pub(crate) fn commit_footprint(
+        &mut self,
+        footprint: Footprint,
+        decision_clock: u32,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Memtable> {
+        if self.cuts.open_cuts.is_empty() {
+            return footprint.into_writes(&self.proposals.read(shard));
+        }
+        let later_cuts = &self.cuts.split_started_clocks(decision_clock).1;
+        let patches = patch_before_images(&self.proposals.read(shard), &footprint, later_cuts)?;
+        let mut writes = footprint.into_writes(&self.proposals.read(shard))?;
+        match patches {
+            Some(patches) => {
+                context.counters.before_images_patched += patches.len() as u64;
+                writes.absorb(patches);
+            }
+            None => self.abort_cuts(later_cuts, context),
+        }
+        Ok(writes)
+    }
+
+    /// An image that is committed without the command that follows it equals its record, so it is harmless.
+    pub(crate) fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
+        if !images.is_empty() {
+            context.counters.before_images_logged += images.len() as u64;
+            let reservation = context.memory.uncommitted_stops.reserve(2 * images.memory_bytes());
+            self.proposals.add_writes(images, Completion::Nothing, context).reservations.push(reservation);
+        }
+    }
+
+    fn abort_cuts(&mut self, clocks: &[u32], context: &Context) {
+        tracing::warn!(
+            shard = %self.shard,
+            "closing the cuts of exports, because one atomic program adds to too many of their records"
+        );
+        self.close_cuts(|cut| clocks.contains(&cut.settings.clock), context);
+    }
+
+    /// Enforces the timeouts, and deletes before-images of closed cuts.
+    pub(crate) fn tick_cuts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
+        let now = context.now;
+        self.close_cuts(|cut| now - cut.renewed_at >= cut.settings.timeout, context);
+        let overdue_cuts = self.cuts.open_cuts.iter().filter(|cut| now - cut.opened_at >= cut.settings.start_timeout);
+        self.advance_cut_clock(overdue_cuts.map(|cut| cut.settings.clock).max().unwrap_or(0), context);
+
+        let Some(first_key) = self.cuts.deletion_cursor.take_if(|_| context.memory.can_run_stop()) else {
+            return Ok(());
+        };
+        let (open_clocks, mut deletions) = (self.cuts.list_started_clocks(), Memtable::default());
+        self.proposals.read(shard).scan(&keys::get_before_image_prefix(), &first_key, |key, _| {
+            let open_prefix = open_clocks
+                .iter()
+                .map(|&clock| keys::encode_before_image(clock, &[]))
+                .find(|prefix| key.starts_with(prefix));
+            // Record keys start with a byte below 0xff, so this skips all images of an open cut.
+            let next_key = open_prefix.map(|prefix| keys::extend(&prefix, &[0xff]));
+            self.cuts.deletion_cursor = next_key.or((deletions.len() == DELETION_COUNT_MAX).then(|| key.into()));
+            if self.cuts.deletion_cursor.is_some() {
+                return Ok(ControlFlow::Break(()));
+            }
+            deletions.delete(key.into());
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if !deletions.is_empty() {
+            let reservation = context.memory.uncommitted_stops.reserve(2 * deletions.memory_bytes());
+            self.proposals.add_writes(deletions, Completion::Nothing, context).reservations.push(reservation);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,256 @@
+//! Checkpoints: they move the memtables into the store, atomically with each shard's ledger and applied entry, so
+//! that the log before them can be deleted.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+use meshvm_protocol::{ClusterMap, Response, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::encode;
+use crate::context::Context;
+use crate::error::FatalError;
+use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
+use crate::raft::Vote;
+use crate::replica::{Durability, Replica};
+use crate::state::{EntryId, Ledger};
+use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
+use crate::wire::Mark;
+
+/// Followed by the index of a part.
+pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
+/// Fits in one page. A value of megabytes needs a run of free pages, and without one the store's file grows.
+const MANIFEST_PART_BYTES: usize = 4000;
+/// Bounds the memory of the entry indexes, and the replay time, when entries are small.
+const NEW_ENTRY_COUNT_MAX: usize = 200_000;
+/// A node whose log has stopped growing for this long frees its memtables and log, if they are worth it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_LOG_BYTES_MIN: u64 = 4 << 20;
+/// About twice the memory of one, so that the values that a checkpoint leaves in the log fill half the memtables.
+const MEMTABLE_BYTES_PER_KEPT_VALUE: usize = 240;
+/// A client's request for a checkpoint is ignored while the memtables are below this part of their limit.
+const REQUEST_THRESHOLD_DIVISOR: usize = 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub format_version: u32,
+    /// Replay starts here.
+    pub log_position: LogPosition,
+    pub next_table: TableId,
+    /// Incomplete snapshots, to be deleted after a restart.
+    pub orphan_tables: Vec<TableId>,
+    pub replicas: BTreeMap<ShardId, SavedReplica>,
+    /// Present from its first change on.
+    pub map: Option<ClusterMap>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedReplica {
+    pub table: TableId,
+    pub applied: EntryId,
+    pub vote: Option<Vote>,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<2, _, _>")]
+    pub mark: Mark,
+    pub ledger: Ledger,
+    /// Values that are not in the store, but in the log before `Manifest::log_position`.
+    pub logged_values: Vec<(Key, LoggedValue)>,
+}
+
+/// The changes that bring the store up to one point of the log. It is written on any thread.
+pub struct Checkpoint {
+    dropped_tables: Vec<TableId>,
+    tables: Vec<Arc<FrozenTable>>,
+    manifest: Manifest,
+}
+
+impl Checkpoint {
+    /// Passes the changes to `sink` in order. The driver applies them in one transaction.
+    pub fn write_to(
+        &self,
+        log: &dyn LogReader,
+        sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
+    ) -> Result<(), FatalError> {
+        sink(StoreWrite::DeletePrefix { prefix: MANIFEST_PREFIX })?;
+        for (index, value) in (0u32..).zip(encode(&self.manifest).chunks(MANIFEST_PART_BYTES)) {
+            sink(StoreWrite::Put { key: &keys::extend(MANIFEST_PREFIX, &index.to_be_bytes()), value })?;
+        }
+        for table in &self.dropped_tables {
+            sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
+        }
+        let mut cache = UnpackedCommands::default();
+        for table in &self.tables {
+            for (key, value) in table.iter_writes()? {
+                let key = &table.id.build_store_key(key);
+                match value {
+                    Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
+                    Some(ValueRef::Logged(value)) => {
+                        sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
+                    }
+                    None => sink(StoreWrite::Delete { key })?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+enum Phase {
+    Idle,
+    /// The log must be durable up to the given position first, because replay will start just before it.
+    AwaitingSync(Box<Checkpoint>, LogPosition),
+    Writing,
+}
+
+/// Decides when to take a checkpoint, and truncates the log after it.
+pub(crate) struct Checkpointer {
+    phase: Phase,
+    /// The replay position of the latest checkpoint.
+    log_position: LogPosition,
+    /// The latest checkpoint refers to nothing before this position; 0 if that is unknown.
+    referenced_position: LogPosition,
+    /// How far the log may grow until the checkpoint in progress is written.
+    log_end_max: LogPosition,
+    retained_entry_count: usize,
+    /// Clients that wait for the checkpoint in progress, and for the next one.
+    current_requests: Vec<RequestId>,
+    next_requests: Vec<RequestId>,
+    last_growth: (LogPosition, Timestamp),
+}
+
+impl Checkpointer {
+    pub(crate) fn new(log_position: LogPosition, now: Timestamp) -> Self {
+        Self {
+            phase: Phase::Idle,
+            log_position,
+            referenced_position: 0,
+            log_end_max: LogPosition::MAX,
+            retained_entry_count: 0,
+            current_requests: Vec::new(),
+            next_requests: Vec::new(),
+            last_growth: (log_position, now),
+        }
+    }
+
+    pub(crate) fn request(&mut self, request: RequestId) {
+        self.next_requests.push(request);
+    }
+
+    /// Updates the memtable accounting, and returns a checkpoint when one is ready to be written.
+    pub(crate) fn poll(
+        &mut self,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+        context: &mut Context,
+    ) -> Option<Checkpoint> {
+        let tables = replicas.values_mut().flat_map(Replica::iter_tables);
+        context.memory.memtable_bytes = tables.map(|table| table.active_bytes()).sum();
+        if context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR {
+            self.current_requests.append(&mut self.next_requests);
+        }
+        if matches!(self.phase, Phase::Idle) {
+            self.current_requests.drain(..).for_each(|request| context.respond(request, Response::Done));
+            self.begin_if_due(replicas, context);
+        }
+        // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
+        context.memory.is_log_full = context.log.end() > self.log_end_max;
+        match mem::replace(&mut self.phase, Phase::Writing) {
+            Phase::AwaitingSync(checkpoint, position) if position <= context.synced_position => Some(*checkpoint),
+            phase => {
+                self.phase = phase;
+                None
+            }
+        }
+    }
+
+    fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
+        let end = context.log.end();
+        if end != self.last_growth.0 {
+            self.last_growth = (end, context.now);
+        }
+        let has_garbage = end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.tables.dropped.is_empty();
+        let is_idle = has_garbage && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
+        let is_due = is_idle
+            || !self.next_requests.is_empty()
+            || end - self.log_position >= context.config.checkpoint_log_bytes
+            || context.memory.memtable_bytes >= context.memory.memtable_limit
+            || count_entries(replicas) >= self.retained_entry_count + NEW_ENTRY_COUNT_MAX
+            || replicas.values().any(|replica| replica.durability == Durability::NeedsCheckpoint);
+        if !is_due {
+            return;
+        }
+        let keep_position = if is_idle { end } else { end.saturating_sub(context.config.checkpoint_log_bytes) };
+        let checkpoint = freeze(replicas, keep_position, context);
+        let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
+        (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
+        self.current_requests.append(&mut self.next_requests);
+        self.log_end_max = context.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
+        self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.log.end());
+    }
+
+    pub(crate) fn finish(
+        &mut self,
+        store: Rc<dyn StoreView>,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+        context: &mut Context,
+    ) {
+        assert!(matches!(self.phase, Phase::Writing), "no checkpoint was being written");
+        (self.phase, self.log_end_max) = (Phase::Idle, LogPosition::MAX);
+        context.counters.checkpoints_written += 1;
+        let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
+        let mut needed_position = self.referenced_position;
+        for replica in replicas.values_mut() {
+            replica.iter_tables().for_each(|table| table.finish_checkpoint(store.clone()));
+            if replica.durability == Durability::InCheckpoint {
+                replica.durability = Durability::Durable;
+            }
+            replica.group.compact(replica.snapshots.get_pinned_index().unwrap_or(u64::MAX), retained_position);
+            let positions = [
+                replica.group.entries().first_position(),
+                replica.shard.table.first_log_position(),
+                replica.snapshots.get_pinned_position(),
+            ];
+            needed_position = positions.into_iter().flatten().fold(needed_position, u64::min);
+        }
+        self.retained_entry_count = count_entries(replicas);
+        context.tables.store = store;
+        context.log.0.borrow_mut().discard_before(needed_position);
+    }
+}
+
+fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
+    replicas.values().map(|replica| replica.group.entries().len()).sum()
+}
+
+/// Short-lived values that the log holds from `keep_position` on are left there.
+fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition, context: &mut Context) -> Checkpoint {
+    let mut manifest = Manifest {
+        format_version: crate::DISK_FORMAT_VERSION,
+        log_position: context.log.end(),
+        next_table: context.tables.next_id,
+        map: (context.map.version > 0).then(|| context.map.clone()),
+        ..Manifest::default()
+    };
+    let mut tables = Vec::new();
+    let mut keep_count = context.memory.memtable_limit / MEMTABLE_BYTES_PER_KEPT_VALUE;
+    for (&id, replica) in replicas {
+        let shard = &mut replica.shard;
+        shard.table.index_footprints();
+        let (kept, logged_values) =
+            shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count);
+        keep_count -= logged_values.len();
+        tables.push(shard.table.begin_checkpoint(kept));
+        if let Some(table) = replica.snapshots.get_download_table() {
+            tables.push(table.begin_checkpoint(Memtable::default()));
+            manifest.orphan_tables.push(table.id);
+        }
+        if replica.durability == Durability::NeedsCheckpoint {
+            replica.durability = Durability::InCheckpoint;
+        }
+        let (vote, ledger) = (replica.group.begin_checkpoint(context), shard.ledger.clone());
+        let (table, applied, mark) = (shard.table.id, shard.applied, replica.group.get_mark());
+        manifest.replicas.insert(id, SavedReplica { table, applied, vote, mark, ledger, logged_values });
+    }
+    Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), tables, manifest }
+}

@@ -1,0 +1,34 @@
+//! What the driver passes to a node, and what it must do in return.
+
+use std::rc::Rc;
+
+use meshvm_protocol::{NodeId, Request, Response};
+
+use super::checkpoint::Checkpoint;
+use crate::io::{LogPosition, RequestId, StoreView};
+use crate::wire::PeerMessage;
+
+pub enum Input {
+    /// Messages may be lost, duplicated and reordered.
+    Message { sender: NodeId, message: PeerMessage },
+    /// The core answers each request once, unless the node stops.
+    Request { id: RequestId, request: Request },
+    /// Every record before this position, an earlier value of [`Log::end`], is durable.
+    LogSynced(LogPosition),
+    /// The last [`Effects::checkpoint`] is durable, and this view shows it.
+    CheckpointWritten(Rc<dyn StoreView>),
+    /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
+    PeerUnreachable(NodeId),
+    /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
+    MemoryMeasured(usize),
+}
+
+/// What the driver must do. The core emits a message or response only once its preconditions are durable.
+#[derive(Default)]
+pub struct Effects {
+    /// Never addressed to the node itself.
+    pub messages: Vec<(NodeId, PeerMessage)>,
+    pub responses: Vec<(RequestId, Response)>,
+    /// To be written atomically and durably, in the background. At most one is in progress.
+    pub checkpoint: Option<Checkpoint>,
+}

@@ -1,0 +1,39 @@
+//! An idle node sends fewer heartbeats, because waking their receivers is most of its cost (journal/idle-cost.md).
+//!
+//! It announces that in each message, and its peers extend their timeouts by the heartbeats that it may skip.
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::ShardId;
+
+use crate::context::Context;
+use crate::raft::IDLE_HEARTBEAT_PERIOD;
+use crate::replica::Replica;
+
+/// A node is idle once none of its replicas has applied a stop for this many heartbeat intervals.
+const IDLE_INTERVAL_COUNT: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct IdleDetector {
+    stop_count: u64,
+    intervals_since_stop: u32,
+    /// How many more heartbeats the last one allowed the node to skip.
+    skippable_count: u32,
+}
+
+impl IdleDetector {
+    /// Also updates `Context::is_idle`. Call once per heartbeat interval.
+    pub(crate) fn is_heartbeat_due(&mut self, replicas: &BTreeMap<ShardId, Replica>, context: &mut Context) -> bool {
+        let stop_count = replicas.values().map(|replica| replica.shard.stop_count).sum();
+        let has_new_stops = std::mem::replace(&mut self.stop_count, stop_count) != stop_count;
+        self.intervals_since_stop = if has_new_stops { 0 } else { self.intervals_since_stop.saturating_add(1) };
+        context.is_idle = self.intervals_since_stop >= IDLE_INTERVAL_COUNT
+            && replicas.values().all(|replica| replica.group.is_quiescent(context));
+        if context.is_idle && self.skippable_count > 0 {
+            self.skippable_count -= 1;
+            return false;
+        }
+        self.skippable_count = if context.is_idle { IDLE_HEARTBEAT_PERIOD - 1 } else { 0 };
+        true
+    }
+}

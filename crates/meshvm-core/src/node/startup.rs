@@ -1,0 +1,159 @@
+//! Opens a node from its last checkpoint and the log records after it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use meshvm_protocol::format::decode_as_version;
+use meshvm_protocol::{ClusterMap, ShardId};
+
+use super::Node;
+use super::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica};
+use crate::DISK_FORMAT_VERSION;
+use crate::codec::{decode, decode_next};
+use crate::config::{Config, Identity};
+use crate::context::Context;
+use crate::error::FatalError;
+use crate::io::{Log, LogPosition, StoreView, Timestamp};
+use crate::membership::reconcile_replicas;
+use crate::raft::{Group, LogRecord, RaftLog, Vote};
+use crate::replica::Replica;
+use crate::state::Shard;
+use crate::store::{Memtable, SharedLog, Table, Tables};
+use crate::wire::Mark;
+
+struct ReplayedReplica {
+    shard: Shard,
+    entries: RaftLog,
+    vote: Option<Vote>,
+    mark: Mark,
+}
+
+impl ReplayedReplica {
+    fn new(shard: Shard, vote: Option<Vote>, mark: Mark) -> Self {
+        Self { entries: RaftLog::new(shard.applied), shard, vote, mark }
+    }
+}
+
+/// A node that is being opened: create it, pass it the log with [`Startup::replay_record`], then [`Startup::finish`].
+pub struct Startup {
+    identity: Identity,
+    config: Config,
+    tables: Tables,
+    replay_position: LogPosition,
+    replicas: BTreeMap<ShardId, ReplayedReplica>,
+}
+
+impl Startup {
+    /// An empty `store` means a new or wiped node.
+    pub fn new(mut identity: Identity, config: Config, store: Rc<dyn StoreView>) -> Result<Self, FatalError> {
+        let manifest = read_manifest(&*store)?;
+        let tables = Tables { store, next_id: manifest.next_table, dropped: manifest.orphan_tables };
+        let mut replicas = BTreeMap::new();
+        if let Some(map) = manifest.map.filter(|map| map.version > identity.map.version) {
+            identity.map = map;
+        }
+        for (id, SavedReplica { table, applied, vote, mark, ledger, logged_values }) in manifest.replicas {
+            let mut table = Table::new(table, tables.store.clone());
+            table.active = Memtable::from_logged(&logged_values);
+            replicas.insert(
+                id,
+                ReplayedReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote, mark),
+            );
+        }
+        Ok(Self { identity, config, tables, replay_position: manifest.log_position, replicas })
+    }
+
+    /// Where replay starts: an earlier value of [`Log::end`], or 0 without a checkpoint.
+    pub fn replay_position(&self) -> LogPosition {
+        self.replay_position
+    }
+
+    /// Takes each intact record from `replay_position` on, in order. The records must be durable.
+    pub fn replay_record(&mut self, position: LogPosition, record: Bytes) -> Result<(), FatalError> {
+        let mut data = &record[..];
+        let header = decode_next(&mut data)?;
+        let create_error =
+            |problem: &str| FatalError::ViolatedInvariant(format!("log record {header:?} at {position} {problem}"));
+        match header {
+            LogRecord::Map => {
+                let map: ClusterMap = decode(data)?;
+                if map.version > self.identity.map.version {
+                    self.identity.map = map;
+                }
+            }
+            LogRecord::Removal { shard } => {
+                self.tables.dropped.extend(self.replicas.remove(&shard).map(|replica| replica.shard.table.id));
+            }
+            LogRecord::Vote { shard, .. } | LogRecord::Entry { shard, .. } | LogRecord::Mark { shard, .. }
+                if shard.0 > self.identity.map.data_shard_count() =>
+            {
+                return Err(create_error("is for a shard that the cluster does not have"));
+            }
+            LogRecord::Vote { shard, vote } => self.open_replica(shard).vote = Some(vote),
+            LogRecord::Mark { shard, mark } => self.open_replica(shard).mark = mark,
+            LogRecord::Entry { shard, id, committed_index } => {
+                let replica = self.open_replica(shard);
+                let entries = &mut replica.entries;
+                // A checkpoint that never finished has logged some entries a second time.
+                if entries.get_id(id.index) != Some(id) {
+                    if id.index <= entries.applied_index() || id.index > entries.last_index() + 1 {
+                        return Err(create_error(&format!("does not follow entry {}", entries.last_index())));
+                    }
+                    entries.append(id, Bytes::copy_from_slice(data), position + (record.len() - data.len()) as u64);
+                }
+                while entries.applied_index() < committed_index.min(id.index) {
+                    entries.apply_next(&mut replica.shard)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn open_replica(&mut self, shard: ShardId) -> &mut ReplayedReplica {
+        let create = || ReplayedReplica::new(Shard::create_empty(shard, self.tables.create()), None, Mark::default());
+        self.replicas.entry(shard).or_insert_with(create)
+    }
+
+    pub fn finish(self, log: Box<dyn Log>, now: Timestamp) -> Result<Node, FatalError> {
+        if log.end() < self.replay_position {
+            let message = format!("the log ends at {}, before its checkpoint at {}", log.end(), self.replay_position);
+            return Err(FatalError::Damaged(message));
+        }
+        let mut context =
+            Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
+        let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
+            (
+                id,
+                Replica::new(
+                    Group::new(id, entries, vote, &mut context).with_saved_mark(mark),
+                    Shard { stop_count: 0, ..shard },
+                ),
+            )
+        });
+        let mut replicas = replicas.collect();
+        reconcile_replicas(&mut replicas, &mut context);
+        Ok(Node::new(replicas, Checkpointer::new(self.replay_position, now), context))
+    }
+}
+
+fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
+    let mut bytes = Vec::new();
+    for entry in store.scan(MANIFEST_PREFIX)? {
+        match entry? {
+            (key, part) if key.starts_with(MANIFEST_PREFIX) => bytes.extend_from_slice(part),
+            _ => break,
+        }
+    }
+    if bytes.is_empty() {
+        return Ok(Manifest::default());
+    }
+    match decode(&bytes)? {
+        version @ 1..=DISK_FORMAT_VERSION => decode_as_version(version, || decode(&bytes)),
+        version => Err(std::io::Error::other(format!(
+            "the checkpoint has format version {version}, but this release reads versions up to {DISK_FORMAT_VERSION}"
+        ))
+        .into()),
+    }
+}

@@ -1,0 +1,7 @@
+//! Where a stop runs: `planner` chooses between a move and a fetch, and `delegate` carries out a fetch.
+
+mod delegate;
+mod planner;
+
+pub(crate) use self::delegate::{Delegate, FetchPlan, plan_fetch};
+pub(crate) use self::planner::Planner;

@@ -1,0 +1,39 @@
+//! Detects a disk that is put back after its shard has gone on without some of its committed entries.
+//!
+//! Raft would not notice: it never compares applied entries, and a shard that has lost entries may reuse their ids.
+
+use meshvm_protocol::Incarnation;
+
+use super::Group;
+use crate::wire::LogSummary;
+
+impl Group {
+    pub(super) fn summarize_log(&self) -> LogSummary {
+        let (entries, index) = (self.entries(), self.entries().applied_index());
+        LogSummary {
+            applied: entries.get_id(index).expect("the last applied entry has an id"),
+            checksum: entries.get_checksum(index),
+            position: self.get_last_entry().max(self.get_floor()),
+        }
+    }
+
+    /// Whether the other log shows that this one lacks a committed entry. A deposed leader may be mistaken.
+    pub(crate) fn has_diverged_from(&self, &LogSummary { applied, checksum, position }: &LogSummary) -> bool {
+        let (entries, epoch) = (self.entries(), self.epoch());
+        if Incarnation::from_number(position.epoch.0) != Incarnation::from_number(epoch.0)
+            || applied.index < Incarnation::from_number(epoch.0).get_first_number()
+        {
+            return false;
+        }
+        let must_have_entry = applied.index <= entries.applied_index() || (self.is_leader() && applied.epoch <= epoch);
+        let has_entry = match entries.get_id(applied.index) {
+            Some(id) => {
+                id == applied && checksum.zip(entries.get_checksum(id.index)).is_none_or(|(other, own)| other == own)
+            }
+            None => applied.index < entries.compacted().index && applied.epoch <= entries.compacted().epoch,
+        };
+        // A leader has every entry of its epoch, unless the epoch has had another leader.
+        let has_reused_epoch = self.is_leader() && position.epoch == epoch && position > self.get_last_entry();
+        (must_have_entry && !has_entry) || has_reused_epoch
+    }
+}

@@ -1,0 +1,292 @@
+//! When a replica campaigns, votes, resigns, or hands its leadership back to the preferred replica.
+
+use std::time::Duration;
+
+use meshvm_protocol::{Epoch, NodeId};
+use raft::{INVALID_ID, StateRole};
+
+use super::Group;
+use crate::context::Context;
+use crate::io::Timestamp;
+use crate::wire::{RaftKind, RaftMessage};
+
+/// Between the campaigns of consecutive replicas after a failure, so that they rarely split the vote.
+const FAILOVER_STAGGER: Duration = Duration::from_millis(40);
+/// The same after a start, long enough for the preferred replica to win.
+const STARTUP_STAGGER: Duration = Duration::from_millis(400);
+const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(40);
+const BACKOFF_DOUBLING_COUNT_MAX: u32 = 4;
+/// How long a log sync may take, while followers commit, before the leader gives up.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The minimum time between two leadership changes of a shard that no failure forced.
+const LEADER_DWELL_TIME: Duration = Duration::from_secs(2);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The number of entries by which the preferred replica may lag when a handover begins.
+const HANDOVER_LAG_MAX: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// `None` if the leader is unknown or known to be gone.
+    last_leader_contact: Option<Timestamp>,
+    next_campaign: Timestamp,
+    /// The last epoch in which this replica was seen as a candidate or as the leader.
+    observed_role: Option<(Epoch, StateRole)>,
+    failed_campaign_count: u32,
+    /// The epoch in which this replica has waited for a pre-candidate, since it last heard from a leader.
+    deferred_epoch: Option<Epoch>,
+    /// When this replica last voted, for itself or another.
+    last_vote: Option<Timestamp>,
+    /// Since the last contact with a leader, a replica with an older log has campaigned.
+    has_seen_outdated_candidate: bool,
+    /// The epoch in which this replica has first requested or granted a pre-vote, since it last heard from a leader.
+    failover_epoch: Option<Epoch>,
+    next_handover: Timestamp,
+    handover_deadline: Option<Timestamp>,
+}
+
+impl Election {
+    pub(super) fn record_leader_contact(&mut self, leader: NodeId, epoch: Epoch, context: &mut Context) {
+        if self.failover_epoch.take() == Some(epoch) {
+            context.failover_priority.cancel();
+        }
+        self.last_leader_contact = Some(context.liveness.get_contact_time(leader, context.now));
+        self.next_campaign = context.now;
+        self.failed_campaign_count = 0;
+        self.deferred_epoch = None;
+        (self.last_vote, self.has_seen_outdated_candidate) = (None, false);
+    }
+
+    /// Only once, because a shard without a quorum holds pre-votes for ever.
+    fn begin_failover(&mut self, epoch: Epoch, context: &mut Context) {
+        if self.failover_epoch.is_none() {
+            self.failover_epoch = Some(epoch);
+            context.failover_priority.begin(context.now);
+        }
+    }
+}
+
+impl Group {
+    /// The index of `node` among the shard's replicas.
+    fn get_rank(&self, node: NodeId, context: &Context) -> u32 {
+        context.map.get_replica_set(self.shard).target.iter().take_while(|&&replica| replica != node).count() as u32
+    }
+
+    /// Like `get_rank` for this node, without counting the last leader.
+    fn get_successor_rank(&self, context: &Context) -> u32 {
+        let rank = self.get_rank(context.node, context);
+        rank - u32::from(self.get_rank(NodeId(self.raw.raft.leader_id as u32), context) < rank)
+    }
+
+    fn get_leader_silence(&self, now: Timestamp) -> Duration {
+        self.election.last_leader_contact.map_or(Duration::MAX, |contact| now - contact)
+    }
+
+    /// Returns the leader, unless it is suspected.
+    pub(crate) fn get_leader(&self, context: &Context) -> Option<NodeId> {
+        let leader_id = self.raw.raft.leader_id;
+        let is_trusted = self.is_leader() || self.get_leader_silence(context.now) <= context.liveness.get_timeout();
+        (leader_id != INVALID_ID && is_trusted).then_some(NodeId(leader_id as u32))
+    }
+
+    pub(super) fn schedule_first_campaign(&mut self, context: &Context) {
+        self.election.next_campaign = context.now + STARTUP_STAGGER * self.get_rank(context.node, context);
+    }
+
+    /// Skips the timeout if `node` is the leader, because it has stopped or resigned.
+    pub(crate) fn suspect_node(&mut self, node: NodeId, context: &Context) {
+        if self.raw.raft.leader_id == u64::from(node.0) && self.election.last_leader_contact.take().is_some() {
+            self.election.next_campaign = context.now + FAILOVER_STAGGER * self.get_successor_rank(context);
+        }
+    }
+
+    /// This node could not hear the leader while it was paused, so the silence proves nothing.
+    pub(crate) fn discount_pause(&mut self, pause: Duration) {
+        self.election.last_leader_contact = self.election.last_leader_contact.map(|contact| contact + pause);
+    }
+
+    pub(super) fn may_campaign(&self, context: &Context) -> bool {
+        let has_complete_log = self.get_last_entry() >= self.get_floor();
+        self.rejoin.is_none()
+            && self.is_voter(context.node)
+            && has_complete_log
+            && context.get_sync_delay() < DISK_STALL_TIMEOUT
+    }
+
+    pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
+        // A node that has just been cut off or paused has a long timeout, which must not delay the other follower.
+        let silence_min = (context.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout * 3 / 2);
+        // Under load, the winner of the last vote may take that long to be heard.
+        let has_just_voted = self.election.last_vote.is_some_and(|time| context.now - time < silence_min);
+        let has_live_leader = self.is_leader() || has_just_voted || self.get_leader_silence(context.now) < silence_min;
+        request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && has_live_leader)
+    }
+
+    /// Skips the stagger if the sender of a pre-vote has lost the leader too, but lacks entries.
+    pub(super) fn replace_stale_candidate(&mut self, request: &RaftMessage) {
+        self.election.has_seen_outdated_candidate |= request.position < self.get_last_entry();
+    }
+
+    /// Gives a candidate that this replica has supported the time to win.
+    pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
+        if kind == RaftKind::PreVote {
+            self.election.begin_failover(self.epoch(), context);
+        }
+        // Only once, because a pre-candidate that cannot receive asks for ever.
+        let epoch = self.epoch();
+        if kind == RaftKind::PreVote && self.election.deferred_epoch.replace(epoch) == Some(epoch) {
+            return;
+        }
+        let timeout = context.liveness.get_timeout();
+        if kind == RaftKind::Vote {
+            self.election.last_vote = Some(context.now);
+        }
+        let delay = if kind == RaftKind::Vote { 2 * timeout } else { timeout / 2 };
+        self.election.next_campaign = self.election.next_campaign.max(context.now + delay);
+        let is_outranked = self.get_rank(candidate, context) < self.get_rank(context.node, context);
+        if self.raw.raft.state == StateRole::PreCandidate && is_outranked {
+            self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
+        }
+    }
+
+    /// Whether `tick` has a deadline that is closer than the next heartbeat.
+    pub(crate) fn needs_tick(&self, context: &Context) -> bool {
+        let is_leader_late = self.get_leader_silence(context.now) > 2 * context.config.heartbeat_interval;
+        if self.is_leader() {
+            self.is_handing_over()
+        } else {
+            is_leader_late && self.rejoin.is_none() && self.is_voter(context.node)
+        }
+    }
+
+    /// `is_drained` tells whether all of the leader's proposals are committed.
+    pub(crate) fn tick(&mut self, is_drained: bool, context: &mut Context) {
+        self.observe_role(context);
+        if self.is_leader() {
+            self.tick_handover(is_drained, context);
+            return self.check_leader_health(context);
+        }
+        // The voters' disks are probably as slow as this one, and a retry would discard their votes.
+        if self.raw.raft.state == StateRole::Candidate && !self.is_durable(context) {
+            self.election.next_campaign = self.election.next_campaign.max(context.now + context.liveness.get_timeout());
+        }
+        let rank = if self.election.has_seen_outdated_candidate { 0 } else { self.get_successor_rank(context) };
+        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * rank;
+        if self.get_leader_silence(context.now) > timeout
+            && context.now >= self.election.next_campaign
+            && self.may_campaign(context)
+        {
+            self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
+            tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
+            self.election.begin_failover(self.epoch(), context);
+            self.raw.campaign().expect("a voter can campaign");
+        }
+    }
+
+    /// Starts the timers of a role that raft-rs has entered since the last tick.
+    fn observe_role(&mut self, context: &mut Context) {
+        let role = (self.epoch(), self.raw.raft.state);
+        let previous_role = self.election.observed_role.replace(role);
+        if previous_role == Some(role) {
+            return;
+        }
+        self.election.handover_deadline = None;
+        match role.1 {
+            StateRole::Candidate => {
+                tracing::info!(shard = %self.shard, epoch = %role.0, "campaigning");
+                context.counters.elections_started += 1;
+                // Votes wait for the disks, and a retry discards them, so the timeout grows until it is enough.
+                let factor = 1 << self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);
+                let timeout = context.liveness.get_timeout() * factor;
+                self.election.next_campaign = context.now + timeout + context.draw_jitter(timeout);
+                self.election.failed_campaign_count += 1;
+                self.election.last_vote = Some(context.now);
+            }
+            StateRole::Leader => {
+                // A whole election can pass between two ticks.
+                context.counters.elections_started += u64::from(previous_role != Some((role.0, StateRole::Candidate)));
+                self.election.failed_campaign_count = 0;
+                self.election.next_handover = context.now + LEADER_DWELL_TIME;
+            }
+            StateRole::Follower | StateRole::PreCandidate => {}
+        }
+    }
+
+    /// Resigns if no quorum is heard, or if the followers commit what this node's disk does not sync.
+    fn check_leader_health(&mut self, context: &Context) {
+        // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
+        let timeout = 2 * context.liveness.get_timeout();
+        let voters = || self.configurations.get_effective().iter_voters();
+        let is_heard =
+            |&node: &NodeId| node == context.node || context.liveness.get_silence(node, context.now) <= timeout;
+        let has_quorum = voters().filter(is_heard).count() > voters().count() / 2;
+        let log = &self.raw.raft.raft_log;
+        let is_disk_stalled = log.committed > log.persisted && context.get_sync_delay() > DISK_STALL_TIMEOUT;
+        if !has_quorum || is_disk_stalled {
+            tracing::warn!(shard = %self.shard, epoch = %self.epoch(), has_quorum, is_disk_stalled, "resigning");
+            self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
+            self.election.last_leader_contact = None;
+            self.election.next_campaign = context.now + context.liveness.get_timeout();
+        }
+    }
+
+    /// During a handover the leader starts no new work.
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.is_leader() && self.election.handover_deadline.is_some()
+    }
+
+    /// The preferred replica or, if this one is next to be removed, any voter that stays.
+    fn choose_successor(&self, context: &Context) -> Option<NodeId> {
+        let target = context.map.get_replica_set(self.shard).target;
+        let has_four_voters = self.configurations.get_effective().joiner.is_some_and(|joiner| joiner.is_voter);
+        if has_four_voters && !target.contains(&context.node) {
+            return target
+                .into_iter()
+                .find(|&node| self.is_voter(node) && context.liveness.is_alive(node, context.now));
+        }
+        let is_eligible =
+            |&node: &NodeId| node != context.node && self.is_voter(node) && !context.balancer.is_peer_shedding(node);
+        if target[0] == context.node && context.balancer.should_shed(self.shard) {
+            let followers = if self.shard.0.count_ones().is_multiple_of(2) {
+                [target[1], target[2]]
+            } else {
+                [target[2], target[1]]
+            };
+            return followers.into_iter().find(is_eligible);
+        }
+        Some(target[0]).filter(is_eligible)
+    }
+
+    fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {
+        let now = context.now;
+        // A successor would have to begin the audit again.
+        let Some(preferred) = self.choose_successor(context).filter(|_| !self.mark.is_unconfirmed()) else {
+            if self.election.handover_deadline.take().is_some() {
+                self.raw.raft.abort_leader_transfer();
+            }
+            return;
+        };
+        let raft = &mut self.raw.raft;
+        match self.election.handover_deadline {
+            Some(deadline) if now > deadline => {
+                raft.abort_leader_transfer();
+                self.election.handover_deadline = None;
+                self.election.next_handover = now + 5 * LEADER_DWELL_TIME;
+            }
+            Some(_) if is_drained && raft.lead_transferee.is_none() => {
+                context.counters.leaderships_transferred += 1;
+                self.raw.transfer_leader(preferred.0.into());
+            }
+            Some(_) => {}
+            None => {
+                let matched = raft.prs().get(preferred.0.into()).map_or(0, |progress| progress.matched);
+                if now >= self.election.next_handover
+                    && matched > 0
+                    && matched + HANDOVER_LAG_MAX >= raft.raft_log.committed
+                    && context.liveness.is_stable_for(preferred, LEADER_DWELL_TIME, now)
+                {
+                    self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Failure detection between the nodes that share a shard.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use meshvm_protocol::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::config::Config;
+use crate::io::Timestamp;
+
+/// An idle node sends one of this many heartbeats.
+pub(crate) const IDLE_HEARTBEAT_PERIOD: u32 = 3;
+/// One observation cannot put the estimate of the scheduling delay above this.
+const DELAY_SAMPLE_MAX: Duration = Duration::from_secs(1);
+const DELAY_DECAY_TIME: Duration = Duration::from_secs(3);
+/// Electing a leader on a machine that is this overloaded would only add load.
+const DELAY_TIMEOUT_FACTOR: u32 = 3;
+/// Delays up to this are normal under load, and the base timeout covers them.
+const TOLERATED_DELAY: Duration = Duration::from_millis(50);
+/// A peer that is late this many times within `REPETITION_WINDOW` is overloaded, not paused (journal/scale.md).
+const REPETITION_COUNT: usize = 3;
+const REPETITION_WINDOW: Duration = Duration::from_secs(10);
+
+struct Peer {
+    boot_id: u64,
+    /// Later than the last message by the heartbeats that the peer will skip.
+    last_heard: Timestamp,
+    /// The start of the period in which the peer has not been silent for a timeout.
+    stable_since: Timestamp,
+    /// When the peer was late within `REPETITION_WINDOW`, and by how much beyond `TOLERATED_DELAY`.
+    recent_lateness: Vec<(Timestamp, Duration)>,
+}
+
+impl Peer {
+    /// Returns the lateness that the peer has reached `REPETITION_COUNT` times recently, including now.
+    fn record_lateness(&mut self, excess: Duration, now: Timestamp) -> Duration {
+        if excess.is_zero() {
+            return excess;
+        }
+        self.recent_lateness.retain(|&(time, _)| now - time < REPETITION_WINDOW);
+        self.recent_lateness.push((now, excess));
+        self.recent_lateness.sort_unstable_by_key(|&(_, excess)| Reverse(excess));
+        self.recent_lateness.get(REPETITION_COUNT - 1).map_or(Duration::ZERO, |&(_, excess)| excess)
+    }
+}
+
+fn compute_excess(lateness: Duration) -> Duration {
+    lateness.saturating_sub(TOLERATED_DELAY).min(DELAY_SAMPLE_MAX)
+}
+
+pub(crate) struct Liveness {
+    peers: FxHashMap<NodeId, Peer>,
+    base_timeout: Duration,
+    heartbeat_interval: Duration,
+    /// How late at least two nodes, or one peer repeatedly, have been recently, beyond `TOLERATED_DELAY`.
+    scheduling_delay: Duration,
+    /// By node, this one included: when it was last late, and by how much.
+    lateness: FxHashMap<NodeId, (Timestamp, Duration)>,
+    node: NodeId,
+    last_step: Timestamp,
+}
+
+impl Liveness {
+    pub(crate) fn new(node: NodeId, config: &Config, now: Timestamp) -> Self {
+        Self {
+            peers: FxHashMap::default(),
+            base_timeout: config.election_timeout,
+            heartbeat_interval: config.heartbeat_interval,
+            scheduling_delay: Duration::ZERO,
+            lateness: FxHashMap::default(),
+            node,
+            last_step: now,
+        }
+    }
+
+    /// The silence after which a peer is suspected. It grows while the machine or the network is overloaded.
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.base_timeout + DELAY_TIMEOUT_FACTOR * self.scheduling_delay
+    }
+
+    /// Records a step that was due at `deadline`. If it is late, returns for how long the node could not listen.
+    pub(crate) fn record_step(&mut self, now: Timestamp, deadline: Timestamp) -> Option<Duration> {
+        let decay = (now - self.last_step).div_duration_f64(DELAY_DECAY_TIME);
+        let delay = now - deadline.max(self.last_step);
+        self.scheduling_delay = self.scheduling_delay.div_f64(1.0 + decay);
+        self.last_step = now;
+        self.record_lateness(self.node, delay, now);
+        (delay > TOLERATED_DELAY).then(|| {
+            self.peers.values_mut().for_each(|peer| peer.last_heard = peer.last_heard + delay);
+            delay
+        })
+    }
+
+    /// One late node was probably paused. Two at about the same time mean overload.
+    fn record_lateness(&mut self, node: NodeId, lateness: Duration, now: Timestamp) {
+        let excess = compute_excess(lateness);
+        if !excess.is_zero() {
+            self.lateness.retain(|&other, (time, _)| other != node && now - *time < DELAY_DECAY_TIME / 3);
+            let confirmed = self.lateness.values().map(|&(_, other)| other.min(excess)).max().unwrap_or_default();
+            self.scheduling_delay = self.scheduling_delay.max(confirmed);
+            self.lateness.insert(node, (now, excess));
+        }
+    }
+
+    /// Records a consensus message, and returns whether the peer's previous message had another boot id.
+    pub(crate) fn record_message(&mut self, node: NodeId, boot_id: u64, is_idle: bool, now: Timestamp) -> bool {
+        let timeout = self.get_timeout();
+        let skipped_time = if is_idle { self.heartbeat_interval * (IDLE_HEARTBEAT_PERIOD - 1) } else { Duration::ZERO };
+        let peer = self.peers.entry(node).or_insert(Peer {
+            boot_id,
+            last_heard: now,
+            stable_since: now,
+            recent_lateness: Vec::new(),
+        });
+        let has_restarted = peer.boot_id != boot_id;
+        if has_restarted || now - peer.last_heard > timeout {
+            peer.stable_since = now;
+        }
+        let lateness = (now - peer.last_heard).saturating_sub(self.heartbeat_interval);
+        (peer.boot_id, peer.last_heard) = (boot_id, peer.last_heard.max(now + skipped_time));
+        if !has_restarted {
+            self.scheduling_delay = self.scheduling_delay.max(peer.record_lateness(compute_excess(lateness), now));
+            self.record_lateness(node, lateness, now);
+        }
+        has_restarted
+    }
+
+    /// The time from which the silence of `node` counts, if it has just sent a message.
+    pub(crate) fn get_contact_time(&self, node: NodeId, now: Timestamp) -> Timestamp {
+        self.peers.get(&node).map_or(now, |peer| peer.last_heard.max(now))
+    }
+
+    pub(crate) fn get_silence(&self, node: NodeId, now: Timestamp) -> Duration {
+        self.peers.get(&node).map_or(Duration::MAX, |peer| now - peer.last_heard)
+    }
+
+    pub(crate) fn is_alive(&self, node: NodeId, now: Timestamp) -> bool {
+        self.get_silence(node, now) <= self.get_timeout()
+    }
+
+    pub(crate) fn is_stable_for(&self, node: NodeId, duration: Duration, now: Timestamp) -> bool {
+        self.is_alive(node, now) && now - self.peers[&node].stable_since >= duration
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_extends_the_timeout_only_when_it_is_late_repeatedly() {
+        let (config, mut now) = (Config::default(), Timestamp::default());
+        let mut liveness = Liveness::new(NodeId(1), &config, now);
+        let mut record_silence = |milliseconds| {
+            now = now + Duration::from_millis(milliseconds);
+            liveness.record_message(NodeId(2), 0, false, now);
+            liveness.get_timeout()
+        };
+        for milliseconds in [0, 2000, 100, 500] {
+            assert_eq!(record_silence(milliseconds), config.election_timeout);
+        }
+        assert_eq!(record_silence(400), config.election_timeout + DELAY_TIMEOUT_FACTOR * Duration::from_millis(250));
+    }
+}

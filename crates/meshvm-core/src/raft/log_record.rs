@@ -1,0 +1,56 @@
+//! The records of the write-ahead log.
+
+use bytes::Bytes;
+use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::encode;
+use crate::io::LogPosition;
+use crate::state::EntryId;
+use crate::store::SharedLog;
+use crate::wire::Mark;
+
+/// What a replica has promised in elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub epoch: Epoch,
+    pub candidate: Option<NodeId>,
+    /// The replica may have acknowledged entries up to this one before it lost them (see `rejoin`).
+    pub floor: Option<EntryId>,
+    /// The latest committed configuration that the replica has heard of, which its log may lack.
+    pub configuration: Option<Configuration>,
+    /// Every voter has had this entry on its disk, so a disk without it is an old copy.
+    pub replicated_index: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LogRecord {
+    /// The entry's data follows. Replay applies the entries up to `committed_index`.
+    Entry {
+        shard: ShardId,
+        id: EntryId,
+        committed_index: u64,
+    },
+    Vote {
+        shard: ShardId,
+        vote: Vote,
+    },
+    /// The replica is deleted. An earlier `Map` record says where the shard is.
+    Removal {
+        shard: ShardId,
+    },
+    /// A later version of the cluster map follows.
+    Map,
+    Mark {
+        shard: ShardId,
+        mark: Mark,
+    },
+}
+
+impl LogRecord {
+    /// Returns the position of `data`.
+    pub(crate) fn append_to(&self, log: &SharedLog, data: Bytes) -> LogPosition {
+        let header = encode(self);
+        log.0.borrow_mut().append(&header, data) + header.len() as u64
+    }
+}

@@ -1,0 +1,25 @@
+//! The durable mark of a shard that may have lost committed entries.
+//!
+//! A commit is on two disks. If two members restart together, both disks may be old or empty, and the third may never
+//! have had the commit. The replica that sees this raises the mark before it votes (`rejoin`). Every Raft message and
+//! heartbeat carries the mark, so a leader has it before it counts that replica's vote or acknowledgement. It then
+//! serves nothing until other shards (`audit`) or the operator have confirmed the shard.
+
+use super::Group;
+use crate::wire::Mark;
+
+impl Group {
+    pub(crate) fn get_mark(&self) -> Mark {
+        self.mark
+    }
+
+    pub(crate) fn with_saved_mark(mut self, mark: Mark) -> Self {
+        (self.mark, self.saved_mark) = (mark, mark);
+        self
+    }
+
+    /// The replica must be a caught-up leader. The confirmation reaches each disk before any later entry does.
+    pub(crate) fn confirm_mark(&mut self) {
+        self.mark.confirm_generation();
+    }
+}

@@ -1,0 +1,336 @@
+//! What a replica does after every start, before it votes or follows.
+//!
+//! A disk cannot show that it is current: it may be empty, restored from an old copy, or cut short. Everything
+//! that this replica has ever acknowledged or voted for is known to one of its peers, though. So it asks both,
+//! adopts their highest epoch as one in which it has already voted, and takes their best log as its floor: it
+//! neither campaigns with, nor votes for, a log behind the floor. Asking one peer would be unsafe, because that
+//! peer may be the one that missed a commit.
+//!
+//! Blank disks without any entry are either a new shard or one that has lost everything, and must then not start
+//! again, empty and without its deduplication state. Nothing on the disks tells the two apart, so only
+//! `meshvm cluster init` starts a shard.
+//!
+//! That is safe if one disk has lost entries. Two that are blank, or that lack an entry which all voters are known to
+//! have had, stop the shard until the operator overrides it (`shard_override`). Any other two restarts that overlap
+//! could hide such a loss, so they mark the shard as unconfirmed (`mark`).
+//!
+//! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
+//! one, so the answers name the next configuration, and the replica asks its members as well, until nothing new turns
+//! up. A node that has deleted its replica names a later configuration instead. Only a learner need not wait for all:
+//! once the shard has committed its nonce as that of a member without a vote, its earlier promises are void.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId};
+use raft::INVALID_ID;
+
+use super::Group;
+use crate::context::Context;
+use crate::state::EntryId;
+use crate::wire::{GroupMessage, LogSummary, Mark, RejoinAnswer};
+
+impl RejoinAnswer {
+    /// The answer of a node without a replica, whose map has the configuration `published`.
+    pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
+        let (epoch, position, reported_position, pending) = Default::default();
+        Self {
+            nonce,
+            epoch,
+            position,
+            reported_position,
+            is_blank: true,
+            has_restarted: true,
+            is_founder: false,
+            has_diverged: false,
+            mark: Mark::default(),
+            replicated_index: 0,
+            committed: published,
+            pending,
+        }
+    }
+
+    /// Whether the operator has restarted the shard from a replica, and no election has followed as far as the sender
+    /// knows. Such a shard has committed nothing that the other two replicas could have lost.
+    fn shows_override(&self) -> bool {
+        let entry = get_override_entry(self.epoch);
+        entry.index > 0 && (self.epoch, self.position) == (entry.epoch, entry)
+    }
+}
+
+/// The snapshot from which the shard restarted in the incarnation of `epoch`.
+fn get_override_entry(epoch: Epoch) -> EntryId {
+    let number = Incarnation::from_number(epoch.0).get_first_number();
+    EntryId { epoch: Epoch(number), index: number }
+}
+
+/// Why a complete set of answers did not end the rejoin.
+#[derive(Clone, Copy)]
+enum Obstacle {
+    /// Two disks are blank, and the third has no entry.
+    NoEntries,
+    /// Two disks are blank or known to be old copies, so committed entries may be lost.
+    LostQuorum,
+    /// The shard has gone on without committed entries of this disk.
+    Diverged,
+}
+
+#[derive(Default)]
+pub(super) struct Rejoin {
+    /// Random for each start of a replica.
+    nonce: u64,
+    answers: BTreeMap<NodeId, RejoinAnswer>,
+    obstacle: Option<Obstacle>,
+    /// The operator has said that the cluster is new.
+    may_initialize: bool,
+}
+
+impl Rejoin {
+    pub(super) fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+
+    /// A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
+    fn iter_voter_answers(&self) -> impl Iterator<Item = &RejoinAnswer> {
+        let is_voter = |(node, answer): &(&NodeId, &RejoinAnswer)| {
+            answer.pending.last().unwrap_or(&answer.committed).has_voter(**node)
+        };
+        self.answers.iter().filter(is_voter).map(|(_, answer)| answer)
+    }
+
+    fn get_best_position(&self) -> EntryId {
+        self.iter_voter_answers().map(|answer| answer.position).max().unwrap_or_default()
+    }
+}
+
+impl Group {
+    /// The committed configuration, and every later one that this replica or an answer has in its log.
+    fn iter_possible_configurations(&self) -> impl Iterator<Item = &Configuration> {
+        let committed = &self.configurations.committed;
+        let answers = self.rejoin.iter().flat_map(|rejoin| rejoin.answers.values());
+        let pending = answers.flat_map(|answer| &answer.pending).chain(&self.configurations.pending);
+        pending.filter(|pending| pending.version > committed.version).chain([committed])
+    }
+
+    /// The nodes that must answer.
+    fn list_witnesses(&self, context: &Context) -> BTreeSet<NodeId> {
+        let members = self.iter_possible_configurations().flat_map(Configuration::iter_members);
+        members.filter(|&node| node != context.node).collect()
+    }
+
+    pub(super) fn send_rejoin_queries(&self, context: &mut Context) {
+        let Some(rejoin) = &self.rejoin else { return };
+        // A repeated answer may name a configuration without the node that is still missing.
+        let is_repeated = self.has_moved() || context.map.get_replica_set(self.shard).is_moving();
+
+        for node in self.list_witnesses(context) {
+            if is_repeated || !rejoin.answers.contains_key(&node) {
+                let query = GroupMessage::RejoinQuery { nonce: rejoin.nonce, log: self.summarize_log() };
+                context.send_to_group(node, self.shard, query);
+            }
+        }
+    }
+
+    /// After an override, the node that has the new configuration may be in none that this replica knows.
+    pub(super) fn query_survivor(&self, sender: NodeId, epoch: Epoch, context: &mut Context) {
+        if let Some(Rejoin { nonce, .. }) = self.rejoin
+            && get_override_entry(epoch).index > self.configurations.committed.version
+        {
+            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce, log: self.summarize_log() });
+        }
+    }
+
+    fn has_moved(&self) -> bool {
+        self.iter_possible_configurations().any(|configuration| configuration.version > 0)
+    }
+
+    fn describe_disk(&self, nonce: u64) -> RejoinAnswer {
+        RejoinAnswer {
+            nonce,
+            epoch: self.epoch(),
+            position: self.get_last_entry().max(self.get_floor()),
+            reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
+            is_blank: self.saved_vote.is_none(),
+            has_restarted: self.is_rejoining(),
+            is_founder: self.saved_vote.is_none() && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.may_initialize),
+            has_diverged: false,
+            mark: self.mark,
+            replicated_index: self.replicated_index,
+            committed: self.configurations.committed,
+            pending: self.configurations.pending.clone(),
+        }
+    }
+
+    pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, nonce: u64, log: &LogSummary, context: &mut Context) {
+        if self.is_learner(sender) {
+            self.configurations.learner_nonce = Some(nonce);
+        }
+        self.suspect_node(sender, context);
+        self.log_pending_changes(context);
+        let answer = RejoinAnswer { has_diverged: self.has_diverged_from(log), ..self.describe_disk(nonce) };
+        self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(answer)))]);
+    }
+
+    pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
+        let (nonce, committed) = (answer.nonce, answer.committed);
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| nonce == rejoin.nonce) else { return };
+        rejoin.answers.insert(sender, answer);
+        self.learn_configuration(&committed);
+        let committed = self.configurations.committed;
+        if committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false }) {
+            return self.finish_rejoin(context);
+        }
+        let (own_disk, witnesses, has_moved) =
+            (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
+        let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
+        let is_lasting = |node| self.iter_possible_configurations().all(|configuration| configuration.has_voter(node));
+        let lasting_voters: Vec<_> = voters.iter().copied().filter(|&node| is_lasting(node)).collect();
+        let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
+        if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
+            return;
+        }
+        let incarnation = Incarnation::from_number(own_disk.epoch.0);
+        let is_overridden =
+            rejoin.answers.values().any(|answer| Incarnation::from_number(answer.epoch.0) > incarnation);
+        if !is_overridden && rejoin.answers.values().any(|answer| answer.has_diverged) {
+            rejoin.obstacle = Some(Obstacle::Diverged);
+            return rejoin.answers.clear();
+        }
+        let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
+        let has_entries = has_moved || disks().any(|disk| disk.position.index > 0);
+        let replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
+        // A voter that is joining or leaving may lack that entry without having lost it.
+        let is_old =
+            |node, disk: &RejoinAnswer| lasting_voters.contains(node) && disk.position.index < replicated_index;
+        let lost_disks = || voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(*node, disk));
+        let lost_count = lost_disks().count();
+        if lost_count < 2 || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
+            // A blank learner is new. If it had been promoted, a voter that has not restarted would know.
+            let has_restarted = |node: &NodeId| {
+                let disk = rejoin.answers.get(node).unwrap_or(&own_disk);
+                disk.has_restarted && (voters.contains(node) || !disk.is_blank) && (has_entries || !disk.is_founder)
+            };
+            let has_overlap = has_restarted(&context.node)
+                && witnesses.iter().any(has_restarted)
+                && !disks().any(RejoinAnswer::shows_override);
+            let has_lost_disk =
+                lost_disks().any(|(_, disk)| disk.has_restarted && !disk.is_founder) && (has_entries || lost_count < 2);
+            self.finish_rejoin(context);
+            if has_overlap {
+                tracing::info!(shard = %self.shard, has_lost_disk, "another replica has restarted too; marking the shard");
+                self.mark.raise_generation(has_lost_disk);
+            }
+            return;
+        }
+        // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
+        // different times, so the next ones may differ.
+        rejoin.obstacle = Some(if has_entries { Obstacle::LostQuorum } else { Obstacle::NoEntries });
+        rejoin.answers.clear();
+    }
+
+    pub(crate) fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
+    }
+
+    /// An epoch of a later incarnation shows that an override has replaced all earlier logs.
+    pub(crate) fn get_floor(&self) -> EntryId {
+        self.floor.unwrap_or_default().max(get_override_entry(self.epoch()))
+    }
+
+    pub(crate) fn has_seen_loss(&self, context: &Context) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.obstacle.is_some())
+            && self.configurations.committed.has_member(context.node)
+    }
+
+    pub(crate) fn holds_lost_entries(&self) -> bool {
+        matches!(self.rejoin, Some(Rejoin { obstacle: Some(Obstacle::Diverged), .. }))
+    }
+
+    /// Gives up the log and all promises for the snapshot at `applied`, whose epoch is later than any that was used.
+    pub(crate) fn restart_from_snapshot(&mut self, applied: EntryId, configuration: &Configuration, context: &Context) {
+        (self.rejoin, self.floor) = (None, None);
+        self.confirm_mark();
+        self.reset_to_snapshot(applied, context);
+        self.learn_configuration(configuration);
+    }
+
+    /// Lets the shard start empty if no replica has an entry.
+    pub(crate) fn permit_initialization(&mut self) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = true);
+    }
+
+    fn finish_rejoin(&mut self, context: &Context) {
+        let Some(rejoin) = self.rejoin.take() else { return };
+        let own_disk = self.describe_disk(rejoin.nonce);
+        let disks = || rejoin.answers.values().chain([&own_disk]);
+        let (epoch, index) = self.configurations.committed.entry;
+        let positions = rejoin.iter_voter_answers().flat_map(|answer| [answer.position, answer.reported_position]);
+        let floor = positions.fold(own_disk.position.max(EntryId { epoch, index }), EntryId::max);
+        let epoch = disks().map(|disk| disk.epoch).fold(epoch, Epoch::max);
+        self.replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
+        self.floor = (floor.index > 0).then_some(floor);
+        disks().for_each(|disk| self.mark.merge(disk.mark));
+        self.observe_epoch(epoch);
+        if self.raw.raft.vote == INVALID_ID && epoch > Epoch(0) {
+            self.raw.raft.vote = context.node.0.into();
+        }
+        self.schedule_first_campaign(context);
+    }
+
+    /// Whether this replica has applied everything that it may have acknowledged before its start, and would not
+    /// come back blank from a power loss. From then on the shard tolerates the loss of another disk.
+    pub(crate) fn has_caught_up(&self, context: &Context) -> bool {
+        self.rejoin.is_none() && self.floor.is_none() && self.has_durable_vote(context)
+    }
+
+    pub(crate) fn has_durable_vote(&self, context: &Context) -> bool {
+        self.saved_vote.is_some() && self.first_vote_position <= context.synced_position
+    }
+
+    /// Says why this replica is not a working member of a shard with a leader.
+    pub(crate) fn describe_problem(&self, context: &Context) -> Option<String> {
+        let list_peers = |is_listed: &dyn Fn(NodeId) -> bool| {
+            let nodes = self
+                .list_witnesses(context)
+                .into_iter()
+                .filter(|&node| is_listed(node))
+                .map(|node| format!("node {node}"));
+            nodes.collect::<Vec<_>>().join(" and ")
+        };
+        match &self.rejoin {
+            _ if !self.configurations.committed.has_member(context.node) => Some(
+                match context.map.get_replica_set(self.shard).target.contains(&context.node) {
+                    true => "waits for the shard's leader to add it",
+                    false => "removed from the shard, and waits for the cluster map to confirm that",
+                }
+                .to_owned(),
+            ),
+            Some(Rejoin { obstacle: Some(Obstacle::LostQuorum), .. }) => Some(
+                "two of the three replicas have empty or old disks, and the third may lack committed writes; put one \
+                 of the lost data directories back, or accept the loss with `meshvm cluster recover`"
+                    .to_owned(),
+            ),
+            Some(Rejoin { obstacle: Some(Obstacle::Diverged), .. }) => Some("its disk has committed writes that the other replicas have lost, so it waits for `meshvm cluster recover`".to_owned()),
+Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
+                "no replica has any data; if the cluster is new, run `meshvm cluster init`; otherwise put the lost data \
+                 directories back, or accept the loss with `meshvm cluster recover`"
+                    .to_owned(),
+            ),
+            Some(Rejoin { answers, .. }) => Some(format!(
+                "restarted, and waits for {} to confirm what its disk may have lost",
+                list_peers(&|node| !answers.contains_key(&node))
+            )),
+            None if self.get_leader(context).is_some() => {
+                self.floor.map(|floor| format!("catching up to log index {}", floor.index))
+            }
+            None => Some(match list_peers(&|node| !context.liveness.is_alive(node, context.now)) {
+                silent_peers if !silent_peers.is_empty() => format!("no leader: no heartbeat from {silent_peers}"),
+                _ if self.get_last_entry() < self.get_floor() => format!(
+                    "no leader: waits for a candidate with log index {}; if this lasts, the replica that had it has \
+                     lost it, and `meshvm cluster recover` accepts the loss",
+                    self.get_floor().index
+                ),
+                _ => "no leader: an election is in progress".to_owned(),
+            }),
+        }
+    }
+}

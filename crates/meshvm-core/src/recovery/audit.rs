@@ -1,0 +1,122 @@
+//! Asks all other shards whether a marked shard (see `raft::mark`) has lost committed entries.
+//!
+//! They may know: they have consumed transfers that it no longer remembers sending, or have acknowledgements for
+//! transfers that it no longer remembers consuming. A timeout is never evidence, so a marked shard serves only once
+//!
+//! 1. the current leader of every shard has answered, and no answer contradicts it;
+//! 2. every other marked shard has passed step 1, because shards on the same disks roll back together, and only some of
+//!    them may be contradicted;
+//! 3. if it has lost a disk, a data shard that has not is among those that answered.
+//!
+//! Otherwise it waits for `meshvm cluster accept-disks` or `meshvm cluster recover`. One round serves all shards that a
+//! node leads, and one answer covers all replicas of a node, so the traffic follows the node count.
+
+use std::collections::BTreeMap;
+
+use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, ShardId};
+
+use super::round::Round;
+use crate::context::Context;
+use crate::error::Result;
+use crate::replica::{Audit, Replica};
+use crate::wire::{AuditResponse, Body};
+
+type Replicas = BTreeMap<ShardId, Replica>;
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    round: Option<Round>,
+}
+
+impl Auditor {
+    pub(crate) fn tick(&mut self, replicas: &mut Replicas, context: &mut Context) {
+        // A node without replicas is in no round, but it passes its map on. So this check also runs while the shard serves.
+        if let Some(replica) = replicas.get_mut(&ShardId::METADATA).filter(|replica| replica.can_report_regression())
+            && let Some(proof) = replica.find_lost_map(context.map.version)
+        {
+            replica.report_regression(&proof, context);
+        }
+        let mut shards = Vec::new();
+        for (&shard, replica) in replicas.iter_mut() {
+            replica.audit = replica.get_audit();
+            if replica.needs_audit() && replica.audit.is_none() {
+                let (epoch, generation) = (replica.group.epoch(), replica.group.get_mark().generation);
+                replica.audit =
+                    Some(Audit { epoch, generation, is_compared: false, state: AuditState::AwaitingLeader });
+                // The answers so far say nothing about this shard.
+                self.round = None;
+            }
+            shards.extend(replica.audit.map(|_| shard));
+        }
+        if shards.is_empty() {
+            self.round = None;
+            return;
+        }
+        let round = self.round.get_or_insert_with(|| Round::new(context));
+        for node in round.poll_recipients(context) {
+            context.send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone() });
+        }
+        replicas.values_mut().for_each(|replica| advance_audit(replica, round, context));
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        sender: NodeId,
+        AuditResponse { nonce, map_version, evidence }: AuditResponse,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) -> Result<()> {
+        let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
+        for replica in replicas.values_mut() {
+            if replica.get_audit().is_some()
+                && let Some(proof) = replica.find_contradiction(&evidence, map_version)?
+            {
+                replica.report_regression(&proof, context);
+            }
+            // A replica that is contradicted, or that misses an answer, leaves the round.
+            replica.audit = replica.get_audit();
+        }
+        evidence.iter().for_each(|evidence| round.add_evidence(sender, evidence));
+        Ok(())
+    }
+}
+
+fn advance_audit(replica: &mut Replica, round: &Round, context: &mut Context) {
+    let (Some(audit), awaited) = (&mut replica.audit, round.get_awaited_shards()) else { return };
+    audit.is_compared |= round.is_compared();
+    if round.last_incarnation > replica.shard.ledger.incarnation {
+        // A recovery discards evidence.
+        audit.state = AuditState::AwaitingRecovery;
+    } else if let Some(&first_shard) = awaited.first() {
+        audit.state = AuditState::AwaitingShards { first_shard, shard_count: awaited.len() };
+    } else if replica.group.get_mark().has_unconfirmed_loss() && !round.has_intact_witness {
+        audit.state = AuditState::AwaitingOperator;
+    } else {
+        tracing::info!(shard = %replica.shard.id, "the other shards have confirmed the disks");
+        context.counters.shards_confirmed += 1;
+        replica.group.confirm_mark();
+    }
+}
+
+impl AuditResponse {
+    pub(crate) fn new(nonce: u64, audited_shards: &[ShardId], replicas: &Replicas, context: &Context) -> Self {
+        let evidence = replicas.values().map(|replica| {
+            replica.collect_evidence(audited_shards, replica.get_audit().is_some_and(|audit| audit.is_compared))
+        });
+        Self { nonce, map_version: context.map.version, evidence: evidence.collect() }
+    }
+}
+
+/// A delayed request changes nothing, because a later restart has another `boot_id` or raises the generation.
+pub(crate) fn accept_disks(request: DiskAcceptance, replicas: &mut Replicas, context: &mut Context) {
+    for (shard, generation) in request.shards {
+        if let Some(replica) = replicas.get_mut(&shard)
+            && request.boot_id == context.boot_id
+            && replica.get_audit().is_some_and(|audit| audit.generation == generation)
+        {
+            tracing::warn!(%shard, "the operator has accepted the disks");
+            context.counters.shards_accepted += 1;
+            replica.group.confirm_mark();
+        }
+    }
+}

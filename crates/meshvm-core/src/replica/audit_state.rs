@@ -1,0 +1,49 @@
+//! Whether a replica may serve, or waits for the audit of its shard (see `recovery`).
+
+use meshvm_protocol::{AuditState, Epoch};
+
+use super::Replica;
+use crate::context::Context;
+use crate::state::ControlEntry;
+
+/// A leader's part in its node's round.
+#[derive(Clone, Copy)]
+pub(crate) struct Audit {
+    pub epoch: Epoch,
+    pub generation: u32,
+    /// Step 1 is complete.
+    pub is_compared: bool,
+    pub state: AuditState,
+}
+
+impl Replica {
+    pub(crate) fn needs_audit(&self) -> bool {
+        self.group.get_mark().is_unconfirmed() && self.can_report_regression()
+    }
+
+    /// Returns `None` unless the replica has been waiting, in one epoch and generation, since the round began.
+    pub(crate) fn get_audit(&self) -> Option<Audit> {
+        let key = (self.group.epoch(), self.group.get_mark().generation);
+        self.audit.filter(|audit| self.needs_audit() && (audit.epoch, audit.generation) == key)
+    }
+
+    pub(crate) fn get_audit_state(&self) -> Option<AuditState> {
+        if self.shard.ledger.has_regressed {
+            return Some(AuditState::Contradicted);
+        }
+        let state = self.get_audit().map_or(AuditState::AwaitingLeader, |audit| audit.state);
+        self.group.get_mark().is_unconfirmed().then_some(state)
+    }
+
+    pub(crate) fn can_report_regression(&self) -> bool {
+        self.is_caught_up_leader() && self.group.can_propose() && !self.shard.ledger.has_regressed
+    }
+
+    /// A deposed leader may see evidence of its successor's work, but cannot commit its verdict.
+    pub(crate) fn report_regression(&mut self, proof: &str, context: &mut Context) {
+        tracing::error!(shard = %self.shard.id, proof, "another node knows of entries that this leader lacks");
+        context.counters.regressions_detected += 1;
+        self.dismiss_leader(context);
+        self.group.propose(ControlEntry::Regression.encode());
+    }
+}

@@ -1,0 +1,283 @@
+//! One shard on one node: its Raft group, its applied state and, while it leads, its `Leader`.
+
+mod audit_state;
+mod elected_leader;
+
+use meshvm_protocol::{AuditState, NodeId, ReplicaRole, ReplicaStatus, RequestError, ShardId, ShardRequest};
+
+pub(crate) use self::audit_state::Audit;
+use self::elected_leader::ElectedLeader;
+use crate::context::Context;
+use crate::error::{Result, create_busy_error};
+use crate::io::RequestId;
+use crate::leader::{Leader, read_input_part};
+use crate::raft::{Group, Snapshots};
+use crate::state::{Applied, Shard};
+use crate::store::{Table, keys};
+use crate::wire::{Body, CustodyMessage, GroupMessage, PayloadId, SnapshotChunk};
+
+/// Where an installed snapshot is. The replica acknowledges nothing until a checkpoint has made it durable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Durable,
+    NeedsCheckpoint,
+    InCheckpoint,
+}
+
+pub(crate) struct Replica {
+    pub group: Group,
+    pub shard: Shard,
+    pub leader: Option<Leader>,
+    /// Present from a won election until `leader` is.
+    elected_leader: Option<ElectedLeader>,
+    pub snapshots: Snapshots,
+    pub durability: Durability,
+    pub audit: Option<Audit>,
+}
+
+impl Replica {
+    pub(crate) fn new(group: Group, shard: Shard) -> Self {
+        let mut replica = Self {
+            group,
+            shard,
+            leader: None,
+            elected_leader: None,
+            snapshots: Snapshots::default(),
+            durability: Durability::Durable,
+            audit: None,
+        };
+        replica.learn_applied_configuration();
+        replica
+    }
+
+    /// The shard's table, and that of a snapshot which is being copied.
+    pub(crate) fn iter_tables(&mut self) -> impl Iterator<Item = &mut Table> {
+        [&mut self.shard.table].into_iter().chain(self.snapshots.get_download_table())
+    }
+
+    /// Ends the leader's work as soon as its epoch has ended. Call after anything that can change the Raft role.
+    pub(crate) fn check_leadership(&mut self, context: &mut Context) {
+        if self.leader.as_ref().is_some_and(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
+            || self.group.get_mark().is_unconfirmed()
+        {
+            self.dismiss_leader(context);
+        }
+        let (is_elected, epoch) = (self.group.is_leader() && self.get_audit_state().is_none(), self.group.epoch());
+        if let Some(elected_leader) = self.elected_leader.take_if(|elected| !is_elected || elected.epoch != epoch) {
+            elected_leader.resign(&mut self.shard, context);
+        }
+        if is_elected && self.leader.is_none() && self.elected_leader.is_none() {
+            self.elected_leader = Some(ElectedLeader::announce(&self.shard, epoch, context));
+        }
+    }
+
+    /// Discards the leader's volatile state. If the replica still leads, `advance` creates it again.
+    pub(crate) fn dismiss_leader(&mut self, context: &mut Context) {
+        if let Some(leader) = self.leader.take() {
+            self.shard.table.defer_records();
+            leader.resign(self.group.get_leader(context), context);
+        }
+    }
+
+    /// Whether the replica leads in Raft, and has applied its whole log, which has an entry of its epoch.
+    pub(crate) fn is_caught_up_leader(&self) -> bool {
+        self.group.is_leader()
+            && self.shard.applied == self.group.get_last_entry()
+            && self.shard.applied.epoch == self.group.epoch()
+    }
+
+    /// Returns the leader if it may start new work.
+    pub(crate) fn get_working_leader(&mut self) -> Option<(&mut Leader, &Shard)> {
+        self.leader.as_mut().filter(|_| !self.group.is_handing_over()).map(|leader| (leader, &self.shard))
+    }
+
+    pub(crate) fn handle_group_message(&mut self, sender: NodeId, message: GroupMessage, context: &mut Context) {
+        if self.durability != Durability::Durable {
+            return;
+        }
+        if let GroupMessage::RejoinQuery { log, .. } = &message
+            && (self.can_report_regression() || (self.leader.is_some() && self.group.can_propose()))
+            && self.group.has_diverged_from(log)
+        {
+            self.report_regression(&format!("node {sender} has {log:?}"), context);
+        }
+        if let Some(source) = self.group.handle_message(sender, message, context) {
+            self.snapshots.begin_download(source, self.shard.id, context);
+        }
+        self.check_leadership(context);
+    }
+
+    pub(crate) fn handle_snapshot_chunk(&mut self, sender: NodeId, chunk: SnapshotChunk, context: &mut Context) {
+        let Some(mut shard) = self.snapshots.handle_chunk(sender, chunk, &self.shard, context) else { return };
+        // If the log has the snapshot's entry, the entries after it may be acknowledged, and must be kept.
+        if !self.group.contains(shard.applied) {
+            tracing::info!(shard = %shard.id, index = shard.applied.index, "installing a snapshot");
+            context.counters.snapshots_installed += 1;
+            self.group.reset_to_snapshot(shard.applied, context);
+            self.check_leadership(context);
+            self.durability = Durability::NeedsCheckpoint;
+            std::mem::swap(&mut self.shard, &mut shard);
+            self.learn_applied_configuration();
+        }
+        context.tables.dropped.push(shard.table.id);
+    }
+
+    fn learn_applied_configuration(&mut self) {
+        if let Some(configuration) = &self.shard.ledger.configuration {
+            self.group.learn_configuration(configuration);
+        }
+    }
+
+    /// Says who serves the shard, as far as this replica knows.
+    pub(crate) fn create_redirect(&self, context: &Context) -> Body {
+        Body::Redirect { shard: self.shard.id, epoch: self.group.epoch(), leader: self.group.get_leader(context) }
+    }
+
+    pub(crate) fn handle_custody_message(
+        &mut self,
+        sender: NodeId,
+        message: CustodyMessage,
+        context: &mut Context,
+    ) -> Result<()> {
+        match (&mut self.leader, &mut self.elected_leader) {
+            (Some(leader), _) => leader.handle_message(sender, message, &self.shard, context)?,
+            (None, Some(elected_leader)) => elected_leader.defer_message(sender, message, context),
+            (None, None) => context.send(sender, self.create_redirect(context)),
+        }
+        Ok(())
+    }
+
+    /// Any replica may answer, because what it has applied is committed. It stays silent if it lacks the payload.
+    pub(crate) fn serve_payload(
+        &mut self,
+        sender: NodeId,
+        reply_to: ShardId,
+        payload: PayloadId,
+        context: &mut Context,
+    ) -> Result<()> {
+        let read = |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.log)).transpose();
+        let data = match payload {
+            PayloadId::Link(_, link) => read(&keys::encode_link(link))?,
+            PayloadId::JobDefinition(job) => read(&keys::encode_job_definition(job))?,
+            PayloadId::LaunchInput { serial, .. } => read(&keys::encode_launch_input(serial))?,
+            PayloadId::InputPart { serial, range, input_hash, .. } => {
+                let inputs = self.leader.as_mut().map(Leader::get_remote_inputs);
+                let read_input = || read(&keys::encode_launch_input(serial));
+                read_input_part(inputs, serial, range, input_hash, read_input, &context.memory.resident_inputs)?
+            }
+        };
+        if let Some(data) = data {
+            context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));
+        }
+        if self.leader.is_none() {
+            context.send(sender, self.create_redirect(context));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_request(&mut self, id: RequestId, request: ShardRequest, context: &mut Context) -> Result<()> {
+        let shard = self.shard.id;
+
+        if let Some((leader, shard)) = self.get_working_leader() {
+            return leader.handle_request(id, request, shard, context);
+        }
+        let error = if let Some(state) = self.get_reportable_audit_state() {
+            create_busy_error(format!("shard {shard}: {state}"))
+        } else if self.group.is_leader() {
+            create_busy_error(format!("shard {shard} is changing its leader"))
+        } else {
+            RequestError::NotLeader { shard, leader: self.group.get_leader(context) }
+        };
+        context.refuse(id, error);
+        Ok(())
+    }
+
+    pub(crate) fn tick(&mut self, context: &mut Context) -> Result<()> {
+        self.snapshots.tick(self.shard.id, context);
+        if self.durability == Durability::Durable {
+            self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), context);
+            self.check_leadership(context);
+        }
+        if let Some(elected_leader) = &self.elected_leader {
+            elected_leader.prepare_table(&mut self.shard, context)?;
+        }
+        if self.leader.is_some() {
+            self.group.advance_move(context);
+        }
+        self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(&self.shard, context))
+    }
+
+    pub(crate) fn send_heartbeats(&mut self, context: &mut Context) {
+        self.group.send_heartbeats(self.leader.is_some(), context);
+    }
+
+    pub(crate) fn needs_tick(&self, context: &Context) -> bool {
+        self.group.needs_tick(context)
+            || self.snapshots.is_downloading()
+            || self.needs_audit()
+            || self.leader.as_ref().is_some_and(Leader::needs_tick)
+    }
+
+    /// Flushes the Raft group and applies the entries that are committed and durable.
+    pub(crate) fn advance(&mut self, context: &mut Context) -> Result<()> {
+        let applicable_index = self.group.flush(context)?;
+        self.check_leadership(context);
+        while self.shard.applied.index < applicable_index {
+            let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
+            context.counters.fenced_commands +=
+                outcomes.iter().filter(|&outcome| *outcome == Applied::Fenced).count() as u64;
+            if outcomes.is_empty() {
+                self.learn_applied_configuration();
+            }
+            match &mut self.leader {
+                // A control entry has no commands, and is not among the leader's proposals.
+                Some(_) if outcomes.is_empty() => {}
+                Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
+                None => {}
+            }
+        }
+        if self.leader.is_none() && self.is_caught_up_leader() && self.get_audit_state().is_none() {
+            self.shard.table.index_records()?;
+            let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
+            if let Some(elected_leader) = self.elected_leader.take() {
+                elected_leader.deliver_messages(leader, &self.shard, context)?;
+            }
+        }
+        if self.durability == Durability::Durable {
+            self.group.record_applied(self.shard.applied);
+        }
+        Ok(())
+    }
+
+    fn get_reportable_audit_state(&self) -> Option<AuditState> {
+        self.get_audit_state().filter(|&state| state != AuditState::AwaitingLeader)
+    }
+
+    pub(crate) fn get_status(&self, context: &Context) -> ReplicaStatus {
+        let is_copying = self.snapshots.is_downloading() || self.durability != Durability::Durable;
+        let role = match &self.leader {
+            Some(_) => ReplicaRole::Leader,
+            None if is_copying || !self.group.has_caught_up(context) => ReplicaRole::Recovering,
+            None if self.group.is_follower() => ReplicaRole::Follower,
+            None => ReplicaRole::Candidate,
+        };
+        ReplicaStatus {
+            shard: self.shard.id,
+            role,
+            epoch: self.group.epoch(),
+            leader: self.group.get_leader(context),
+            applied_index: self.shard.applied.index,
+            stop_count: self.shard.stop_count,
+            outbox_length: self.shard.ledger.count_unacknowledged(),
+            incarnation: self.shard.ledger.incarnation,
+            is_unconfirmed: self.group.get_mark().is_unconfirmed(),
+            problem: if is_copying {
+                Some("copying a snapshot".to_owned())
+            } else if let Some(state) = self.get_reportable_audit_state() {
+                Some(state.to_string())
+            } else {
+                self.group.describe_problem(context)
+            },
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A bounded cache of verified modules, by job. The home shards hold the durable copies.
+
+use std::cell::Cell;
+use std::num::NonZeroU32;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
+use meshvm_vm::{LoadError, Module};
+use rustc_hash::FxHashMap;
+
+use crate::codec::encode;
+use crate::flow::Pool;
+use crate::placement::Planner;
+
+const JOB_COUNT_MAX: usize = 1024;
+const ENCODED_BYTES_MAX: usize = 4 << 20;
+/// A node sends a small definition ahead of its first states of a job, which saves their receivers a round trip.
+const FORWARD_COUNT: u8 = 2;
+const FORWARDED_BYTES_MAX: usize = 16 << 10;
+
+#[derive(Clone)]
+pub(crate) struct LoadedJob {
+    pub module: Arc<Module>,
+    pub budget: Budget,
+    pub placement: Placement,
+    /// What a recent stop of the job has scanned on this node.
+    pub scanned_bytes: Rc<Cell<usize>>,
+    /// Whether the job's last stop on this node requested a part of its input.
+    pub has_requested_input: Rc<Cell<bool>>,
+    pub max_attempts: Option<NonZeroU32>,
+}
+
+struct CachedJob {
+    job: LoadedJob,
+    planner: Planner,
+    /// The job's outbound states that wait for a congested or silent destination.
+    delayed_states: Pool,
+    /// The inputs that the job's running programs have left on this node.
+    resident_inputs: Pool,
+    /// The encoded definition, while it is still to be forwarded this many times.
+    forwarding: Option<(Bytes, u8)>,
+    encoded_bytes: usize,
+    last_use: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ModuleCache {
+    jobs: FxHashMap<JobNumber, CachedJob>,
+    encoded_bytes: usize,
+    use_count: u64,
+    /// Consecutive jobs often run the same program, which need not be verified again.
+    last_module: Option<(Bytes, Arc<Module>)>,
+}
+
+impl ModuleCache {
+    pub(crate) fn get(&mut self, number: JobNumber) -> Option<LoadedJob> {
+        let cached = self.jobs.get_mut(&number)?;
+        self.use_count += 1;
+        cached.last_use = self.use_count;
+        Some(cached.job.clone())
+    }
+
+    pub(crate) fn get_delayed_states(&self, number: JobNumber) -> Option<&Pool> {
+        self.jobs.get(&number).map(|cached| &cached.delayed_states)
+    }
+
+    pub(crate) fn get_resident_inputs(&self, number: JobNumber) -> Option<&Pool> {
+        self.jobs.get(&number).map(|cached| &cached.resident_inputs)
+    }
+
+    pub(crate) fn get_planner(&mut self, number: JobNumber) -> Option<&mut Planner> {
+        self.jobs.get_mut(&number).map(|cached| &mut cached.planner)
+    }
+
+    /// Returns the encoded definition if it should precede the job's next state.
+    pub(crate) fn take_forwarded_definition(&mut self, number: JobNumber) -> Option<Bytes> {
+        let forwarding = &mut self.jobs.get_mut(&number)?.forwarding;
+        let (definition, count) = forwarding.take()?;
+        *forwarding = (count > 1).then(|| (definition.clone(), count - 1));
+        Some(definition)
+    }
+
+    pub(crate) fn load(&mut self, number: JobNumber, definition: &JobDefinition) -> Result<LoadedJob, LoadError> {
+        let module = match &self.last_module {
+            Some((encoded, module)) if *encoded == definition.module => module.clone(),
+            _ => Arc::new(Module::load(&definition.module)?),
+        };
+        self.last_module = Some((definition.module.clone(), module.clone()));
+        let job = LoadedJob {
+            module,
+            budget: definition.budget,
+            placement: definition.placement,
+            scanned_bytes: Rc::default(),
+            has_requested_input: Rc::default(),
+            max_attempts: definition.max_attempts,
+        };
+        self.remove(number);
+        while (self.jobs.len() >= JOB_COUNT_MAX || self.encoded_bytes > ENCODED_BYTES_MAX)
+            && let Some((&least_recent, _)) = self.jobs.iter().min_by_key(|(_, cached)| cached.last_use)
+        {
+            self.remove(least_recent);
+        }
+        let encoded_bytes = definition.module.len();
+        self.encoded_bytes += encoded_bytes;
+        self.jobs.insert(
+            number,
+            CachedJob {
+                job: job.clone(),
+                planner: Planner::new(definition.placement),
+                delayed_states: Pool::new(0),
+                resident_inputs: Pool::new(0),
+                forwarding: (encoded_bytes <= FORWARDED_BYTES_MAX).then(|| (encode(definition).into(), FORWARD_COUNT)),
+                encoded_bytes,
+                last_use: self.use_count,
+            },
+        );
+        Ok(job)
+    }
+
+    fn remove(&mut self, number: JobNumber) {
+        self.encoded_bytes -= self.jobs.remove(&number).map_or(0, |cached| cached.encoded_bytes);
+    }
+}

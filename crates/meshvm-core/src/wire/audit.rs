@@ -1,0 +1,54 @@
+//! What nodes answer to an audit (see `recovery`).
+
+use meshvm_protocol::{Epoch, Incarnation, JobNumber, NodeId, REPLICA_COUNT, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::raft::Mark;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AuditResponse {
+    /// From the request.
+    pub nonce: u64,
+    pub map_version: u64,
+    /// One item for each replica of the sender.
+    pub evidence: Vec<Evidence>,
+}
+
+impl AuditResponse {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        size_of_val(&self.evidence[..])
+    }
+}
+
+/// What one replica has applied. Any replica can contradict a shard, but only a leader can confirm one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    pub witness: ShardId,
+    /// `None` while the replica rejoins, because its disk may be old.
+    pub epoch: Option<Epoch>,
+    pub mark: Mark,
+    pub leader: Option<LeaderEvidence>,
+    pub last_job: JobNumber,
+    /// Omits the audited shards with which the witness has exchanged nothing.
+    pub exchanges: Vec<Exchange>,
+}
+
+/// From an elected leader that has applied an entry of its epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaderEvidence {
+    pub voters: [NodeId; REPLICA_COUNT],
+    pub applied_index: u64,
+    pub last_index: u64,
+    pub incarnation: Incarnation,
+    /// The shard is not marked, or it has been compared with every other shard.
+    pub is_consistent: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Exchange {
+    pub audited: ShardId,
+    /// The audited shard has sent the witness a transfer with this sequence number.
+    pub last_consumed: Option<u64>,
+    /// The audited shard has acknowledged the witness's transfer with this sequence number.
+    pub last_acknowledged: Option<u64>,
+}

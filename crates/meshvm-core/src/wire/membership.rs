@@ -1,0 +1,24 @@
+//! The messages that spread the cluster map (see `membership`).
+
+use meshvm_protocol::{Configuration, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::state::EncodedMap;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MembershipMessage {
+    Map(EncodedMap),
+    /// Asks for a map that is later than this version.
+    MapRequest(u64),
+    Report(Report),
+}
+
+/// For the leader of the metadata shard. It also shows that its sender is alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub map_version: u64,
+    /// Committed, and later than those in the map.
+    pub configurations: Vec<(ShardId, Configuration)>,
+    /// Silent for the rebuild timeout.
+    pub dead_nodes: Vec<NodeId>,
+}

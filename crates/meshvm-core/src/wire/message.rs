@@ -1,0 +1,316 @@
+//! Messages between nodes.
+
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
+use meshvm_vm::State;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::audit::AuditResponse;
+use super::fetch::{FetchMessage, FetchedStop};
+use super::membership::MembershipMessage;
+use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
+use crate::state::EntryId;
+use crate::store::{LinkId, PartitionCopy};
+use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId, measure_state};
+
+/// A generous size for the fixed fields of one item of a message.
+const ITEM_BYTES: usize = 64;
+
+/// The connection that a message takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats, Raft and cluster maps, which must not wait behind program state.
+    Consensus,
+    Transfer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage {
+    pub(crate) body: Body,
+    /// `None` if the two ends of the connection are the message's source and destination.
+    pub(crate) relay: Option<RelayHeader>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RelayHeader {
+    pub source: NodeId,
+    pub destination: NodeId,
+    /// The nodes that have received the message.
+    pub relay_count: u8,
+}
+
+impl From<Body> for PeerMessage {
+    fn from(body: Body) -> Self {
+        Self { body, relay: None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Everything for the Raft groups that two nodes share.
+    Consensus {
+        boot_id: u64,
+        map_version: u64,
+        /// The sender leads a very hot shard, and takes no other leadership back.
+        is_shedding: bool,
+        /// The sender may skip its next heartbeats.
+        is_idle: bool,
+        messages: Vec<(ShardId, GroupMessage)>,
+    },
+    /// Tests one link, so neither is relayed.
+    Ping,
+    Pong,
+    /// For the leader of a shard.
+    Custody(ShardId, CustodyMessage),
+    /// Any replica of `shard` answers the leader of `reply_to`, if it has the payload.
+    PayloadRequest {
+        shard: ShardId,
+        reply_to: ShardId,
+        payload: PayloadId,
+    },
+    /// From a receiver to a custodian node: committed transfers, and queues that have no room for more states.
+    Receipts {
+        acknowledgements: Vec<Acknowledgement>,
+        congested_queues: Vec<QueueKey>,
+    },
+    /// To the node that offered the transfer `id`: `destination` has room for its state now.
+    StateRequest {
+        destination: ShardId,
+        id: TransferId,
+        is_forwarded: bool,
+    },
+    /// From the leader of `shard` to the delegate that holds the transfer `id`.
+    Fetch {
+        shard: ShardId,
+        id: TransferId,
+        message: FetchMessage,
+    },
+    /// For each home shard, any replica answers with the serials of the programs that have their result.
+    FindFinished(Vec<ShardId>),
+    Finished(Vec<(ShardId, RangeSet<u64>)>),
+    FindLeader(ShardId),
+    /// Answers `FindLeader`, a misdirected message or a fenced offer.
+    Redirect {
+        shard: ShardId,
+        epoch: Epoch,
+        leader: Option<NodeId>,
+    },
+    /// Asks for the keys after `start_after` of the snapshot at `index`, or of a new snapshot.
+    SnapshotRequest {
+        shard: ShardId,
+        index: Option<u64>,
+        start_after: Vec<u8>,
+    },
+    SnapshotChunk(ShardId, SnapshotChunk),
+    Membership(MembershipMessage),
+    /// Any node answers with what its replicas know about `shards`.
+    AuditRequest {
+        nonce: u64,
+        shards: Vec<ShardId>,
+    },
+    AuditResponse(AuditResponse),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum GroupMessage {
+    Raft(RaftMessage, Mark),
+    /// Only a leader sends `committed`, and only a serving one a `replicated_index` above 0.
+    Heartbeat {
+        epoch: Epoch,
+        committed: Option<EntryId>,
+        replicated_index: u64,
+        mark: Mark,
+    },
+    RejoinQuery {
+        nonce: u64,
+        log: LogSummary,
+    },
+    RejoinAnswer(Box<RejoinAnswer>),
+    /// The leader no longer has the entries up to `compacted`, and the follower may need them.
+    SnapshotOffer {
+        epoch: Epoch,
+        compacted: EntryId,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CustodyMessage {
+    Offer(FencingToken, State),
+    /// Asks for the records of a congested partition, from which the leader of `reply_to` predicts the parts of inputs
+    /// that stops will read.
+    SampleRequest {
+        partition: String,
+        reply_to: ShardId,
+    },
+    Sample(QueueKey, Box<PartitionCopy>),
+    /// Offers without state, all from one source shard and epoch.
+    Probe(Vec<FencingToken>),
+    /// Asks for a copy of `partition`, unless it is larger than `bytes_max`.
+    FetchRequest {
+        token: FencingToken,
+        partition: String,
+        bytes_max: usize,
+    },
+    FetchedStop(Box<FetchedStop>),
+    PayloadResponse {
+        payload: PayloadId,
+        data: Bytes,
+    },
+    /// A later checkpoint is committed, so this link and its predecessors are garbage.
+    DropLink(LinkId),
+    /// To a home: `reply_to` is waiting for `attempt`, or has it waiting. With `wounds`, the attempt must not commit.
+    AttemptQuery {
+        attempt: AttemptId,
+        wounds: bool,
+        reply_to: ShardId,
+    },
+    /// The home has committed that the attempt will abort.
+    AttemptAborted(AttemptId),
+    /// To a home: clients' reads at `reply_to` wait for the attempt, in case it has committed.
+    CommitQuery {
+        query: CommitQuery,
+        reply_to: ShardId,
+    },
+    /// The attempt had not committed when the query arrived, as a quorum has confirmed.
+    NotCommitted(CommitQuery),
+}
+
+/// The start and end offsets of a part of an input; `None` is the whole input.
+pub(crate) type InputRange = Option<(u32, u32)>;
+
+/// Names committed data that another shard may read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum PayloadId {
+    /// A link id is unique only within its shard.
+    Link(ShardId, LinkId),
+    LaunchInput {
+        home: ShardId,
+        serial: u64,
+    },
+    /// Unpacked.
+    InputPart {
+        home: ShardId,
+        serial: u64,
+        range: InputRange,
+        input_hash: Option<InputHash>,
+    },
+    JobDefinition(JobNumber),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CommitQuery {
+    pub attempt: AttemptId,
+    /// The answer applies to the reads of the leader of `epoch` up to this serial, which arrived before the query.
+    pub read_serial: u64,
+    pub epoch: Epoch,
+}
+
+/// `destination` has committed the transfer `id`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Acknowledgement {
+    pub destination: ShardId,
+    pub id: TransferId,
+}
+
+impl GroupMessage {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        ITEM_BYTES + if let Self::Raft(message, _) = self { message.entry_bytes() } else { 0 }
+    }
+}
+
+impl CustodyMessage {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::Offer(_, state) => measure_state(state),
+            Self::Sample(_, records) => records.len(),
+            Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
+            Self::PayloadResponse { data, .. } => data.len(),
+            Self::FetchedStop(fetched) => fetched.stop.link.len() + fetched.writes.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl Body {
+    pub(crate) fn get_lane(&self) -> Lane {
+        let is_urgent = matches!(self, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
+        if is_urgent { Lane::Consensus } else { Lane::Transfer }
+    }
+
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        ITEM_BYTES
+            + match self {
+                Body::Consensus { messages, .. } => messages.iter().map(|(_, message)| message.estimate_bytes()).sum(),
+                Body::Custody(_, message) => message.estimate_bytes(),
+                Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
+                Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
+                Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
+                Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
+                Body::AuditResponse(response) => response.estimate_bytes(),
+                _ => 0,
+            }
+    }
+}
+
+impl PeerMessage {
+    /// Returns a message of the transfer lane that carries `data`, for the tests of a driver.
+    #[doc(hidden)]
+    pub fn wrap_test_data(data: Bytes) -> Self {
+        let payload = PayloadId::JobDefinition(JobNumber::default());
+        Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }).into()
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.body.get_lane()
+    }
+
+    /// Whether the message only frees resources, so that a delay of it delays no program. Of a request and its
+    /// answer at most one may be, or the routing timeout would expire.
+    pub(crate) fn is_deferrable(&self) -> bool {
+        match &self.body {
+            Body::Ping | Body::Pong => true,
+            _ if self.relay.is_none() => false,
+            Body::Receipts { congested_queues, .. } => congested_queues.is_empty(),
+            Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
+            _ => false,
+        }
+    }
+
+    /// The approximate encoded size.
+    pub fn estimate_bytes(&self) -> usize {
+        self.body.estimate_bytes()
+    }
+
+    /// A name for traces and for tests that drop one kind of message.
+    pub fn kind(&self) -> &'static str {
+        match &self.body {
+            Body::Consensus { .. } => "consensus",
+            Body::Ping | Body::Pong => "ping",
+            Body::Custody(_, CustodyMessage::Offer(..)) => "offer",
+            Body::Custody(_, CustodyMessage::SampleRequest { .. }) => "sample_request",
+            Body::Custody(_, CustodyMessage::Sample(..)) => "sample",
+            Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
+            Body::StateRequest { .. } => "state_request",
+            Body::Custody(_, CustodyMessage::FetchRequest { .. }) => "fetch_request",
+            Body::Custody(_, CustodyMessage::FetchedStop(_)) => "fetched_stop",
+            Body::Fetch { .. } => "fetch_answer",
+            Body::PayloadRequest { .. } => "payload_request",
+            Body::Custody(_, CustodyMessage::PayloadResponse { .. }) => "payload_response",
+            Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",
+            Body::Custody(_, CustodyMessage::AttemptQuery { .. }) => "attempt_query",
+            Body::Custody(_, CustodyMessage::AttemptAborted(_)) => "attempt_doomed",
+            Body::Custody(_, CustodyMessage::CommitQuery { .. }) => "commit_query",
+            Body::Custody(_, CustodyMessage::NotCommitted(_)) => "not_committed",
+            Body::Receipts { .. } => "receipts",
+            Body::FindFinished(_) => "find_finished",
+            Body::Finished(..) => "finished",
+            Body::FindLeader(_) => "find_leader",
+            Body::Redirect { .. } => "redirect",
+            Body::SnapshotRequest { .. } => "snapshot_request",
+            Body::SnapshotChunk(..) => "snapshot_chunk",
+            Body::Membership(_) => "membership",
+            Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The wire form of the Raft messages that meshvm uses.
+//!
+//! There is no variant for a proposal, so a follower can never forward one to the leader.
+
+use bytes::Bytes;
+use meshvm_protocol::{Configuration, Epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{EntryId, Ledger};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RaftKind {
+    Append,
+    AppendResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    pub kind: RaftKind,
+    pub epoch: Epoch,
+    /// The entry before `entries`, or a candidate's last entry.
+    pub position: EntryId,
+    pub committed_index: u64,
+    /// Present if the request was rejected.
+    pub reject_hint: Option<u64>,
+    /// In a vote and its response, identifies the start of the candidate's replica. Otherwise 0.
+    pub nonce: u64,
+    pub entries: Vec<(Epoch, Bytes)>,
+}
+
+impl RaftMessage {
+    /// An append without entries, which a follower answers by saying whether its log has `position`.
+    pub(crate) fn probe(epoch: Epoch, position: EntryId) -> Self {
+        Self {
+            kind: RaftKind::Append,
+            epoch,
+            position,
+            committed_index: 0,
+            reject_hint: None,
+            nonce: 0,
+            entries: Vec::new(),
+        }
+    }
+
+    pub(crate) fn entry_bytes(&self) -> usize {
+        self.entries.iter().map(|(_, data)| size_of::<u128>() + data.len()).sum()
+    }
+}
+
+/// See `raft::mark`. All fields only grow, so replicas merge their marks in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    /// Incremented by each rejoin that overlaps another.
+    pub generation: u32,
+    /// The last generation in which a disk was also empty, or known to be old.
+    loss_generation: u32,
+    confirmed_generation: u32,
+}
+
+impl Mark {
+    pub(crate) fn is_unconfirmed(self) -> bool {
+        self.generation > self.confirmed_generation
+    }
+
+    pub(crate) fn has_unconfirmed_loss(self) -> bool {
+        self.loss_generation > self.confirmed_generation
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.generation = self.generation.max(other.generation);
+        self.loss_generation = self.loss_generation.max(other.loss_generation);
+        self.confirmed_generation = self.confirmed_generation.max(other.confirmed_generation);
+    }
+
+    pub(crate) fn confirm_generation(&mut self) {
+        self.confirmed_generation = self.generation;
+    }
+
+    pub(crate) fn raise_generation(&mut self, has_lost_disk: bool) {
+        self.generation += 1;
+        if has_lost_disk {
+            self.loss_generation = self.generation;
+        }
+    }
+}
+
+/// What a starting replica tells its peers about its log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    pub applied: EntryId,
+    /// Of the entry `applied`, unless that is compacted.
+    pub checksum: Option<u32>,
+    /// The later of the last entry and the floor.
+    pub position: EntryId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RejoinAnswer {
+    /// From the query.
+    pub nonce: u64,
+    pub epoch: Epoch,
+    /// The later of the last durable entry and the floor.
+    pub position: EntryId,
+    /// The best position that other voters have reported to the sender's own rejoin. They may have lost it since.
+    pub reported_position: EntryId,
+    /// The disk holds nothing of this shard.
+    pub is_blank: bool,
+    /// The sender is rejoining too.
+    pub has_restarted: bool,
+    /// The disk is blank, and `meshvm cluster init` has said that the cluster is new.
+    pub is_founder: bool,
+    /// The sender lacks a committed entry of the recipient (see `divergence`).
+    pub has_diverged: bool,
+    pub mark: Mark,
+    pub replicated_index: u64,
+    pub committed: Configuration,
+    /// The later configurations in the log.
+    pub pending: Vec<Configuration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    pub applied: EntryId,
+    pub start_after: Vec<u8>,
+    pub pairs: Vec<(Bytes, Bytes)>,
+    /// Present in the last chunk.
+    pub ledger: Option<Box<Ledger>>,
+}
+
+impl SnapshotChunk {
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        self.pairs.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+}
