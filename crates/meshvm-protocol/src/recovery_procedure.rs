@@ -87,12 +87,12 @@ impl RecoveryPlan {
         let latest = replicas().map(|replica| replica.incarnation).max().unwrap_or_default();
         let incarnation = Incarnation(latest.0.saturating_add(1));
         let survivors =
-            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, incarnation).transpose());
-        let survivors = survivors.collect::<Result<Vec<_>, _>>()?;
+            map.all_shards().filter_map(|shard| find_survivor(&map, shard, &states, incarnation, false).transpose());
+        let mut survivors = survivors.collect::<Result<Vec<_>, _>>()?;
         let is_finished = replicas().any(|replica| (replica.shard, replica.incarnation) == (ShardId::METADATA, latest));
         let is_overridden = |shard| survivors.iter().any(|survivor| survivor.state.shard == shard);
         let leaders = replicas().filter(|replica| is_unconfirmed_leader(replica) && !is_overridden(replica.shard));
-        let unconfirmed_leaders: Vec<_> = leaders.cloned().collect();
+        let mut unconfirmed_leaders: Vec<_> = leaders.cloned().collect();
         let needs_operator = |leader: &ReplicaRecoveryState| {
             matches!(leader.audit, Some(AuditState::AwaitingOperator | AuditState::AwaitingRecovery))
         };
@@ -100,6 +100,10 @@ impl RecoveryPlan {
             return Err(unconfirmed_leaders.first().map_or(RecoveryError::NothingToRecover, |leader| {
                 RecoveryError::ShardNotReady { shard: leader.shard, reason: "it waits for other shards".to_owned() }
             }));
+        }
+        // Only an override skips the versions of the maps that the metadata shard may have lost.
+        if unconfirmed_leaders.extract_if(.., |leader| leader.shard == ShardId::METADATA).count() > 0 {
+            survivors.splice(..0, find_survivor(&map, ShardId::METADATA, &states, incarnation, true)?);
         }
         Ok(Self { survivors, unconfirmed_leaders, is_repeated: !is_finished, incarnation, map })
     }
@@ -225,12 +229,13 @@ fn is_unconfirmed_leader(state: &ReplicaRecoveryState) -> bool {
     state.audit.is_some_and(|audit| !matches!(audit, AuditState::AwaitingLeader | AuditState::Contradicted))
 }
 
-/// Returns `None` if `shard` has a leader.
+/// Returns `None` if `shard` has a leader, unless `is_forced`.
 fn find_survivor(
     map: &ClusterMap,
     shard: ShardId,
     states: &BTreeMap<NodeId, NodeRecoveryState>,
     incarnation: Incarnation,
+    is_forced: bool,
 ) -> Result<Option<Survivor>, RecoveryError> {
     let find_replica = |node| Some((node, states.get(&node)?.replicas.iter().find(|state| state.shard == shard)?));
     let replica_set = map.get_replica_set(shard);
@@ -256,7 +261,7 @@ fn find_survivor(
             && members.iter().filter(refuses).count() < 2
     };
     // A learner cannot campaign, even if only it has the entries that the voters wait for.
-    let is_lost = !members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
+    let is_lost = is_forced || !members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
     if !is_lost
         && members.len() >= 2
         && members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state))
