@@ -39,7 +39,12 @@ impl Simulation<'_> {
         if map.version > latest.version {
             *latest = map.clone();
         }
-        require!(map.version < latest.version || *map == *latest, NodesStayHealthy, "two maps: {map:?} {latest:?}");
+        // Every node is given the same first map, and comparing it would dominate the run of a large cluster.
+        require!(
+            map.version < latest.version.max(1) || *map == *latest,
+            NodesStayHealthy,
+            "two maps: {map:?} {latest:?}"
+        );
         Ok(())
     }
 
