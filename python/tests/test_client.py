@@ -218,6 +218,7 @@ def test_examples_of_the_manual(address: str, tmp_path: Path, monkeypatch: pytes
     monkeypatch.setenv("MESHVM_ADDRESS", address)
     runpy.run_path("test_count_returns.py")["test_returns_are_counted"]()
     runpy.run_path("launch.py")
+    runpy.run_path("tables.py")
     assert Client().get_job("returns-monday").get_status()["status_counts"] == {"completed": 2}
 
 

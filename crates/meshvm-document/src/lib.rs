@@ -27,7 +27,7 @@ pub use error::DocumentError;
 pub use from_json::{encode_json, encode_json_fields};
 pub use merge::merge_maps;
 pub use reader::{Item, MapEntries, Reader, find_field, read_int, read_item, read_map, read_str};
-pub use to_json::write_json;
+pub use to_json::{write_json, write_json_string};
 pub use validate::validate;
 pub use writer::{write_array_header, write_bool, write_float, write_int, write_map_header, write_nil, write_str};
 

@@ -18,7 +18,7 @@ fn write_value(reader: &mut Reader<'_>, depth: usize, output: &mut Vec<u8>) -> R
         Item::Float(f64::INFINITY) => output.extend_from_slice(b"Infinity"),
         Item::Float(f64::NEG_INFINITY) => output.extend_from_slice(b"-Infinity"),
         Item::Float(_) => output.extend_from_slice(b"NaN"),
-        Item::Str(bytes) => write_string(reader.check_utf8(bytes)?, output),
+        Item::Str(bytes) => write_json_string(reader.check_utf8(bytes)?, output),
         item @ (Item::Array(count) | Item::Map(count)) => {
             let depth = increment_depth(depth)?;
             let is_map = matches!(item, Item::Map(_));
@@ -28,7 +28,7 @@ fn write_value(reader: &mut Reader<'_>, depth: usize, output: &mut Vec<u8>) -> R
                     output.push(b',');
                 }
                 if is_map {
-                    write_string(reader.read_str()?, output);
+                    write_json_string(reader.read_str()?, output);
                     output.push(b':');
                 }
                 write_value(reader, depth, output)?;
@@ -39,7 +39,8 @@ fn write_value(reader: &mut Reader<'_>, depth: usize, output: &mut Vec<u8>) -> R
     Ok(())
 }
 
-fn write_string(text: &str, output: &mut Vec<u8>) {
+/// Appends `text` to `output` as a JSON string.
+pub fn write_json_string(text: &str, output: &mut Vec<u8>) {
     // Without an early exit this loop is vectorized, unlike the per-byte table lookup of the general path.
     if text.bytes().fold(false, |needs_escape, byte| needs_escape | (byte < 0x20) | (byte == b'"') | (byte == b'\\')) {
         return write_scalar(text, output);

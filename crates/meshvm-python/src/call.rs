@@ -3,10 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use meshvm_client::OutputFile;
+use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, block_in_place};
 
 use crate::process::{Process, ProcessLocal, wait_for};
 
@@ -33,8 +35,7 @@ pub(crate) struct Output(mpsc::Sender<Delivery>);
 
 impl Output {
     pub(crate) fn open_sink(&self, path: Option<&Path>) -> Result<RowSink<'_>> {
-        anyhow::ensure!(path.is_none(), "output is not supported");
-        Ok(RowSink::Python(self))
+        Ok(path.map(|path| OutputFile::open(Some(path))).transpose()?.map_or(RowSink::Python(self), RowSink::File))
     }
 
     pub(crate) async fn send_summary(&self, members: impl Serialize) -> Result<()> {
@@ -56,18 +57,21 @@ impl Output {
 /// The destination of a command's rows.
 pub(crate) enum RowSink<'a> {
     Python(&'a Output),
+    File(OutputFile),
 }
 
 impl RowSink<'_> {
     pub(crate) async fn send_rows(&mut self, json_lines: Vec<u8>) -> Result<()> {
         match self {
             Self::Python(output) => output.send_event(Event::Rows(json_lines)).await,
+            Self::File(file) => Ok(block_in_place(|| file.write_block(&json_lines))?),
         }
     }
 
     pub(crate) fn finish(self) -> Result<()> {
         match self {
             Self::Python(_) => Ok(()),
+            Self::File(file) => Ok(block_in_place(|| file.finish_durably())?),
         }
     }
 }
@@ -111,6 +115,19 @@ impl Call {
         let (sender, deliveries) = mpsc::channel(1);
         let task = Process::get_current(py)?.runtime.spawn(command(Output(sender)));
         Ok(Self(ProcessLocal::new(State::Running(Running { task, deliveries, confirmation: None }))))
+    }
+
+    /// Waits until the command has failed for its truncated input, and notes in `error` what it has done.
+    pub(crate) fn end_after_input_error(&mut self, py: Python<'_>, error: &PyErr) -> PyResult<()> {
+        if error.is_instance_of::<PyException>(py)
+            && let Err(failure) = self.read_event(py)
+        {
+            if !failure.is_instance_of::<MeshvmError>(py) {
+                return Err(failure);
+            }
+            error.add_note(py, failure.value(py).to_string())?;
+        }
+        self.close(py)
     }
 }
 

@@ -107,6 +107,9 @@ impl Command {
 }
 
 async fn send_records(mut blocks: TaskStream<Vec<u8>>, mut sink: RowSink<'_>) -> Result<()> {
+    if let RowSink::File(file) = sink {
+        sink = RowSink::File(file.for_records());
+    }
     while let Some(block) = blocks.next().await? {
         sink.send_rows(block).await?;
     }

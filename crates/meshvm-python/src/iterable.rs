@@ -1,35 +1,73 @@
 //! An iterable of Python rows as JSON Lines.
 
-use std::fs::File;
-use std::io::{Seek, Write};
+use std::io::{self, Cursor, Read};
 
-use meshvm_document::NESTING_DEPTH_MAX;
+use meshvm_client::Source;
+use meshvm_document::{NESTING_DEPTH_MAX, write_json_string};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use serde::Serialize;
+use tokio::sync::mpsc;
+
+use crate::process::wait_for;
 
 const BLOCK_BYTES: usize = 256 << 10;
+const QUEUED_BLOCK_COUNT_MAX: usize = 16;
 
-/// Writes `rows` to an unnamed temporary file, so that nothing is sent if the iterable raises an exception. It runs on
-/// the caller's thread, to which a database cursor may be bound.
-pub(crate) fn spool_rows(rows: &Bound<'_, PyAny>) -> PyResult<File> {
-    let py = rows.py();
-    let mut file = tempfile::tempfile()?;
-    let mut encoder = Encoder { output: Vec::new(), fallback: py.import("meshvm._rows")? };
-    for row in rows.try_iter()? {
-        encoder.write_value(&row?, 0)?;
-        encoder.output.push(b'\n');
-        if encoder.output.len() >= BLOCK_BYTES {
-            let block = &encoder.output;
-            py.detach(|| file.write_all(block))?;
-            encoder.output.clear();
-            py.check_signals()?;
-        }
+/// `None` is the end of the rows. A channel that closes without it is a read error.
+type Block = Option<Vec<u8>>;
+
+/// Feeds a [`Source`] from the caller's thread, to which a database cursor may be bound.
+pub(crate) struct RowSender(mpsc::Sender<Block>);
+
+impl RowSender {
+    pub(crate) fn new() -> (Self, Source) {
+        let (sender, blocks) = mpsc::channel(QUEUED_BLOCK_COUNT_MAX);
+        (Self(sender), Source::from_reader("the iterable", BlockReader { blocks, block: Some(Cursor::default()) }))
     }
-    file.write_all(&encoder.output)?;
-    file.rewind()?;
-    Ok(file)
+
+    /// Returns early if the command stops reading, and leaves the error to the command. If `rows` raises an exception,
+    /// the rows before it are sent.
+    pub(crate) fn send_rows(self, rows: &Bound<'_, PyAny>) -> PyResult<()> {
+        let py = rows.py();
+        let send_block = |block| wait_for(py, self.0.send(block)).map(|outcome| outcome.is_ok());
+        let mut encoder = Encoder { output: Vec::new(), fallback: py.import("meshvm._rows")? };
+        for row in rows.try_iter()? {
+            let row_start = encoder.output.len();
+            if let Err(error) = row.and_then(|row| encoder.write_value(&row, 0)) {
+                encoder.output.truncate(row_start);
+                return send_block(Some(encoder.output)).and(Err(error));
+            }
+            encoder.output.push(b'\n');
+            if encoder.output.len() >= BLOCK_BYTES {
+                py.check_signals()?;
+                if !send_block(Some(encoder.output.split_off(0)))? {
+                    return Ok(());
+                }
+            }
+        }
+        send_block(Some(encoder.output))?;
+        send_block(None).map(drop)
+    }
+}
+
+struct BlockReader {
+    blocks: mpsc::Receiver<Block>,
+    block: Option<Cursor<Vec<u8>>>,
+}
+
+impl Read for BlockReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(block) = &mut self.block {
+            if block.position() < block.get_ref().len() as u64 {
+                return block.read(buffer);
+            }
+            let next = self.blocks.blocking_recv().ok_or_else(|| io::Error::other("an exception was raised"))?;
+            self.block = next.map(Cursor::new);
+        }
+        Ok(0)
+    }
 }
 
 /// Encodes the built-in types itself, and leaves all else to `json.dumps`.
@@ -46,7 +84,7 @@ impl<'py> Encoder<'py> {
             return Err(PyValueError::new_err(message));
         }
         if let Ok(text) = value.cast_exact::<PyString>() {
-            self.write_scalar(text.to_str()?);
+            write_json_string(text.to_str()?, &mut self.output);
         } else if value.is_exact_instance_of::<PyInt>()
             && let Ok(number) = value.extract::<i64>()
         {
@@ -79,7 +117,7 @@ impl<'py> Encoder<'py> {
                 self.output.push(b',');
             }
             match key.cast::<PyString>() {
-                Ok(text) => self.write_scalar(text.to_str()?),
+                Ok(text) => write_json_string(text.to_str()?, &mut self.output),
                 Err(_) => self.write_with_fallback("encode_key", &key)?,
             }
             self.output.push(b':');

@@ -10,6 +10,7 @@
 //! | `connection` | The cluster connections of one Python client |
 //! | `process` | The runtime, the GIL, signals, warnings and forks |
 //! | `iterable` | Rows from Python objects |
+//! | `tables` | Rows from and to Arrow tables |
 
 mod call;
 mod commands;
@@ -17,17 +18,18 @@ mod connection;
 mod iterable;
 mod process;
 mod run;
+mod tables;
 
 use std::ffi::OsString;
 use std::sync::Arc;
 
-use meshvm_client::Source;
 use pyo3::prelude::*;
 use pyo3::types::{PyTuple, PyType};
 
-use crate::call::{Call, convert_error};
+use crate::call::Call;
 use crate::commands::Command;
 use crate::connection::{Connection, Settings};
+use crate::iterable::RowSender;
 use crate::process::ProcessLocal;
 
 #[pyclass(module = "meshvm._native")]
@@ -53,11 +55,20 @@ impl ConnectionCache {
         rows: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Call> {
         let command = Command::parse_arguments(arguments)?;
-        let source = rows.map(open_rows).transpose()?;
+        let (sender, source) = match rows {
+            Some(table) if table.hasattr(tables::STREAM_METHOD)? => (None, Some(tables::open_table(table)?)),
+            _ => rows.map(|_| RowSender::new()).unzip(),
+        };
         let connection = cache.try_borrow_mut()?.get_connection(settings);
-        Call::start(cache.py(), |output| async move {
+        let mut call = Call::start(cache.py(), |output| async move {
             command.execute(&connection, source, &output).await.inspect_err(|_| connection.reset())
-        })
+        })?;
+        if let Some((sender, rows)) = sender.zip(rows)
+            && let Err(error) = sender.send_rows(rows)
+        {
+            return call.end_after_input_error(cache.py(), &error).and(Err(error));
+        }
+        Ok(call)
     }
 }
 
@@ -75,13 +86,10 @@ impl ConnectionCache {
     }
 }
 
-fn open_rows(rows: &Bound<'_, PyAny>) -> PyResult<Source> {
-    Source::from_file("the iterable", iterable::spool_rows(rows)?).map_err(convert_error)
-}
-
 #[pymodule(name = "_native", gil_used = true)]
 fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     process::install_subscriber();
     module.add_class::<ConnectionCache>()?;
+    module.add_class::<tables::TableBuilder>()?;
     module.add_class::<Call>()
 }

@@ -23,6 +23,9 @@ pub(crate) async fn execute(
         async { arguments.read_inputs(rows).await.map_err(|error| anyhow!("{error}\nNo program was launched.")) };
     let (mut inputs, client) = tokio::try_join!(read_inputs, connection.get_client())?;
     let mut sink = output.open_sink(arguments.output.as_deref())?;
+    if let RowSink::File(file) = &sink {
+        arguments.inputs.iter().chain([&arguments.program]).try_for_each(|path| file.refuse_to_overwrite(path))?;
+    }
     if arguments.run.dry_run {
         if let Some(retry) = &options.retry {
             inputs = client.select_failed_inputs(inputs, retry).await?.inputs;

@@ -3,10 +3,17 @@
 import json
 import os
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, Protocol
+
+
+class Table(Protocol):
+    """A table or DataFrame of pyarrow, pandas, Polars or another library with the Arrow PyCapsule interface."""
+
+    def __arrow_c_stream__(self) -> object: ...
+
 
 FilePath = str | os.PathLike[str]
-Rows = FilePath | Iterable[Mapping[str, Any]]
+Rows = FilePath | Table | Iterable[Mapping[str, Any]]
 
 
 def encode_value(value: object) -> str:

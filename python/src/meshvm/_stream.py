@@ -3,9 +3,15 @@
 import json
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from meshvm._result import Result
+
 if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
     from meshvm import _native
 
 Item = TypeVar("Item")
@@ -54,6 +60,28 @@ class Stream(Iterator[Item]):
             if not reader.read_event():
                 raise StopIteration
         return self._convert_row(json.loads(reader.lines.popleft().decode()))
+
+    def to_arrow(self) -> "pyarrow.Table":
+        """Wait for the unread items, and return them with a column for each member of a record or result."""
+        import pyarrow
+
+        from meshvm._native import TableBuilder
+
+        reader, builder = self._begin_reading(), TableBuilder(has_results=self._convert_row == Result.from_json)
+        with closing(self):
+            # A run stays resumable until the table exists.
+            while reader.lines or ("result_count" not in reader.summary and reader.read_event()):
+                builder.write_lines(b"\n".join([*reader.lines, b""]))
+                reader.lines.clear()
+            table = pyarrow.RecordBatchReader.from_stream(builder).read_all()
+            self.wait()
+        return table
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return `to_arrow()` as a DataFrame. Its Arrow dtypes keep ints exact in columns with missing values."""
+        import pandas
+
+        return self.to_arrow().to_pandas(types_mapper=pandas.ArrowDtype)
 
     def wait(self) -> dict[str, Any]:
         """Discard the unread items, wait for the end of the call, and return its summary."""

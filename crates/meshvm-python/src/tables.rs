@@ -1,0 +1,58 @@
+//! Tables in both directions, through the Arrow PyCapsule interface. It needs no particular Python library.
+
+use std::ffi::CStr;
+
+use arrow_array::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
+use meshvm_client::{Source, TableKind};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::PyCapsule;
+
+use crate::call::convert_error;
+
+pub(crate) const STREAM_METHOD: &str = "__arrow_c_stream__";
+const CAPSULE_NAME: &CStr = c"arrow_array_stream";
+
+#[allow(unsafe_code)]
+pub(crate) fn open_table(table: &Bound<'_, PyAny>) -> PyResult<Source> {
+    let capsule = table.call_method0(STREAM_METHOD)?.cast_into::<PyCapsule>()?;
+    let pointer = capsule.pointer_checked(Some(CAPSULE_NAME))?;
+    // SAFETY: By the interface, a capsule with this name holds a valid `ArrowArrayStream`. `capsule` keeps it alive, and
+    // `from_raw` leaves a released stream in its place, which the capsule's destructor skips.
+    let batches = unsafe { RecordBatchStreamReader::from_raw(pointer.as_ptr().cast()) };
+    Ok(Source::from_arrow("the table", Box::new(batches.map_err(convert_error)?)))
+}
+
+/// Collects JSON Lines, and exports them once as a table.
+#[pyclass(module = "meshvm._native")]
+pub(crate) struct TableBuilder(Option<meshvm_client::TableBuilder>);
+
+fn create_exported_error() -> PyErr {
+    PyValueError::new_err("the table was already exported")
+}
+
+#[pymethods]
+impl TableBuilder {
+    #[new]
+    fn new(has_results: bool) -> PyResult<Self> {
+        let kind = if has_results { TableKind::Results } else { TableKind::Records };
+        Ok(Self(Some(meshvm_client::TableBuilder::new(kind)?)))
+    }
+
+    fn write_lines(&mut self, py: Python<'_>, json_lines: &[u8]) -> PyResult<()> {
+        let builder = self.0.as_mut().ok_or_else(create_exported_error)?;
+        Ok(py.detach(|| builder.write_lines(json_lines))?)
+    }
+
+    /// The interface lets a producer ignore `requested_schema`.
+    #[pyo3(signature = (requested_schema = None))]
+    fn __arrow_c_stream__<'py>(
+        &mut self,
+        py: Python<'py>,
+        requested_schema: Option<Bound<'py, PyAny>>,
+    ) -> PyResult<Bound<'py, PyCapsule>> {
+        drop(requested_schema);
+        let batches = self.0.take().ok_or_else(create_exported_error)?.finish()?;
+        PyCapsule::new_with_value(py, FFI_ArrowArrayStream::new(batches), CAPSULE_NAME)
+    }
+}
