@@ -35,7 +35,10 @@ pub(crate) struct Output(mpsc::Sender<Delivery>);
 
 impl Output {
     pub(crate) fn open_sink(&self, path: Option<&Path>) -> Result<RowSink<'_>> {
-        Ok(path.map(|path| OutputFile::open(Some(path))).transpose()?.map_or(RowSink::Python(self), RowSink::File))
+        Ok(path
+            .map(|path| OutputFile::open(Some(path)).map(Box::new))
+            .transpose()?
+            .map_or(RowSink::Python(self), RowSink::File))
     }
 
     pub(crate) async fn send_summary(&self, members: impl Serialize) -> Result<()> {
@@ -57,7 +60,7 @@ impl Output {
 /// The destination of a command's rows.
 pub(crate) enum RowSink<'a> {
     Python(&'a Output),
-    File(OutputFile),
+    File(Box<OutputFile>),
 }
 
 impl RowSink<'_> {

@@ -108,7 +108,7 @@ impl Command {
 
 async fn send_records(mut blocks: TaskStream<Vec<u8>>, mut sink: RowSink<'_>) -> Result<()> {
     if let RowSink::File(file) = sink {
-        sink = RowSink::File(file.for_records());
+        sink = RowSink::File(Box::new(file.for_records()));
     }
     while let Some(block) = blocks.next().await? {
         sink.send_rows(block).await?;
