@@ -1,6 +1,6 @@
 //! The memory of one program, and the gas that pays for work on it.
 //!
-//! The heap is one array of values: the module's constants, the old objects (those of the image that the stop started
+//! The heap is one array of values: the module's objects, the old objects (those of the image that the stop started
 //! from), and the nursery. Every access is bounds-checked, so the content of an image needs no validation. Garbage
 //! is collected only between instructions and in [`Heap::fold_items`], so a value stays valid throughout a native
 //! function.
@@ -33,6 +33,7 @@ pub(crate) struct Heap {
     pub nursery_start: usize,
     /// One bit per word below `nursery_start`, set if the word may refer to the nursery.
     pub remembered: Vec<u64>,
+    pub patches: crate::patches::Patches,
     pub input: Input,
     /// The hash of the name of the current partition.
     pub partition_hash: u64,
@@ -129,8 +130,9 @@ impl Heap {
     #[inline]
     pub(crate) fn store(&mut self, offset: usize, value: Value) -> Result<()> {
         *self.words.get_mut(offset).ok_or_else(new_corruption_error)? = value;
-        if offset < self.nursery_start && value.is_reference() {
-            self.remembered[offset / 64] |= 1 << (offset % 64);
+        if offset < self.nursery_start {
+            self.remembered[offset / 64] |= u64::from(value.is_reference()) << (offset % 64);
+            self.patches.record_write(offset, true);
         }
         Ok(())
     }
@@ -145,12 +147,21 @@ impl Heap {
     pub(crate) fn modify(&mut self, block: Block) -> Result<&mut [Value]> {
         let words = self.words.get_mut(block.to_range()).ok_or_else(new_corruption_error)?;
         let (mut start, end) = (block.offset, self.nursery_start.min(block.offset + block.length));
+        (start..end.min(self.patches.shared_length)).for_each(|offset| self.patches.record_write(offset, true));
         while start < end {
             let bit_count = (64 - start % 64).min(end - start);
             self.remembered[start / 64] |= (u64::MAX >> (64 - bit_count)) << (start % 64);
             start += bit_count;
         }
         Ok(words)
+    }
+
+    /// Zeroes a storage that is about to be replaced: it may be in the remembered set, and keep its objects alive.
+    pub(crate) fn discard_storage(&mut self, block: Block) -> Result<()> {
+        if (self.patches.shared_length..self.nursery_start).contains(&block.offset) {
+            self.modify(block)?.fill(Value::ZERO);
+        }
+        Ok(())
     }
 
     /// Copies `source` to `destination_offset`. The ranges may overlap.

@@ -36,10 +36,10 @@ pub(crate) fn generate_program(module: &Module) -> Result<Vec<u8>> {
         fallbacks: module.fallbacks.iter().map(|(name, function)| (name.clone(), function.0 as u16)).collect(),
         is_atomic: module.is_atomic,
     };
-    let bytes = program.encode();
+    let mut bytes = program.encode();
     check_limit("bytes of bytecode", bytes.len(), PROGRAM_BYTES_MAX)?;
     // Otherwise only a cluster would refuse this program.
-    if let Err(error @ LoadError::TooComplex { .. }) = meshvm_vm::Module::load(&bytes) {
+    if let Err(error @ LoadError::TooComplex { .. }) = meshvm_vm::append_snapshot(&mut bytes) {
         return Err(Refusal::at_offset(TextSize::default(), error.to_string()));
     }
     Ok(bytes)

@@ -1,7 +1,8 @@
 //! The format of an image: a [`Header`], followed by the objects of the heap at their own offsets.
 //!
 //! One of the objects is the root area, which holds the stack and then the name of the destination. It is rewritten in
-//! place at each hop, so consecutive images differ only where the program changed something.
+//! place at each hop, so consecutive images differ only where the program changed something. If the module has a
+//! snapshot, the root area ends with the patches to that.
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
@@ -83,7 +84,7 @@ struct Header {
 /// Offsets in an image also depend on the length of the constants that precede it.
 fn get_fingerprint(module: &Module) -> u32 {
     let [first, second, third, fourth, ..] = module.hash();
-    u32::from_le_bytes([first, second, third, fourth]) ^ module.constant_words.len() as u32
+    u32::from_le_bytes([first, second, third, fourth]) ^ module.shared_words.len() as u32
 }
 
 /// The header of `image`, its destination and its stack.
@@ -129,6 +130,10 @@ pub fn read_output(image: &[u8]) -> Result<String, StateError> {
 }
 
 impl Interpreter {
+    fn get_root_end(&self, module: &Module) -> usize {
+        module.shared_words.len() + self.layout.root_offset as usize + self.layout.root_capacity as usize
+    }
+
     /// Writes the root area, which is large enough, and the header, and copies the image out.
     pub(super) fn write_image(&mut self, module: &Module, partition: &str) -> Bytes {
         for frame in &self.frames {
@@ -136,7 +141,10 @@ impl Interpreter {
                 Value::from_usize(frame.address << ADDRESS_SHIFT | frame.function);
         }
         let (usage, stack_length) = (self.get_usage(), self.get_stack_length(module));
-        let image = &mut self.heap.words[module.constant_words.len()..];
+        if module.snapshot.is_some() {
+            self.heap.save_patches(self.get_root_end(module));
+        }
+        let image = &mut self.heap.words[module.shared_words.len()..];
         let roots = &mut image[self.layout.root_offset as usize..][..self.layout.root_capacity as usize];
         let (stack, rest) = roots.split_at_mut(stack_length);
         stack.copy_from_slice(&self.stack[..stack_length]);
@@ -153,7 +161,7 @@ impl Interpreter {
             partition_bytes: partition.len() as u32,
             stack_length: stack_length as u32,
             layout: self.layout,
-            image_start: module.constant_words.len() as u32,
+            image_start: module.shared_words.len() as u32,
         };
         image[..HEADER_WORDS].copy_from_slice(bytemuck::cast_slice(&[header]));
         Bytes::copy_from_slice(bytemuck::cast_slice(image))
@@ -167,7 +175,7 @@ impl Interpreter {
         parts: Option<&[InputPart]>,
     ) -> Result<(), StateError> {
         let (header, partition, stack) = read_roots(&state.image)?;
-        let image_start = module.constant_words.len();
+        let image_start = module.shared_words.len();
         let heap_length = image_start + state.image.len() / WORD_BYTES;
         if header.module_fingerprint != get_fingerprint(module) || heap_length > HEAP_WORDS_MAX {
             return Err(StateError::ModuleMismatch);
@@ -183,10 +191,12 @@ impl Interpreter {
             gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
 
         self.heap.words.resize(heap_length, Value::ZERO);
-        self.heap.words[..image_start].copy_from_slice(&module.constant_words);
         bytemuck::cast_slice_mut(&mut self.heap.words[image_start..]).copy_from_slice(&state.image);
         self.begin_stop(input, gas_remaining);
         self.layout = header.layout;
+        if module.snapshot.is_some() {
+            self.heap.load_patches(self.get_root_end(module)).ok_or(StateError::Corrupt { part: "patch list" })?;
+        }
         self.heap.set_partition(partition);
         partition.clone_into(&mut self.stop.partition);
         (self.stop.hop_count, self.stop.write_count) = (header.hop_count, header.write_count);

@@ -9,6 +9,7 @@ mod image;
 mod instruction;
 mod native_call;
 mod suspend;
+mod top_level;
 mod unwind;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 
 pub(crate) use generator::NATIVES as GENERATOR_NATIVES;
 pub use image::{StateError, Summary, read_output, read_summary};
+pub use top_level::append_snapshot;
 
 use crate::builtins::Stop;
 use crate::collector::Collector;
@@ -93,9 +95,7 @@ impl Machine {
     }
 
     fn prepare(&mut self, module: &Arc<Module>, budget: Budget) {
-        if !self.module.as_ref().is_some_and(|current| Arc::ptr_eq(current, module)) {
-            self.module = Some(Arc::clone(module));
-        }
+        self.attach_module(module);
         let Interpreter { heap, stop, frames, .. } = &mut self.interpreter;
         if !Arc::ptr_eq(&heap.symbols, &module.symbols) {
             heap.symbols = Arc::clone(&module.symbols);
@@ -151,6 +151,7 @@ impl Machine {
         if !matches!(step, Step::Yielded) || self.missing_input.is_some() {
             self.interpreter.frames.clear();
             self.interpreter.heap.input = Input::default();
+            self.release_heap();
             if self.memory_bytes() > IDLE_BYTES_MAX {
                 self.interpreter = Interpreter::default();
             }
@@ -175,8 +176,8 @@ impl Machine {
 
 impl Interpreter {
     fn start(&mut self, module: &Module, input: Bytes) -> Result<()> {
-        self.heap.words.clone_from(&module.constant_words);
-        self.heap.words.resize(module.constant_words.len() + image::HEADER_WORDS, Value::ZERO);
+        self.heap.words.truncate(module.shared_words.len());
+        self.heap.words.resize(module.shared_words.len() + image::HEADER_WORDS, Value::ZERO);
         self.layout = image::Layout::default();
         (self.stop.hop_count, self.stop.write_count, self.stop.output_bytes) = (0, 0, 0);
         self.stop.partition.clear();
@@ -190,6 +191,7 @@ impl Interpreter {
         self.stack[base] = request;
         self.frames.push(Frame { function: 0, address: 0, base, result_register: 0 });
         self.heap.gas_remaining.set(self.budget.gas);
+        self.skip_top_level(module);
         Ok(())
     }
 

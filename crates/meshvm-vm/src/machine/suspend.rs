@@ -46,8 +46,9 @@ impl Interpreter {
         self.save_output()?;
         self.clear_dead_registers(module);
         self.collect_garbage(module)?;
-        let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES);
-        let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.constant_words.len();
+        let patch_length = if module.snapshot.is_some() { self.heap.patches.get_saved_length() } else { 0 };
+        let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES) + patch_length;
+        let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.shared_words.len();
         let is_too_long = (get_image_length(self) + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
         let hop_count = self.stop.hop_count + 1;
         if is_too_long
@@ -107,8 +108,10 @@ impl Interpreter {
 
     /// Measures what is reachable, and compacts the heap if garbage dominates or the input can be dropped.
     fn take_census(&mut self, module: &Module, must_compact: bool) -> Result<()> {
-        let (image_start, stack_length) = (module.constant_words.len(), self.get_stack_length(module));
-        let mut roots = self.stack[..stack_length].to_vec();
+        let (image_start, stack_length) = (module.shared_words.len(), self.get_stack_length(module));
+        let patched_values = self.heap.patches.iterate_value_offsets().map(|offset| self.heap.words[offset]);
+        let original_roots: Vec<_> = self.stack[..stack_length].iter().copied().chain(patched_values).collect();
+        let mut roots = original_roots.clone();
         let options = CopyOptions { copies_input: false, trims_capacity: must_compact };
         self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, options, &mut roots)?;
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
@@ -116,7 +119,7 @@ impl Interpreter {
         let drops_input = self.collector.input_bytes <= copy_bytes_max.min(self.heap.input.len() / INPUT_COPY_DIVISOR);
         let copies_input = drops_input && self.collector.input_bytes > 0;
         if copies_input {
-            roots.copy_from_slice(&self.stack[..stack_length]);
+            roots = original_roots;
             self.collector.copy_reachable(
                 &self.heap,
                 image_start + HEADER_WORDS,
@@ -124,14 +127,17 @@ impl Interpreter {
                 &mut roots,
             )?;
         }
-        let live_length = self.collector.get_end() - image_start + stack_length;
+        let live_length = self.collector.get_end() - image_start + stack_length + 2 * self.heap.patches.list.len();
         let garbage_length = (self.heap.words.len() - image_start).saturating_sub(live_length);
         // If this stop created most of what is reachable, the images differ that much with or without compaction.
         let is_rewritten = self.heap.words.len() - self.heap.nursery_start > live_length / 2;
         let garbage_length_max = if is_rewritten { live_length / 2 } else { live_length };
         if must_compact || copies_input || garbage_length > garbage_length_max.max(GARBAGE_WORDS_MIN) {
             self.collector.commit(&mut self.heap);
-            self.stack[..stack_length].copy_from_slice(&roots);
+            self.stack[..stack_length].copy_from_slice(&roots[..stack_length]);
+            for (offset, value) in self.heap.patches.iterate_value_offsets().zip(&roots[stack_length..]) {
+                self.heap.words[offset] = *value;
+            }
             self.layout.root_capacity = 0;
         }
         if drops_input {

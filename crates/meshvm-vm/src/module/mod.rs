@@ -4,10 +4,11 @@ mod constants;
 mod liveness;
 mod name;
 mod operands;
+pub(crate) mod snapshot;
 pub(crate) mod specialize;
 mod verify;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,7 @@ use crate::signature::Signature;
 use crate::value::Value;
 use liveness::Liveness;
 pub(crate) use name::QualifiedName;
+use snapshot::Snapshot;
 use specialize::Operation;
 
 /// Why bytes are not a valid module.
@@ -49,8 +51,11 @@ pub struct Module {
     is_atomic: bool,
     pub(crate) functions: Vec<Function>,
     pub(crate) constants: Vec<Value>,
-    /// The objects that `constants` refer to: the first words of every heap.
-    pub(crate) constant_words: Vec<Value>,
+    /// The objects that `constants` and `snapshot` refer to: the first words of every heap.
+    pub(crate) shared_words: Vec<Value>,
+    pub(crate) snapshot: Option<Snapshot>,
+    /// Heaps that no machine is using, and that start with `shared_words`.
+    pub(crate) idle_heaps: Mutex<Vec<Vec<Value>>>,
     /// For each constant that is a str, the attributes with that name.
     pub(crate) attributes: Vec<&'static Attributes>,
     /// For each constant, the builtin that it is.
@@ -103,13 +108,16 @@ impl Module {
             return Err(LoadError::TooLong { length: bytes.len() });
         }
         let payload = bytes.strip_prefix(&MAGIC).ok_or(LoadError::UnknownFormat)?;
-        let program = match postcard::take_from_bytes::<Program>(payload) {
-            Ok((program, [])) => program,
-            Ok((_, rest)) => return Err(LoadError::Malformed { reason: format!("{} trailing bytes", rest.len()) }),
-            Err(error) => return Err(LoadError::Malformed { reason: error.to_string() }),
-        };
+        let (program, snapshot_bytes) = postcard::take_from_bytes::<Program>(payload)
+            .map_err(|error| LoadError::Malformed { reason: error.to_string() })?;
         verify::verify_program(&program)?;
-        let pool = constants::build_constants(&program.constants)?;
+        let mut pool = constants::build_constants(&program.constants)?;
+        let snapshot = (!snapshot_bytes.is_empty()).then(|| {
+            let reason = format!("its last {} bytes are not a snapshot", snapshot_bytes.len());
+            Snapshot::decode(snapshot_bytes, &mut pool.words)
+                .filter(|snapshot| snapshot.address < program.functions[0].instructions.len())
+                .ok_or(LoadError::Malformed { reason })
+        });
         let function_names = program.functions.iter().map(|function| function.name.clone()).collect();
         let get_attributes = |constant: &Constant| match constant {
             Constant::Str(name) => registry::get_attributes(name),
@@ -144,7 +152,9 @@ impl Module {
             attributes: program.constants.iter().map(get_attributes).collect(),
             builtins: pool.values.iter().map(|value| REGISTRY.get_builtin(*value)).collect(),
             constants: pool.values,
-            constant_words: pool.words,
+            shared_words: pool.words,
+            snapshot: snapshot.transpose()?,
+            idle_heaps: Mutex::default(),
             global_names: program.global_names,
             fallbacks: program.fallbacks.iter().filter_map(find_fallback).collect(),
             symbols: Arc::new(Symbols { function_names, exception_classes: pool.exception_classes, runtime }),
@@ -155,6 +165,23 @@ impl Module {
     /// The BLAKE3 hash of the encoded module.
     pub fn hash(&self) -> [u8; 32] {
         self.hash
+    }
+
+    /// The size of the module's constants and snapshot. While stops run, a few copies of them exist.
+    pub fn get_shared_bytes(&self) -> usize {
+        size_of_val(&self.shared_words[..])
+    }
+
+    /// Makes the entry point return at the first instruction that reads the request, and returns that address.
+    pub(crate) fn truncate_entry_point(&mut self) -> Option<usize> {
+        let Function { code, operations, .. } = &mut self.functions[0];
+        let reads_request = |instruction: &Instruction| {
+            operands::get_operands(*instruction).reads.iter().any(|window| window.to_range().contains(&0))
+        };
+        let address = code.instructions.iter().position(reads_request)?;
+        code.instructions[address] = Instruction::Return { source: bytecode::Operand::Register(0) };
+        operations[address].opcode = specialize::Opcode::Generic;
+        Some(address)
     }
 
     /// Whether `main` is decorated with `@atomic`.

@@ -18,6 +18,7 @@ impl Heap {
     #[inline]
     pub(crate) fn get_append_buffer(&self, text: Value) -> Option<Span> {
         let span = Some(text.to_span()).filter(|span| text.is_appendable() && !span.is_in_input)?;
+        span.offset.checked_sub(self.patches.shared_length * crate::heap::WORD_BYTES)?;
         let trailer = self.try_read_span(Span { offset: span.offset + span.length, length: TRAILER_LENGTH, ..span })?;
         let [TRAILER_MARKER, unused_length @ ..] = <[u8; TRAILER_LENGTH]>::try_from(trailer).ok()? else { return None };
         let buffer = Span { length: span.length + TRAILER_LENGTH + u32::from_le_bytes(unused_length) as usize, ..span };

@@ -138,6 +138,7 @@ impl Heap {
     }
 
     fn write_index(&mut self, table: Table, position: usize, content: usize) -> Result<()> {
+        self.patches.record_write((table.index.to_span().offset / BUCKET_BYTES + position) / 2, false);
         let index: &mut [u32] = bytemuck::cast_slice_mut(&mut self.words);
         let word = index.get_mut(table.index.to_span().offset / BUCKET_BYTES + position);
         word.map(|word| *word = content as u32).ok_or_else(new_corruption_error)
@@ -270,12 +271,10 @@ impl Heap {
         Ok(length)
     }
 
-    /// Zeroes entries that are about to be replaced: they may be in the remembered set, and keep their objects alive.
     fn discard_entries(&mut self, dict: Value) -> Result<()> {
         let entries = self.get_entry_block(dict)?;
         self.charge(entries.length / 2)?;
-        self.modify(entries)?.fill(Value::ZERO);
-        Ok(())
+        self.discard_storage(entries)
     }
 
     /// A new dict, set or frozenset with the entries of `source`.

@@ -134,6 +134,8 @@ impl Heap {
         let [mode, source, position, step] =
             self.try_read_fields(iterator).filter(|_| iterator.has_tag(Kind::Iterator))?;
         let (offset, position) = (iterator.to_block().offset, position.to_usize());
+        // The writes below bypass the write barrier.
+        offset.checked_sub(self.patches.shared_length)?;
         if mode == IteratorMode::Range.to_value() {
             let (item, step) = source.to_doubled_ints(step)?;
             let (next_item, remaining_count) = (item.checked_add(step)?, position.checked_sub(1)?);

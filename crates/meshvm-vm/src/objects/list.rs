@@ -105,8 +105,7 @@ impl Heap {
             storage = self.allocate(new_length.max(items.length + items.length / 2 + CAPACITY_MIN))?;
             self.copy_block(Block { offset: items.offset, length: range.start }, storage.offset)?;
             self.copy_block(tail, storage.offset + range.start + replacement.len())?;
-            // The old slots may be in the remembered set, and would keep their objects alive.
-            self.modify(items)?.fill(Value::ZERO);
+            self.discard_storage(items)?;
         } else if range.start == 0 && replacement.is_empty() && tail.length > 0 && range.end < storage.length {
             // Removing a prefix takes constant time, which makes a list usable as a queue.
             self.modify(Block { offset: items.offset, length: range.end })?.fill(Value::ZERO);

@@ -1,0 +1,46 @@
+//! The top level runs once, at compile time, and a program carries only what it changes of the result.
+
+use meshvm_vm::{Budget, Status};
+
+use crate::support::{Runner, format_result};
+
+fn new_table_runner(top_level: &str, statement: &str) -> Runner {
+    Runner::new(&format!(
+        "import json\nfrom meshvm import hop\n{top_level}\ndef main(request):\n    total = 0\n    \
+         for index in range(70):\n        hop('a')\n        {statement}\n    return total, len(TABLE)\n"
+    ))
+}
+
+#[test]
+fn module_level_tables_are_not_carried() {
+    let table = "{str(index): [index] for index in range(20_000)}";
+    for top_level in [format!("TABLE = {table}"), format!("TABLE = json.loads(json.dumps({table}))")] {
+        let mut runner = new_table_runner(&top_level, "total += TABLE[str(index)][0]");
+        assert_eq!(format_result(&runner.run("null")), "[2415,20000]");
+        assert!(runner.states.iter().all(|state| state.image.len() < 500));
+        assert!(runner.machine.memory_bytes() < 100_000);
+    }
+}
+
+#[test]
+fn each_program_sees_only_its_own_changes_to_module_level_objects() {
+    let statement = "TABLE[index % 20].append(str(request) * 9); TABLE[-index - 1] = TABLE.pop(20 + index); \
+                     total += next(NUMBERS) + len(''.join(TABLE[0])) + len([[0] * 900 for _ in range(50)])";
+    for length in [100, 20_000] {
+        let top_level = format!("TABLE = {{index: [] for index in range({length})}}\nNUMBERS = iter(range(99))");
+        let mut runner = new_table_runner(&top_level, statement);
+        for (request, total) in [("1", 7355), ("22", 8795), ("1", 7355)] {
+            assert_eq!(format_result(&runner.run(request)), format!("[{total},{length}]"));
+        }
+    }
+}
+
+#[test]
+fn top_level_still_costs_gas_prints_and_hops() {
+    let mut runner = new_table_runner("TABLE = [index for index in range(100_000)]", "pass");
+    assert!(runner.run("null").usage.gas_used > 100_000);
+    runner.budget = Budget { gas: 50_000, ..runner.budget };
+    assert_eq!(runner.run("null").status, Status::GasExhausted);
+    assert_eq!(new_table_runner("TABLE = [1]\nprint('top')", "pass").run("null").output, "top\n");
+    assert_eq!(new_table_runner("TABLE = [1]\nhop('b')", "pass").run("null").usage.hop_count, 71);
+}
