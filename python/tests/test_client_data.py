@@ -69,6 +69,13 @@ def test_file_options_apply_and_counts_are_returned(client: Client, tmp_path: Pa
     ]
 
 
+def test_flat_dicts_take_column_options(client: Client) -> None:
+    client.import_records(
+        [{"city": "Köln", "tracking": 7, "grams": 5}], partition_column="city", key_template="p/{tracking}"
+    )
+    assert client.get("Köln", "p/7") == {"grams": 5}
+
+
 def test_invalid_options_are_refused(client: Client, tmp_path: Path) -> None:
     program = write_program(tmp_path, DOUBLING_SOURCE)
     with pytest.raises(TypeError, match="'job_id' cannot be used with 'new_job'"):

@@ -1,8 +1,6 @@
 //! An iterable of Python rows as JSON Lines.
 
-use std::io::{self, Cursor, Read};
-
-use meshvm_client::Source;
+use meshvm_client::{ClientError, Source};
 use meshvm_document::{NESTING_DEPTH_MAX, write_json_string};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -12,7 +10,7 @@ use tokio::sync::mpsc;
 
 use crate::process::wait_for;
 
-const BLOCK_BYTES: usize = 256 << 10;
+const BLOCK_BYTES: usize = 512 << 10;
 const QUEUED_BLOCK_COUNT_MAX: usize = 16;
 
 /// `None` is the end of the rows. A channel that closes without it is a read error.
@@ -23,8 +21,10 @@ pub(crate) struct RowSender(mpsc::Sender<Block>);
 
 impl RowSender {
     pub(crate) fn new() -> (Self, Source) {
-        let (sender, blocks) = mpsc::channel(QUEUED_BLOCK_COUNT_MAX);
-        (Self(sender), Source::from_reader("the iterable", BlockReader { blocks, block: Some(Cursor::default()) }))
+        let (sender, mut receiver) = mpsc::channel(QUEUED_BLOCK_COUNT_MAX);
+        let create_error = || ClientError::InvalidArgument("the iterable was not read to its end".to_owned());
+        let blocks = std::iter::from_fn(move || receiver.blocking_recv().ok_or_else(create_error).transpose());
+        (Self(sender), Source::from_json_blocks("the iterable", blocks))
     }
 
     /// Returns early if the command stops reading, and leaves the error to the command. If `rows` raises an exception,
@@ -42,31 +42,14 @@ impl RowSender {
             encoder.output.push(b'\n');
             if encoder.output.len() >= BLOCK_BYTES {
                 py.check_signals()?;
-                if !send_block(Some(encoder.output.split_off(0)))? {
+                let block = std::mem::replace(&mut encoder.output, Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 4));
+                if !send_block(Some(block))? {
                     return Ok(());
                 }
             }
         }
         send_block(Some(encoder.output))?;
         send_block(None).map(drop)
-    }
-}
-
-struct BlockReader {
-    blocks: mpsc::Receiver<Block>,
-    block: Option<Cursor<Vec<u8>>>,
-}
-
-impl Read for BlockReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while let Some(block) = &mut self.block {
-            if block.position() < block.get_ref().len() as u64 {
-                return block.read(buffer);
-            }
-            let next = self.blocks.blocking_recv().ok_or_else(|| io::Error::other("an exception was raised"))?;
-            self.block = next.map(Cursor::new);
-        }
-        Ok(0)
     }
 }
 

@@ -61,6 +61,7 @@ enum Content {
     File(File, u64),
     Stream(Stream),
     Batches(RecordBatches),
+    JsonBlocks(Box<dyn Iterator<Item = Result<Vec<u8>>> + Send>),
 }
 
 impl Source {
@@ -92,6 +93,11 @@ impl Source {
         Self { name: name.to_owned(), content: Content::Batches(batches), stop_signal: None }
     }
 
+    /// Takes blocks of whole UTF-8 JSON lines, which go to the parsers without decoding or copying.
+    pub fn from_json_blocks(name: &str, blocks: impl Iterator<Item = Result<Vec<u8>>> + Send + 'static) -> Self {
+        Self { name: name.to_owned(), content: Content::JsonBlocks(Box::new(blocks)), stop_signal: None }
+    }
+
     /// Makes a stream pass its lines on as they arrive, until `stop_signal` ends it. Returns whether it is a stream.
     pub(crate) fn enable_feed(&mut self, stop_signal: StopSignal) -> bool {
         self.stop_signal = matches!(self.content, Content::Stream(_)).then_some(stop_signal);
@@ -114,6 +120,12 @@ impl Source {
         let refuse = |message| ClientError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
             Content::Batches(batches) => return convert_batches(name, batches, layout),
+            Content::JsonBlocks(blocks) => {
+                let blocks =
+                    blocks.map(|lines| -> chunks::Block { Box::new(|output| lines.map(|lines| *output = lines)) });
+                let flat_layout = layout.into_flat_layout().map_err(ClientError::InvalidArgument)?;
+                return Ok(JsonLines::from_blocks(name, blocks).with_flat_layout(flat_layout));
+            }
             Content::File(file, length) => (Box::new(file.try_clone().map_err(convert_error)?), Some((file, length))),
             Content::Stream(stream) => (stream, None),
         };
