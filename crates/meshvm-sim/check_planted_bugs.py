@@ -279,6 +279,9 @@ BUGS = {
         "self.inbox.evict_arrival(&wait.arrival)",
         "matches!(wait.arrival.origin, super::inbox::Origin::Transfer { .. })",
     ),
+    "gateway-takes-a-response-of-its-last-process": plant(
+        "routing/gateway.rs", "(key.boot_id == self.boot_id && self.forwarded", "(self.forwarded"
+    ),
     "checkpoint-writes-two-runs": plant(
         "store/table.rs",
         "older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right)",

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
 use crate::job_control::JobSnapshot;
+use crate::result_cursor::ResultCursor;
 use crate::{Client, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// Yields the result of each program that was launched when it was opened, once.
@@ -40,16 +41,17 @@ impl Client {
         refuse_deleted(self.get_job(&record.name).await?)?;
         let program_count = shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum();
         let unread_count = Arc::new(AtomicU64::new(program_count));
+        let client = self.prepare_fan_out(program_count);
         let (sender, mut batches) = TaskStream::new();
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
-            let (client, sender, unread_count) = (self.clone(), sender.clone(), unread_count.clone());
+            let (mut cursor, sender, unread_count) =
+                (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
             batches.spawn(async move {
-                let mut next_index = 0;
-                while next_index < progress.get_final_result_count() {
-                    let results = client.read_results_paced(shard, job, next_index, unread_count.load(Relaxed)).await?;
-                    let results = results.into_iter().take((progress.get_final_result_count() - next_index) as usize);
-                    let mut results: VecDeque<_> = results.map(|result| (result, None)).collect();
-                    next_index += results.len() as u64;
+                while cursor.next_index < progress.get_final_result_count() {
+                    let mut page = cursor.read_page(unread_count.load(Relaxed)).await?;
+                    page.truncate((progress.get_final_result_count() - cursor.next_index) as usize);
+                    cursor.advance_past(&page);
+                    let mut results: VecDeque<_> = page.into_iter().map(|result| (result, None)).collect();
                     unread_count.fetch_sub(results.len() as u64, Relaxed);
                     while !results.is_empty() {
                         if sender.send(ResultBatch::unpack_from(&mut results)?).await.is_err() {

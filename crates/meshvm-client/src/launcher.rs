@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH};
 use crate::job_control::count_launches;
+use crate::result_cursor::ResultCursor;
 use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The unfinished programs per shard whose latency a run over partitions measures.
@@ -43,7 +44,7 @@ impl Client {
         launches: Vec<Launch>,
         run_id: Option<u64>,
     ) -> Result<u64> {
-        let byte_count = launches.iter().map(|launch| size_of_val(launch) + launch.packed_input.len()).sum();
+        let byte_count = launches.iter().map(Launch::estimate_bytes).sum();
         match self.send_request(shard, ShardRequest::Launch { job, definition, launches, run_id }).await? {
             Response::Launched { new_count, sync_time } => {
                 self.launch_window().record_acknowledgement(byte_count, sync_time);
@@ -62,6 +63,7 @@ pub(crate) async fn run_shard(
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
     let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
+    let mut cursor = ResultCursor::new(&run.client, shard, run.job);
     let mut launches = FuturesUnordered::new();
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
@@ -84,7 +86,7 @@ pub(crate) async fn run_shard(
                 deliveries.push(output.send(batch));
             } else if reads.is_empty() && matcher.needs_results() {
                 let unfinished_count = run.acknowledged_count.borrow().saturating_sub(run.received_count.load(Relaxed));
-                reads.push(run.client.read_results_paced(shard, run.job, matcher.next_index, unfinished_count));
+                reads.push(cursor.read_page(unfinished_count));
             }
         }
         if !is_launching && !matcher.expects_results() && deliveries.is_empty() {
@@ -103,7 +105,7 @@ pub(crate) async fn run_shard(
                     matcher.add_launches(program_ids, sent_at);
                 }
             }
-            Some(results) = reads.next() => matcher.add_results(results?),
+            Some(results) = reads.next() => matcher.add_results(results.inspect(|page| cursor.advance_past(page))?),
             // A closed channel means that the run was dropped, which aborts this task.
             Some(_) = deliveries.next() => {}
         }
@@ -135,14 +137,14 @@ struct ResultMatcher<'a> {
     awaited: HashMap<String, Instant>,
     unmatched: HashMap<String, ProgramResult>,
     unmatched_bytes: usize,
-    next_index: u64,
+    result_count: u64,
     ready: VecDeque<(ProgramResult, Option<Duration>)>,
 }
 
 impl ResultMatcher<'_> {
     fn expects_results(&self) -> bool {
         match self.partition_prefix {
-            Some(_) => self.next_index < self.end_index.unwrap_or(self.launch_count),
+            Some(_) => self.result_count < self.end_index.unwrap_or(self.launch_count),
             None => !self.awaited.is_empty(),
         }
     }
@@ -164,7 +166,7 @@ impl ResultMatcher<'_> {
     }
 
     fn add_results(&mut self, results: Vec<ProgramResult>) {
-        self.next_index += results.len() as u64;
+        self.result_count += results.len() as u64;
         for result in results {
             if let Some(sent_at) = self.awaited.remove(&result.program_id) {
                 self.ready.push_back((result, Some(sent_at.elapsed())));

@@ -19,7 +19,7 @@
 //! | Topic | Modules |
 //! |---|---|
 //! | Reaching a shard's leader | `routing` |
-//! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `window`, `results`; `dry_run` runs it in this process |
+//! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `window`, `result_cursor`, `results`; `dry_run` runs it in this process |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
 //! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
 //! | Records | `import`, `records`, `cut` |
@@ -49,6 +49,7 @@ mod program_file;
 mod records;
 mod recovery;
 mod restore;
+mod result_cursor;
 mod results;
 mod retry;
 mod routing;

@@ -18,7 +18,7 @@ pub(crate) struct PartitionLister {
 impl PartitionLister {
     pub(crate) fn new(client: &Client, prefix: &str) -> Self {
         let cursors = client.map().data_shards().map(|shard| (shard, None)).collect();
-        Self { client: client.clone(), prefix: prefix.to_owned(), cursors }
+        Self { client: client.prepare_broadcast(), prefix: prefix.to_owned(), cursors }
     }
 
     /// Returns the next page of every shard, merged so that consecutive programs visit different shards. It is empty

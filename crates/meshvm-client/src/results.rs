@@ -12,12 +12,6 @@ use serde::de::DeserializeOwned;
 use crate::json::{write_document, write_member};
 use crate::{Client, ClientError, Result};
 
-/// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
-const POLL_COST: Duration = Duration::from_micros(100);
-const POLL_DELAY_MAX: Duration = Duration::from_secs(2);
-/// A shard is polled at full speed when the job has fewer unfinished programs than this per poll in a round.
-const RESULTS_PER_POLL: u64 = 4;
-
 #[derive(Clone, Debug)]
 pub struct FinishedProgram {
     pub program_id: String,
@@ -144,23 +138,5 @@ impl Client {
             Response::Results(results) => Ok(results),
             _ => Err(ClientError::unexpected_response("results")),
         }
-    }
-
-    /// Like `read_results`, but first lets results accumulate while the job has many (`unfinished_count`) to come, so
-    /// that a large job does not cost one request per result and the last results are not delayed.
-    pub(crate) async fn read_results_paced(
-        &self,
-        shard: ShardId,
-        job: JobNumber,
-        first_index: u64,
-        unfinished_count: u64,
-    ) -> Result<Vec<ProgramResult>> {
-        let poll_count = (unfinished_count / RESULTS_PER_POLL).min(self.map().data_shard_count().into());
-        let delay = (POLL_COST * poll_count as u32).min(POLL_DELAY_MAX);
-        // The timer's resolution is 1 ms.
-        if first_index > 0 && delay >= Duration::from_millis(1) {
-            tokio::time::sleep(delay).await;
-        }
-        self.read_results(shard, job, first_index).await
     }
 }

@@ -119,6 +119,7 @@ impl Client {
             RetrySelection { inputs, unknown_count } = self.select_failed_inputs(inputs, retry).await?;
         }
         let (started_at, run_id) = (Instant::now() - inputs.read_duration, rand::random());
+        let launch_client = self.prepare_fan_out(inputs.count_programs().unwrap_or(u64::MAX));
         let RecordedSubmission { job, definition, key, ids, is_resumed } =
             Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
         if is_resumed {
@@ -128,7 +129,7 @@ impl Client {
         let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
         heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
         let state = Arc::new(RunState {
-            client: self.clone(),
+            client: launch_client,
             job: job.number,
             run_id,
             definition,
@@ -310,8 +311,7 @@ async fn launch_inputs(
                 None => launches.len(),
             };
             let locate_launch = |launch: Launch| {
-                let byte_count = size_of::<Launch>() + launch.program_id.len() + launch.packed_input.len();
-                (state.client.map().locate_program(state.job, &launch.program_id), byte_count, launch)
+                (state.client.map().locate_program(state.job, &launch.program_id), launch.estimate_bytes(), launch)
             };
             for group in group_by_shard(launches.by_ref().take(admitted_count).map(locate_launch).collect()) {
                 queues.push_group(group).await?;

@@ -27,6 +27,9 @@ define_counters! {
     link_bytes_proposed,
     /// Messages of other nodes that this node has passed on.
     messages_relayed,
+    /// Requests that this node has passed on as a client's gateway.
+    requests_forwarded,
+    forwarded_requests_expired,
     states_sent,
     state_bytes_sent,
     /// States that arrived when the inbox had no room; their tokens were kept.

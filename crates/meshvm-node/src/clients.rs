@@ -44,7 +44,7 @@ struct QueuedResponse {
 
 impl Responder {
     pub(crate) fn respond(self, mut response: Response) {
-        let mut reserved_bytes = estimate_page_bytes(&response);
+        let mut reserved_bytes = response.estimate_page_bytes();
         if reserved_bytes > 0 && !self.response_quota.try_reserve(reserved_bytes) {
             let reason = "the node's queue of unread responses is full".to_owned();
             response = Response::Error(RequestError::Busy { reason, retry_after_ms: BUSY_RETRY_DELAY_MS });
@@ -53,22 +53,6 @@ impl Responder {
         let frame = (self.call_id, response);
         // The client may have disconnected.
         let _ = self.responses.send(QueuedResponse { frame, reserved_bytes, _call_permit: self.call_permit });
-    }
-}
-
-/// Returns 0 unless `response` is a page. Pages answer requests that have no effect, so `Busy` may replace them.
-fn estimate_page_bytes(response: &Response) -> usize {
-    match response {
-        Response::Results(results) => results
-            .iter()
-            .map(|result| size_of_val(result) + result.program_id.len() + result.packed_outcome.len())
-            .sum(),
-        Response::Records { records, .. } | Response::CutPage { records, .. } => records
-            .iter()
-            .map(|record| size_of_val(record) + record.partition.len() + record.key.len() + record.value.len())
-            .sum(),
-        Response::Jobs(jobs) => jobs.iter().map(|job| size_of_val(job) + job.name.len()).sum(),
-        _ => 0,
     }
 }
 

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use meshvm_core::Config;
-use meshvm_protocol::{ClusterMap, NodeId};
+use meshvm_protocol::{ClusterMap, NodeId, extract_host};
 use meshvm_transport::Credentials;
 
 use crate::io_runtime::IoThreads;
@@ -77,13 +77,6 @@ impl NodeOptions {
 pub(crate) fn is_same_host(own_address: &str, address: &str) -> bool {
     let host = extract_host(address);
     host == extract_host(own_address) || is_loopback_host(host)
-}
-
-/// Returns `HOST` of `HOST`, `HOST:PORT`, `[HOST]` or `[HOST]:PORT`.
-fn extract_host(address: &str) -> &str {
-    let host =
-        address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(address, |(host, _)| host);
-    host.trim_start_matches('[').trim_end_matches(']')
 }
 
 fn is_loopback_host(host: &str) -> bool {

@@ -132,6 +132,10 @@ impl ClusterMap {
         self.all_shards().filter(move |&shard| self.get_replica_set(shard).has_node(node))
     }
 
+    pub fn count_hosts(&self) -> usize {
+        self.members.values().map(|member| extract_host(&member.address)).collect::<BTreeSet<_>>().len()
+    }
+
     pub fn count_moves(&self) -> usize {
         self.replicas.iter().filter(|replicas| replicas.is_moving()).count()
     }
@@ -161,6 +165,13 @@ impl ClusterMap {
     fn locate_hash(&self, hash: u64) -> ShardId {
         ShardId(1 + ((u128::from(hash) * u128::from(self.data_shard_count())) >> 64) as u32)
     }
+}
+
+/// Returns `HOST` of `HOST`, `HOST:PORT`, `[HOST]` or `[HOST]:PORT`.
+pub fn extract_host(address: &str) -> &str {
+    let host =
+        address.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(address, |(host, _)| host);
+    host.trim_start_matches('[').trim_end_matches(']')
 }
 
 /// Orders the nodes by their rank within their failure domain, then by domain.

@@ -95,6 +95,10 @@ impl Launch {
     pub fn new(program_id: String, input: &[u8]) -> Self {
         Self { program_id, input_hash: XxHash3_128::oneshot(input).to_le_bytes(), packed_input: pack(input) }
     }
+
+    pub fn estimate_bytes(&self) -> usize {
+        size_of::<Self>() + self.program_id.len() + self.packed_input.len()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +108,10 @@ pub struct ProgramResult {
 }
 
 impl ProgramResult {
+    pub fn estimate_bytes(&self) -> usize {
+        size_of::<Self>() + self.program_id.len() + self.packed_outcome.len()
+    }
+
     pub fn pack_outcome(outcome: &Outcome) -> Bytes {
         pack_quickly(&postcard::to_stdvec(outcome).expect("an outcome is serializable"))
     }

@@ -27,7 +27,7 @@ pub use catalog::{
     LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RunPhase, Submission, SubmissionKey, SubmissionOpening,
     SubmissionRequest,
 };
-pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT};
+pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
 pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings,
     CutStatus,
@@ -49,8 +49,8 @@ pub use recovery::{
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
-    BATCH_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery, Request, RequestError,
-    Response, ShardRequest, WIRE_VERSION,
+    BATCH_BYTES, FORWARDED_PAGE_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery,
+    Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{

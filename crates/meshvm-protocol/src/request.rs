@@ -16,6 +16,8 @@ use crate::{
 pub const WIRE_VERSION: u32 = 2;
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
+/// The same for a page of results that passes a gateway, where the pages of many shards meet.
+pub const FORWARDED_PAGE_BYTES: usize = 64 << 10;
 /// Beyond this, a shard closes its oldest import. So interrupted imports take bounded space.
 pub const OPEN_IMPORT_COUNT_MAX: usize = 1024;
 
@@ -41,6 +43,10 @@ pub enum Request {
     OverrideShard(ShardOverride),
     /// Returns `Done`. `GetRecoveryState` shows the effect.
     AcceptDisks(DiskAcceptance),
+    /// Any node answers `Done`.
+    Ping,
+    /// Any node, the gateway, passes `Shard` to the named node and returns its response, or `Unreachable`.
+    Forward(NodeId, ShardId, ShardRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,6 +158,19 @@ pub enum ShardRequest {
     },
 }
 
+impl ShardRequest {
+    /// The approximate size of the launches or records in the request.
+    pub fn estimate_batch_bytes(&self) -> usize {
+        match self {
+            Self::Launch { launches, .. } => launches.iter().map(Launch::estimate_bytes).sum(),
+            Self::Import { records, .. } | Self::Merge { records, .. } => {
+                records.iter().map(Record::estimate_bytes).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MembershipChange {
     /// Adds a node, unless a member has its address.
@@ -165,6 +184,12 @@ pub struct Record {
     pub key: String,
     /// A document (see `meshvm-document`).
     pub value: Bytes,
+}
+
+impl Record {
+    fn estimate_bytes(&self) -> usize {
+        size_of::<Self>() + self.partition.len() + self.key.len() + self.value.len()
+    }
 }
 
 /// Selects records of one shard. They are returned grouped by partition, and in key order within a partition.
@@ -250,6 +275,20 @@ pub enum Response {
     },
 }
 
+impl Response {
+    /// Returns 0 unless this is a page. Pages answer requests that have no effect, so `Busy` may replace them.
+    pub fn estimate_page_bytes(&self) -> usize {
+        match self {
+            Self::Results(results) => results.iter().map(ProgramResult::estimate_bytes).sum(),
+            Self::Records { records, .. } | Self::CutPage { records, .. } => {
+                records.iter().map(Record::estimate_bytes).sum()
+            }
+            Self::Jobs(jobs) => jobs.iter().map(|job| size_of_val(job) + job.name.len()).sum(),
+            _ => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RequestError {
     /// Retry at `leader`, or at another replica. The request may or may not have taken effect.
@@ -286,4 +325,7 @@ pub enum RequestError {
          records are not imported, so repeat the command"
     )]
     ImportClosed(ShardId),
+    /// Retry through another gateway, or at another replica. The request may or may not have taken effect.
+    #[error("node {0} has not answered the gateway")]
+    Unreachable(NodeId),
 }

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub checkpoint_duration_max: Duration,
     /// Disks that report most syncs without doing them. No seed selects this: it tests the checkers.
     pub has_lying_disks: bool,
+    /// Clients send half of their requests through a random node.
+    pub uses_gateways: bool,
     pub jobs: Vec<JobPlan>,
     /// The records of the jobs that run transactions. They are in other partitions.
     pub transactions: Workload,
@@ -86,6 +88,7 @@ impl Scenario {
             sync_duration_max: generator.draw_duration(100..=30_000),
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
+            uses_gateways: false,
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),
             jobs,
             transactions,
@@ -103,6 +106,7 @@ impl Scenario {
         if seed % 3 == 1 {
             scenario.config.relay_threshold = 3;
         }
+        scenario.uses_gateways = seed % 7 >= 5;
         scenario
     }
 }

@@ -1,10 +1,12 @@
 //! A client's connection to one node, with many calls in flight.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use meshvm_protocol::{ClusterId, Request, RequestError, Response};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
 use crate::handshake::connect_to_cluster;
 use crate::{Credentials, FrameReader, FrameWriter, Role, TransportError};
@@ -49,13 +51,15 @@ impl Connection {
     /// Connects to the node at `address` (`HOST:PORT`), or times out. The connection's tasks run on the current
     /// runtime.
     pub async fn connect(address: &str, credentials: Option<&Credentials>) -> Result<Self, TransportError> {
-        Self::connect_to_cluster(address, None, credentials).await
+        Self::connect_to_cluster(address, None, Duration::ZERO, credentials).await
     }
 
     /// Like [`Self::connect`], but refused if `address` now belongs to a cluster other than `cluster_id`.
+    /// Requests that do not fill a buffer are written at most once per `flush_interval`, so that they share packets.
     pub async fn connect_to_cluster(
         address: &str,
         cluster_id: Option<ClusterId>,
+        flush_interval: Duration,
         credentials: Option<&Credentials>,
     ) -> Result<Self, TransportError> {
         let permit = HANDSHAKE_PERMITS.acquire().await;
@@ -63,7 +67,7 @@ impl Connection {
         drop(permit);
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Mutex<Calls>>::default();
-        tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone()));
+        tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone(), flush_interval));
         Ok(Self { requests, calls })
     }
 
@@ -99,9 +103,10 @@ async fn run_connection(
     writer: FrameWriter,
     requests: mpsc::UnboundedReceiver<(CallId, Request)>,
     calls: Arc<Mutex<Calls>>,
+    flush_interval: Duration,
 ) {
     let result = tokio::select! {
-        result = send_requests(writer, requests, &calls) => result,
+        result = send_requests(writer, requests, &calls, flush_interval) => result,
         result = receive_responses(reader, &calls) => result,
     };
     let mut calls = lock_calls(&calls);
@@ -113,15 +118,21 @@ async fn send_requests(
     mut writer: FrameWriter,
     mut requests: mpsc::UnboundedReceiver<(CallId, Request)>,
     calls: &Mutex<Calls>,
+    flush_interval: Duration,
 ) -> Result<(), TransportError> {
+    let mut flushed_at = Instant::now();
     while let Some(call) = requests.recv().await {
         let is_awaited = lock_calls(calls).waiting.contains_key(&call.0);
         if is_awaited && let Err(error) = writer.push(&call) {
             complete_call(calls, call.0, Response::Error(RequestError::Invalid(error.to_string())));
         }
         drop(call);
+        if !writer.is_full() && requests.is_empty() && flushed_at.elapsed() < flush_interval {
+            sleep_until(flushed_at + flush_interval).await;
+        }
         if writer.is_full() || requests.is_empty() {
             writer.flush().await?;
+            flushed_at = Instant::now();
         }
     }
     Ok(())

@@ -73,8 +73,8 @@ async fn foreign_peers_clients_and_versions_are_refused() {
     assert!(connect(&address, Role::Peer(PEER), None).await.is_ok());
     assert_refused(&address, Role::Peer(PeerHello { cluster_id: ClusterId(8), ..PEER }), None, "cluster 8").await;
     assert_refused(&address, Role::Peer(PeerHello { destination: NodeId(3), ..PEER }), None, "node 3").await;
-    assert!(Connection::connect_to_cluster(&address, Some(ClusterId(9)), None).await.is_ok());
-    let foreign = Connection::connect_to_cluster(&address, Some(ClusterId(8)), None).await;
+    assert!(Connection::connect_to_cluster(&address, Some(ClusterId(9)), Default::default(), None).await.is_ok());
+    let foreign = Connection::connect_to_cluster(&address, Some(ClusterId(8)), Default::default(), None).await;
     assert!(matches!(foreign, Err(TransportError::Refused(reason)) if reason.contains("cluster 8")));
 
     let mut socket = TcpStream::connect(&address).await.unwrap();

@@ -22,6 +22,9 @@ pub(crate) struct GlobalOptions {
     /// Give up when a shard serves no request for this long [default: 120]
     #[arg(long, global = true, env = "MESHVM_REQUEST_TIMEOUT", value_name = "SECONDS")]
     pub(crate) request_timeout: Option<std::num::NonZeroU32>,
+    /// Send large runs through this many nodes; 0 connects to every node [default: 20 from 80 hosts on, else 0]
+    #[arg(long, global = true, env = "MESHVM_GATEWAYS", value_name = "N")]
+    pub(crate) gateways: Option<usize>,
     /// Print JSON instead of text
     #[arg(long, global = true)]
     pub(crate) json: bool,
@@ -38,7 +41,7 @@ impl GlobalOptions {
 
     pub(crate) fn load_client_options(&self) -> Result<ClientOptions> {
         let credentials = self.credentials.as_deref().map(Credentials::load_for_client).transpose()?;
-        let mut options = ClientOptions { credentials, ..Default::default() };
+        let mut options = ClientOptions { credentials, gateway_count: self.gateways, ..Default::default() };
         if let Some(seconds) = self.request_timeout {
             options.request_timeout = Duration::from_secs(seconds.get().into());
         }

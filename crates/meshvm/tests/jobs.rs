@@ -207,3 +207,19 @@ fn check_reports_the_position_of_a_compile_error() {
     sandbox.run_meshvm("run invalid.py --input 1").assert_error("invalid.py:2:");
     sandbox.run_meshvm("run counter.py --input 1").assert_error("--address");
 }
+
+#[test]
+fn run_through_gateways_applies_each_stop_once_while_a_gateway_is_killed() {
+    let cluster = start_cluster(&[4; 600]);
+    let count_forwarded_requests = |health: &meshvm_harness::ClusterHealth| {
+        health.nodes.iter().filter_map(|node| Some((*node.counters.get("requests_forwarded")?, node.id))).max()
+    };
+    let run = spawn_run(&cluster, "--gateways 1 --rate 300 --job-id forwarded");
+    let health = cluster.wait_for_health("a gateway has forwarded requests", |health| {
+        count_forwarded_requests(health).is_some_and(|(count, _)| count > 20)
+    });
+    cluster.cluster.get_node(count_forwarded_requests(&health).unwrap().1).kill().unwrap();
+    let results = sort_results(&wait_for_exit(run).assert_success(), 600);
+    let reread = cluster.run_client(&["job", "results", "forwarded", "--gateways", "1"]).assert_success();
+    assert_eq!((count_stops(&cluster), sort_results(&reread, 600)), (2400, results));
+}

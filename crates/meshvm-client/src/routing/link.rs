@@ -35,6 +35,7 @@ pub(super) struct Link {
     /// Once it is known, a node of another cluster that has taken `address` refuses the connection.
     cluster_id: Option<ClusterId>,
     credentials: Option<Credentials>,
+    flush_interval: Duration,
     connection: Mutex<Option<PendingConnection>>,
     last_response_at: Mutex<Instant>,
     last_probe: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
@@ -47,10 +48,26 @@ impl Link {
             address: address.trim().to_owned(),
             cluster_id,
             credentials: credentials.clone(),
+            flush_interval: Duration::ZERO,
             connection,
             last_response_at: Mutex::new(Instant::now()),
             last_probe,
         }
+    }
+
+    /// See `Connection::connect_to_cluster`.
+    pub(super) fn with_flush_interval(self, flush_interval: Duration) -> Self {
+        Self { flush_interval, ..self }
+    }
+
+    /// Starts to connect in the background.
+    pub(super) fn open_connection(&self) {
+        drop(self.get_connection());
+    }
+
+    /// The time since the last response.
+    pub(super) fn get_silence(&self) -> Duration {
+        self.last_response_at.lock().unwrap().elapsed()
     }
 
     /// Waits for the response without a timeout. The error describes why the connection failed.
@@ -105,9 +122,10 @@ impl Link {
         slot.take_if(|pending| pending.peek().is_some_and(has_failed));
         let connect = || {
             let (address, cluster_id, credentials) = (self.address.clone(), self.cluster_id, self.credentials.clone());
+            let flush_interval = self.flush_interval;
             // A task, so that the attempt ends and frees its handshake permit even if no request waits for it any more.
             let task = tokio::spawn(async move {
-                Connection::connect_to_cluster(&address, cluster_id, credentials.as_ref()).await
+                Connection::connect_to_cluster(&address, cluster_id, flush_interval, credentials.as_ref()).await
             });
             task.map(|outcome| outcome.unwrap_or(Err(TransportError::Closed))).boxed().shared()
         };

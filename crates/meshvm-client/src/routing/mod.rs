@@ -1,6 +1,8 @@
 //! The client: its options, its connections, and requests to single nodes.
 
+mod attempt;
 mod discovery;
+mod gateways;
 mod link;
 mod shard_requests;
 mod stopwatch;
@@ -23,6 +25,7 @@ use crate::window::Window;
 use crate::{ClientError, Result};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARDS_PER_GATEWAY_MIN: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -38,6 +41,9 @@ pub struct ClientOptions {
     pub import_thread_count_max: usize,
     /// How long the cluster keeps the cut of an export whose client is silent.
     pub cut_timeout: Duration,
+    /// The nodes that forward the requests of large runs; 0 connects to every node. By default 20 in a cluster of at
+    /// least 80 hosts, and else 0.
+    pub gateway_count: Option<usize>,
 }
 
 impl Default for ClientOptions {
@@ -50,13 +56,17 @@ impl Default for ClientOptions {
             unacknowledged_bytes_max: 192 << 20,
             import_thread_count_max: crate::files::THREAD_COUNT_MAX,
             cut_timeout: Duration::from_secs(30),
+            gateway_count: None,
         }
     }
 }
 
 /// A handle to a cluster. Clones share connections and the leader cache.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client {
+    shared: Arc<Shared>,
+    uses_gateways: bool,
+}
 
 struct Shared {
     map: ClusterMap,
@@ -86,8 +96,8 @@ impl Client {
     /// Gets the cluster map from whichever of `addresses` answers first. Other connections are opened on demand.
     pub async fn connect(addresses: &[String], options: ClientOptions) -> Result<Self> {
         let map = discover_cluster(addresses, &options).await?;
-        Ok(Self(Arc::new(Shared {
-            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options.credentials)),
+        let shared = Arc::new(Shared {
+            topology: Mutex::new(Topology::new(map.clone(), &BTreeMap::new(), &options)),
             last_refresh_at: Mutex::default(),
             seed_addresses: addresses.to_vec(),
             routes: map.all_shards().map(|_| Route::default()).collect(),
@@ -96,7 +106,28 @@ impl Client {
             options,
             probe_pacer: ProbePacer::default(),
             last_warning_at: Mutex::default(),
-        })))
+        });
+        Ok(Self { shared, uses_gateways: false })
+    }
+
+    /// Returns a handle for an operation on up to `shard_count` shards. It uses gateways if they save most connections.
+    pub(crate) fn prepare_fan_out(&self, shard_count: u64) -> Self {
+        let gateways = &self.get_topology().gateways;
+        let uses_gateways = self.uses_gateways
+            || (1..=shard_count / SHARDS_PER_GATEWAY_MIN).contains(&(gateways.count_groups() as u64));
+        if uses_gateways && !self.uses_gateways {
+            gateways.open_connections();
+        }
+        Self { shared: self.shared.clone(), uses_gateways }
+    }
+
+    pub(crate) fn bypass_gateways(&self) -> Self {
+        Self { shared: self.shared.clone(), uses_gateways: false }
+    }
+
+    /// `prepare_fan_out` for all shards.
+    pub(crate) fn prepare_broadcast(&self) -> Self {
+        self.prepare_fan_out(self.map().data_shard_count().into())
     }
 
     /// Asks every node to free its memtables, and waits briefly for that. Nothing depends on the outcome.
@@ -128,14 +159,14 @@ impl Client {
 
     /// The map at the time of `connect`. Its members may be outdated, but its shards are not.
     pub fn map(&self) -> &ClusterMap {
-        &self.0.map
+        &self.shared.map
     }
 
     pub fn options(&self) -> &ClientOptions {
-        &self.0.options
+        &self.shared.options
     }
 
     pub(crate) fn launch_window(&self) -> &Arc<Window> {
-        &self.0.launch_window
+        &self.shared.launch_window
     }
 }

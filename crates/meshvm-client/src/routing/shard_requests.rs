@@ -4,30 +4,27 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::future::select_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshvm_protocol::{NodeId, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest};
-use tokio::time::{Instant, sleep};
+use meshvm_protocol::{NodeId, Response, ShardId, ShardRequest};
+use tokio::time::Instant;
 
 use super::Client;
-use super::link::PROBE_INTERVAL;
+use super::attempt::{Attempt, Retry};
 use super::stopwatch::Stopwatch;
-use super::topology::Topology;
 use crate::{ClientError, Result};
 
-/// How long a request is outstanding before the other replicas are asked whether they lead.
-const PROBE_DELAY: Duration = Duration::from_millis(150);
-/// The same for `ReadResults`, after the time for which a healthy leader holds it.
-const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(100);
-/// How often a node with an outstanding request is probed, which exposes a connection lost in a reboot.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the first attempt waits for a leader that has no successor. Doubles with each expiry.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(50);
 /// Each repetition of a refused batch sends all its bytes again.
 const BUSY_BACKOFF_MAX: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// The number of concurrent requests of an operation on every shard.
+/// A request that has failed this often in gateways goes to the replicas themselves.
+const GATEWAY_FAILURE_COUNT_MAX: u32 = 3;
+/// Longer than an election, so a node that is still the leader after this time is cut off from the client only.
+const DETOUR_DELAY: Duration = Duration::from_secs(1);
+const DETOUR_DURATION: Duration = Duration::from_secs(30);
+/// The number of concurrent requests of an operation on every shard, without gateways.
 const BROADCAST_CONCURRENCY: usize = 256;
 
 #[derive(Default)]
@@ -35,27 +32,19 @@ pub(super) struct Route {
     /// The id of the presumed leader, or 0.
     leader: AtomicU32,
     /// The highest epoch that a probe has reported.
-    epoch: AtomicU64,
-}
-
-/// Why an attempt must be repeated.
-struct Retry {
-    cause: String,
-    next_node: Option<NodeId>,
-    /// The delay that a busy leader asked for.
-    delay: Option<Duration>,
+    pub(super) epoch: AtomicU64,
 }
 
 impl Client {
     /// Sends `request` to the leader of `shard`. Never returns `Response::Error`, `NotLeader` or `Busy`.
     pub async fn send_request(&self, shard: ShardId, request: ShardRequest) -> Result<Response> {
-        let route = self.0.routes.get(shard.0 as usize);
+        let route = self.shared.routes.get(shard.0 as usize);
         let route = route.ok_or_else(|| ClientError::InvalidArgument(format!("there is no shard {shard}")))?;
-        let request = Request::Shard(shard, request);
         let mut stopwatch = Stopwatch::start();
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let mut causes = BTreeMap::new();
-        let mut failure_count = 0;
+        let (mut failure_count, mut gateway_failure_count) = (0, 0);
+        let mut disconnected_node = None;
         loop {
             let topology = self.get_topology();
             let replicas = topology.map.get_replicas(shard);
@@ -63,39 +52,75 @@ impl Client {
             let node =
                 Some(NodeId(presumed_leader)).filter(|node| topology.nodes.contains_key(node)).unwrap_or(replicas[0]);
             let time_limit =
-                attempt_timeout.min(self.0.options.request_timeout.saturating_sub(stopwatch.read_elapsed()));
-            let attempt = self.attempt_request(&topology, shard, node, &request);
-            let retry = match stopwatch.run_with_timeout(time_limit, attempt).await {
+                attempt_timeout.min(self.shared.options.request_timeout.saturating_sub(stopwatch.read_elapsed()));
+            let uses_gateway =
+                self.uses_gateways && shard != ShardId::METADATA && gateway_failure_count < GATEWAY_FAILURE_COUNT_MAX;
+            let attempt = Attempt {
+                client: self,
+                topology: &topology,
+                shard,
+                node,
+                uses_gateway,
+                detects_disconnection: disconnected_node.is_none(),
+            };
+            let retry = match stopwatch.run_with_timeout(time_limit, attempt.send_request(&request)).await {
                 Some(Ok(Response::Error(error))) => return Err(error.into()),
                 Some(Ok(response)) => return Ok(response),
                 Some(Err(retry)) => retry,
                 None => {
                     attempt_timeout *= 2;
                     topology.get_link(shard, node).disconnect();
-                    Retry { cause: "no response".to_owned(), next_node: None, delay: None }
+                    Retry::Disconnected("no response".to_owned())
+                }
+            };
+            let (suggested_node, busy_delay) = match retry {
+                Retry::NotLeader(leader) => {
+                    if leader == disconnected_node
+                        && stopwatch.read_elapsed() >= DETOUR_DELAY
+                        && let Some(links) = leader.and_then(|leader| topology.nodes.get(&leader))
+                    {
+                        *links.detour.lock().unwrap() = Some((node, Instant::now() + DETOUR_DURATION));
+                    }
+                    (leader, None)
+                }
+                Retry::Superseded(leader) => (Some(leader), None),
+                Retry::Busy { delay, .. } => (Some(node), Some(delay)),
+                Retry::GatewayFailed(_) => {
+                    gateway_failure_count += 1;
+                    (Some(node), None)
+                }
+                Retry::Disconnected(_) | Retry::Unreachable => {
+                    gateway_failure_count += 1;
+                    let had_detour = topology.nodes[&node].detour.lock().unwrap().take().is_some();
+                    disconnected_node = (!uses_gateway && !had_detour).then_some(node);
+                    (None, None)
                 }
             };
             // A busy leader whose reason changes, such as the length of its backlog, is making progress.
-            if retry.delay.is_some() && causes.get(&node).is_some_and(|cause| *cause != retry.cause) {
+            if busy_delay.is_some() && causes.get(&node).is_some_and(|cause| cause != retry.describe_cause()) {
                 stopwatch = Stopwatch::start();
             }
-            causes.insert(node, retry.cause);
+            causes.insert(node, retry.describe_cause().to_owned());
             let next_index = replicas.iter().position(|&replica| replica == node).map_or(0, |index| index + 1);
-            let next_node = retry.next_node.filter(|next_node| topology.nodes.contains_key(next_node));
+            let next_node = suggested_node.filter(|next_node| topology.nodes.contains_key(next_node));
             let next_node = next_node.unwrap_or(replicas[next_index % replicas.len()]);
             // If a concurrent request has already moved the route, its choice stands.
             let _ = route.leader.compare_exchange(presumed_leader, next_node.0, Relaxed, Relaxed);
-            let may_have_moved = retry.next_node.is_some_and(|leader| !replicas.contains(&leader));
-            if retry.delay.is_none() && (may_have_moved || failure_count >= replicas.len() as u32) {
+            let may_have_moved = suggested_node.is_some_and(|leader| !replicas.contains(&leader));
+            if busy_delay.is_none() && (may_have_moved || failure_count >= replicas.len() as u32) {
                 self.refresh_map(node);
             }
 
             failure_count += 1;
             let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
-            let delay = retry.delay.map_or(backoff, |hint| (hint * failure_count).min(BUSY_BACKOFF_MAX).max(hint));
-            if stopwatch.read_elapsed() + delay >= self.0.options.request_timeout {
+            let delay = busy_delay.map_or(backoff, |hint| (hint * failure_count).min(BUSY_BACKOFF_MAX).max(hint));
+            if stopwatch.read_elapsed() + delay >= self.shared.options.request_timeout {
                 let causes = topology.describe_causes(&causes);
-                return Err(ClientError::ShardUnavailable { shard, timeout: self.0.options.request_timeout, causes });
+                return Err(ClientError::ShardUnavailable {
+                    shard,
+                    timeout: self.shared.options.request_timeout,
+                    causes,
+                });
             }
             if stopwatch.read_elapsed() >= WARNING_INTERVAL && self.is_warning_due() {
                 tracing::warn!("waiting for shard {shard}: {}", topology.describe_causes(&causes));
@@ -110,81 +135,17 @@ impl Client {
         shards: Vec<ShardId>,
         request: ShardRequest,
     ) -> Result<Vec<(ShardId, Response)>> {
+        let client = &self.prepare_fan_out(shards.len() as u64);
+        let concurrency = if client.uses_gateways { shards.len() } else { BROADCAST_CONCURRENCY };
         let requests = stream::iter(shards).map(|shard| {
             let request = request.clone();
-            async move { Ok((shard, self.send_request(shard, request).await?)) }
+            async move { Ok((shard, client.send_request(shard, request).await?)) }
         });
-        requests.buffer_unordered(BROADCAST_CONCURRENCY).try_collect().await
-    }
-
-    /// Waits for the response of `node`, however slow, unless another replica takes over the shard.
-    async fn attempt_request(
-        &self,
-        topology: &Topology,
-        shard: ShardId,
-        node: NodeId,
-        request: &Request,
-    ) -> Result<Response, Retry> {
-        let is_long_poll = matches!(request, Request::Shard(_, ShardRequest::ReadResults { .. }));
-        let delay =
-            if is_long_poll { self.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
-        let link = topology.get_link(shard, node);
-        // A node that answers other requests would also answer this one if it no longer led the shard.
-        let wait_until_leader = |replica| async move {
-            loop {
-                link.wait_for_silence(PROBE_DELAY).await;
-                if self.probe_leadership(topology, shard, replica).await {
-                    return replica;
-                }
-                sleep(PROBE_INTERVAL).await;
-            }
-        };
-        let successor = async {
-            sleep(delay).await;
-            let others = topology.map.get_replicas(shard).iter().filter(|&&replica| replica != node);
-            select_all(others.map(|&replica| Box::pin(wait_until_leader(replica)))).await.0
-        };
-        let keepalive = async {
-            loop {
-                sleep(KEEPALIVE_INTERVAL.max(delay)).await;
-                link.wait_for_silence(KEEPALIVE_INTERVAL).await;
-                link.probe_status(&self.0.probe_pacer).await;
-            }
-        };
-        let response = tokio::select! {
-            biased;
-            response = link.send(request) => response.map_err(|cause| Retry { cause, next_node: None, delay: None })?,
-            leader = successor => {
-                return Err(Retry { cause: "no response".to_owned(), next_node: Some(leader), delay: None });
-            }
-            () = keepalive => unreachable!("the keepalive loop does not end"),
-        };
-        match response {
-            Response::Error(RequestError::NotLeader { leader, .. }) => {
-                let cause = if leader.is_some() { "not the leader" } else { "knows no leader" }.to_owned();
-                Err(Retry { cause, next_node: leader, delay: None })
-            }
-            Response::Error(RequestError::Busy { reason, retry_after_ms }) => {
-                let delay = Duration::from_millis(retry_after_ms.max(1).into());
-                Err(Retry { cause: reason, next_node: Some(node), delay: Some(delay) })
-            }
-            response => Ok(response),
-        }
-    }
-
-    /// Returns whether `node` reports that it leads `shard` in the latest known epoch.
-    async fn probe_leadership(&self, topology: &Topology, shard: ShardId, node: NodeId) -> bool {
-        let status = topology.nodes[&node].control.probe_status(&self.0.probe_pacer).await;
-        status.iter().flat_map(|status| &status.replicas).find(|replica| replica.shard == shard).is_some_and(
-            |replica| {
-                let known_epoch = self.0.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
-                replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch
-            },
-        )
+        requests.buffer_unordered(concurrency.max(1)).try_collect().await
     }
 
     fn is_warning_due(&self) -> bool {
-        let mut last_warning_at = self.0.last_warning_at.lock().unwrap();
+        let mut last_warning_at = self.shared.last_warning_at.lock().unwrap();
         let is_due = last_warning_at.is_none_or(|instant| instant.elapsed() >= WARNING_INTERVAL);
         if is_due {
             *last_warning_at = Some(Instant::now());

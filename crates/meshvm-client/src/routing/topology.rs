@@ -1,17 +1,17 @@
 //! The latest cluster map that the client knows, and its links to the members.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
-use meshvm_transport::Credentials;
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
-use super::Client;
 use super::discovery::discover_cluster;
+use super::gateways::Gateways;
 use super::link::Link;
+use super::{Client, ClientOptions};
 use crate::Result;
 
 /// The minimum time between two refreshes, however many requests fail.
@@ -21,11 +21,14 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 pub(super) struct NodeLinks {
     pub control: Link,
     pub data: Link,
+    /// A node that reaches this one while the client does not, and the time until which it forwards all requests.
+    pub detour: Mutex<Option<(NodeId, Instant)>>,
 }
 
 pub(super) struct Topology {
     pub map: ClusterMap,
     pub nodes: BTreeMap<NodeId, Arc<NodeLinks>>,
+    pub gateways: Gateways,
 }
 
 impl Topology {
@@ -33,14 +36,15 @@ impl Topology {
     pub(super) fn new(
         map: ClusterMap,
         old_nodes: &BTreeMap<NodeId, Arc<NodeLinks>>,
-        credentials: &Option<Credentials>,
+        options: &ClientOptions,
     ) -> Arc<Self> {
         let nodes = map.members.iter().map(|(&node, member)| {
-            let create_link = || Link::new(&member.address, Some(map.cluster_id), credentials);
-            let create_links = || Arc::new(NodeLinks { control: create_link(), data: create_link() });
+            let create_link = || Link::new(&member.address, Some(map.cluster_id), &options.credentials);
+            let create_links =
+                || Arc::new(NodeLinks { control: create_link(), data: create_link(), detour: Mutex::default() });
             (node, old_nodes.get(&node).cloned().unwrap_or_else(create_links))
         });
-        Arc::new(Self { nodes: nodes.collect(), map })
+        Arc::new(Self { nodes: nodes.collect(), gateways: Gateways::new(&map, options), map })
     }
 
     pub(super) fn get_link(&self, shard: ShardId, node: NodeId) -> &Link {
@@ -56,25 +60,25 @@ impl Topology {
 
 impl Client {
     pub(super) fn get_topology(&self) -> Arc<Topology> {
-        self.0.topology.lock().unwrap().clone()
+        self.shared.topology.lock().unwrap().clone()
     }
 
     /// Asks the addresses that were given to `connect`, and returns the latest map that the client has seen.
     pub async fn fetch_map(&self) -> Result<ClusterMap> {
-        self.adopt_map(discover_cluster(&self.0.seed_addresses, self.options()).await?);
+        self.adopt_map(discover_cluster(&self.shared.seed_addresses, self.options()).await?);
         Ok(self.get_topology().map.clone())
     }
 
     pub(crate) fn adopt_map(&self, map: ClusterMap) {
-        let mut topology = self.0.topology.lock().unwrap();
+        let mut topology = self.shared.topology.lock().unwrap();
         if map.cluster_id == topology.map.cluster_id && map.version > topology.map.version {
-            *topology = Topology::new(map, &topology.nodes, &self.0.options.credentials);
+            *topology = Topology::new(map, &topology.nodes, &self.shared.options);
         }
     }
 
     /// Asks `node`, which has not served a request, and a random member for a later map, in the background.
     pub(super) fn refresh_map(&self, node: NodeId) {
-        let mut last_refresh_at = self.0.last_refresh_at.lock().unwrap();
+        let mut last_refresh_at = self.shared.last_refresh_at.lock().unwrap();
         if last_refresh_at.is_some_and(|instant| instant.elapsed() < REFRESH_INTERVAL) {
             return;
         }

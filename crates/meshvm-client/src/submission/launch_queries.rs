@@ -17,10 +17,11 @@ impl Client {
         for id in ids {
             ids_by_shard.entry(self.map().locate_program(job, &id)).or_default().push(id);
         }
+        let client = &self.prepare_fan_out(ids_by_shard.len() as u64);
         let requests = ids_by_shard.into_iter().map(|(shard, ids)| async move {
             let mut launches = Vec::new();
             for page in ids.chunks(LAUNCH_PAGE_LENGTH) {
-                launches.extend(self.read_launches(shard, job, LaunchSelection::Ids(page.to_vec())).await?);
+                launches.extend(client.read_launches(shard, job, LaunchSelection::Ids(page.to_vec())).await?);
             }
             Result::<_>::Ok(launches)
         });
@@ -28,11 +29,12 @@ impl Client {
     }
 
     pub(super) async fn list_launches(&self, job: JobNumber) -> Result<InputHashes> {
+        let client = &self.prepare_broadcast();
         let requests = self.map().data_shards().map(|shard| async move {
             let mut launches: Vec<(String, _)> = Vec::new();
             loop {
                 let start_after = launches.last().map(|(id, _)| id.clone());
-                match self.read_launches(shard, job, LaunchSelection::Page { start_after }).await? {
+                match client.read_launches(shard, job, LaunchSelection::Page { start_after }).await? {
                     page if page.is_empty() => return Result::<_>::Ok(launches),
                     page => launches.extend(page),
                 }

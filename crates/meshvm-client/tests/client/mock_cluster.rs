@@ -21,6 +21,9 @@ pub(crate) struct State {
     pub(crate) epoch: u64,
     /// This node reads requests and answers none.
     pub(crate) paused_node: Option<NodeId>,
+    /// The same, but it answers the requests that other nodes forward.
+    pub(crate) node_cut_off_from_client: Option<NodeId>,
+    pub(crate) forwarded_request_count: usize,
     /// This node claims to lead in epoch 0.
     pub(crate) stale_leader: Option<NodeId>,
     /// New connections reach the nodes of this cluster, as if it had taken the addresses.
@@ -87,18 +90,19 @@ impl MockCluster {
         let (sender, mut responses) = mpsc::unbounded_channel();
         loop {
             tokio::select! {
-                Some(response) = responses.recv() => writer.send::<(CallId, Response)>(&response).await?,
-                call = reader.read::<(CallId, Request)>() => {
-                    let (id, request) = call?;
-                    if let Some((delay, response)) = self.lock_state().answer_request(&self.map, node, request) {
-                        let sender = sender.clone();
-                        tokio::spawn(async move {
-                            tokio::time::sleep(delay).await;
-                            sender.send((id, response)).ok();
-                        });
-                    }
-                }
-            }
+                           Some(response) = responses.recv() => writer.send::<(CallId, Response)>(&response).await?,
+                           call = reader.read::<(CallId, Request)>() => {
+                               let (id, request) = call?;
+                               let mut state = self.lock_state();
+            if state.node_cut_off_from_client != Some(node) && let Some((delay, response)) = state.answer_request(&self.map, node, request) {
+                                   let sender = sender.clone();
+                                   tokio::spawn(async move {
+                                       tokio::time::sleep(delay).await;
+                                       sender.send((id, response)).ok();
+                                   });
+                               }
+                           }
+                       }
         }
     }
 }
@@ -112,7 +116,12 @@ impl State {
         let response = match request {
             _ if self.paused_node == Some(node) => return None,
             Request::GetClusterMap => Response::ClusterMap(map.clone()),
-            Request::Checkpoint => Response::Done,
+            Request::Checkpoint | Request::Ping => Response::Done,
+            Request::Forward(destination, shard, request) => {
+                self.forwarded_request_count += 1;
+                let failure = (Duration::from_millis(100), Response::Error(RequestError::Unreachable(destination)));
+                return self.answer_request(map, destination, Request::Shard(shard, request)).or(Some(failure));
+            }
             Request::GetInitialization
             | Request::Initialize { .. }
             | Request::GetRecoveryState

@@ -46,6 +46,18 @@ async fn paused_leader_is_abandoned_before_the_attempt_times_out() {
 }
 
 #[tokio::test]
+async fn leader_that_is_cut_off_from_the_client_is_reached_through_a_follower() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().node_cut_off_from_client = Some(NodeId(1));
+    for program_id in ["b", "c"] {
+        assert_eq!(launch_program(&client, program_id).await.unwrap(), 1);
+    }
+    assert_eq!(cluster.lock_state().forwarded_request_count, 2);
+}
+
+#[tokio::test]
 async fn slow_leader_gets_the_launch_once() {
     let cluster = MockCluster::start().await;
     let client = cluster.connect().await;

@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use meshvm_client::{Client, ClientError, FileOptions, Inputs, JobRun, RunOptions, Source};
-use meshvm_protocol::{BATCH_BYTES, Budget, JobDefinition, JobEvent, JobPhase, RequestError};
+use meshvm_client::{Client, ClientError, ClientOptions, FileOptions, Inputs, JobRun, RunOptions, Source};
+use meshvm_protocol::{BATCH_BYTES, Budget, JobDefinition, JobEvent, JobPhase, NodeId, RequestError};
 
 use crate::mock_cluster::MockCluster;
 
@@ -101,6 +101,22 @@ async fn run_returns_only_the_results_of_its_own_inputs() {
     assert_eq!(collect_ids(&mut run).await, Vec::from_iter(500..700));
     assert_eq!(run.finish().await.unwrap().new_count, 100);
     assert_eq!(cluster.lock_state().jobs[0].program_count, Some(700));
+}
+
+#[tokio::test]
+async fn run_through_gateways_gets_each_result_once_whichever_node_is_paused() {
+    for (gateway_count, paused_node) in [(1, None), (1, Some(2)), (1, Some(3)), (3, Some(2))] {
+        let cluster = MockCluster::start().await;
+        let options = ClientOptions { gateway_count: Some(gateway_count), ..Default::default() };
+        let client = Client::connect(&cluster.get_addresses(), options).await.unwrap();
+        start_run(&client, Some("small"), create_inputs(0..3)).await.finish().await.unwrap();
+        assert_eq!(cluster.lock_state().forwarded_request_count, 0);
+        cluster.lock_state().paused_node = paused_node.map(NodeId);
+        let mut run = start_run(&client, Some("large"), create_inputs(0..600)).await;
+        assert_eq!(collect_ids(&mut run).await, Vec::from_iter(0..600));
+        assert_eq!(run.finish().await.unwrap().new_count, 600);
+        assert!(cluster.lock_state().forwarded_request_count >= 10);
+    }
 }
 
 #[tokio::test]

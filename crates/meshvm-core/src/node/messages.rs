@@ -28,7 +28,12 @@ impl Node {
             if body.get_lane() == Lane::Transfer
                 && !matches!(
                     body,
-                    Body::Ping | Body::Pong | Body::Membership(_) | Body::FindLeader(_) | Body::AuditRequest { .. }
+                    Body::Ping
+                        | Body::Pong
+                        | Body::Gateway(_)
+                        | Body::Membership(_)
+                        | Body::FindLeader(_)
+                        | Body::AuditRequest { .. }
                 )
             {
                 context.routes.record_message(sender, context.now);
@@ -53,6 +58,7 @@ impl Node {
             {
                 self.membership.redirect_sender(sender, shard, context)
             }
+            Body::Gateway(message) => self.handle_gateway_message(sender, message)?,
             Body::Ping => context.router.answer_ping(sender, context.now),
             Body::Pong => context.router.record_pong(sender),
             Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod driver_interface;
+mod forwarding;
 mod idle;
 mod inspection;
 mod messages;
@@ -28,6 +29,7 @@ use crate::placement::Delegate;
 use crate::raft::ShardLoad;
 use crate::recovery::Auditor;
 use crate::replica::Replica;
+use crate::routing::Gateway;
 use crate::store::keys;
 use crate::wire::Body;
 
@@ -46,6 +48,7 @@ pub struct Node {
     delegate: Delegate,
     membership: Membership,
     auditor: Auditor,
+    gateway: Gateway,
     idle_detector: IdleDetector,
     context: Context,
     /// What the last step asked the driver for.
@@ -65,6 +68,7 @@ impl Node {
             delegate: Delegate::default(),
             membership: Membership::default(),
             auditor: Auditor::default(),
+            gateway: Gateway::new(context.boot_id),
             idle_detector: IdleDetector::default(),
             context,
             deadline: now,
@@ -96,6 +100,7 @@ impl Node {
         self.advance_clock(now);
         if now >= self.next_tick || now >= self.next_heartbeat {
             self.tick()?;
+            self.tick_gateway();
         }
         for replica in self.replicas.values_mut() {
             replica.advance(&mut self.context)?;
@@ -116,7 +121,9 @@ impl Node {
             effects.checkpoint = Some(checkpoint);
         }
         context.drain_outgoing(&mut effects.messages, &mut effects.responses);
+        self.return_responses(effects);
 
+        let context = &self.context;
         self.deadline = if has_more_work || !context.local_messages.is_empty() {
             now
         } else if context.needs_tick() || self.replicas.values().any(|replica| replica.needs_tick(context)) {

@@ -14,6 +14,8 @@ use crate::replica::Replica;
 impl Node {
     pub(super) fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
         let response = match request {
+            Request::Ping => Response::Done,
+            Request::Forward(node, shard, request) => return self.forward_request(id, node, shard, request),
             Request::GetClusterMap => Response::ClusterMap(self.context.map.clone()),
             Request::GetNodeStatus => Response::NodeStatus(self.get_status()),
             Request::GetInitialization => Response::Initialization(self.get_initialization()),

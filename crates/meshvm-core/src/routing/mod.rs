@@ -1,9 +1,12 @@
 //! Where a message goes: `routes` names the leader of a shard, and `router` the next node on the way there.
+//! `gateway` sends clients' requests the same way.
 
+mod gateway;
 mod grid;
 mod load;
 mod router;
 mod routes;
 
+pub(crate) use self::gateway::Gateway;
 pub(crate) use self::router::Router;
 pub(crate) use self::routes::Routes;

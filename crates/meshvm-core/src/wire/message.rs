@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::audit::AuditResponse;
 use super::fetch::{FetchMessage, FetchedStop};
+use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
 use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::state::EntryId;
@@ -110,6 +111,7 @@ pub(crate) enum Body {
         shards: Vec<ShardId>,
     },
     AuditResponse(AuditResponse),
+    Gateway(GatewayMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -247,6 +249,7 @@ impl Body {
                 Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
                 Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
+                Body::Gateway(message) => message.estimate_bytes(),
                 Body::AuditResponse(response) => response.estimate_bytes(),
                 _ => 0,
             }
@@ -275,6 +278,11 @@ impl PeerMessage {
             Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
             _ => false,
         }
+    }
+
+    /// Whether most of a large message is compressed already, as launches and results are.
+    pub fn is_packed(&self) -> bool {
+        matches!(self.body, Body::Gateway(_))
     }
 
     /// The approximate encoded size.
@@ -309,6 +317,7 @@ impl PeerMessage {
             Body::Redirect { .. } => "redirect",
             Body::SnapshotRequest { .. } => "snapshot_request",
             Body::SnapshotChunk(..) => "snapshot_chunk",
+            Body::Gateway(_) => "gateway",
             Body::Membership(_) => "membership",
             Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
         }

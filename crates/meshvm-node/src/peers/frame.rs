@@ -22,6 +22,7 @@ impl PeerFrame {
         let estimated_bytes = message.estimate_bytes();
         if estimated_bytes >= COMPRESSIBLE_BYTES_MIN
             && message.lane() == Lane::Transfer
+            && !message.is_packed()
             && let Ok(encoded) = postcard::to_io(&message, Vec::with_capacity(estimated_bytes + COMPRESSIBLE_BYTES_MIN))
             && encoded.len() <= FRAME_BYTES_MAX
             && let packed = pack_quickly(&encoded)

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::{try_join_all, try_join5};
 use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::history::History;
 use crate::scheduler::{Event, Scheduler};
@@ -35,6 +35,7 @@ pub(crate) struct Context {
     pub(crate) latest_map: RefCell<ClusterMap>,
     /// How often a request goes to the known leader. A scenario without faults has no zombie to ask instead.
     hint_probability: f64,
+    uses_gateways: bool,
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
     pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
@@ -49,6 +50,7 @@ impl Context {
             history: RefCell::default(),
             latest_map: RefCell::new(map.clone()),
             map,
+            uses_gateways: scenario.uses_gateways,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),
         }
@@ -92,10 +94,15 @@ impl Context {
 
     /// Repeats `request` until a leader answers it.
     async fn call_shard(&self, shard: ShardId, request: ShardRequest) -> Response {
-        let encoded = postcard::to_stdvec(&Request::Shard(shard, request)).expect("a request is serializable");
         loop {
             let recipient = self.choose_replica(shard);
-            match self.call_node(recipient, &encoded).await {
+            let (first_node, request) = match self.choose_gateway() {
+                Some(gateway) => (gateway, Request::Forward(recipient, shard, request.clone())),
+                None => (recipient, Request::Shard(shard, request.clone())),
+            };
+            let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
+            let unreachable = Response::Error(RequestError::Unreachable(recipient));
+            match self.call_node(first_node, &encoded).await.filter(|response| *response != unreachable) {
                 Some(Response::Error(error @ (RequestError::NotLeader { .. } | RequestError::Busy { .. }))) => {
                     if let RequestError::NotLeader { leader: Some(leader), .. } = error {
                         self.leader_hints.borrow_mut().insert(shard, leader);
@@ -110,6 +117,12 @@ impl Context {
                 None => drop(self.leader_hints.borrow_mut().remove(&shard)),
             }
         }
+    }
+
+    fn choose_gateway(&self) -> Option<NodeId> {
+        let random = &mut self.get_scheduler().random;
+        let is_forwarded = self.uses_gateways && random.random_bool(0.5);
+        is_forwarded.then(|| self.latest_map.borrow().members.keys().copied().choose(random))?
     }
 
     /// Often ignores the known leader, so that zombies get requests too.

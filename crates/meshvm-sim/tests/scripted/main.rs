@@ -56,6 +56,7 @@ fn build_scenario(program_count: u32, faults: impl IntoIterator<Item = Fault>) -
         sync_duration_max: Duration::from_millis(2),
         checkpoint_duration_max: Duration::from_millis(5),
         has_lying_disks: false,
+        uses_gateways: false,
         outage: None,
         operations: Vec::new(),
         move_fault_duration: None,

@@ -35,3 +35,13 @@ fn programs_cross_a_grid_of_150_nodes_while_relays_fail() {
     assert!(counters["messages_relayed"] > counters["stops_committed"], "{counters:?}");
     assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
 }
+
+#[test]
+fn clients_reach_a_grid_of_150_nodes_through_gateways_while_nodes_fail() {
+    let faults = (1..).zip([FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound]);
+    let faults = faults
+        .map(|(index, kind)| build_fault(0, Target::TransferRecipient { skipped_count: 100 * index }, kind, 1500));
+    let scenario = Scenario { uses_gateways: true, ..build_large_scenario(150, faults) };
+    let counters = check_scenarios([scenario], &["requests_forwarded", "forwarded_requests_expired"]);
+    assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
+}

@@ -72,6 +72,7 @@ impl Target for RemoteCluster {
         command.env("MESHVM_ADDRESS", self.options.address.join(","));
         command.envs(self.options.credentials.iter().map(|directory| ("MESHVM_CREDENTIALS", directory)));
         command.envs(self.options.request_timeout.map(|seconds| ("MESHVM_REQUEST_TIMEOUT", seconds.to_string())));
+        command.envs(self.options.gateways.map(|count| ("MESHVM_GATEWAYS", count.to_string())));
         Ok(command)
     }
 

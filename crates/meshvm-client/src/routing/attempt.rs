@@ -1,0 +1,138 @@
+//! One attempt of a request at one replica: on a connection to that node, or through a gateway.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::select_all;
+use meshvm_protocol::{NodeId, ReplicaRole, Request, RequestError, Response, ShardId, ShardRequest};
+use tokio::time::{Instant, sleep};
+
+use super::Client;
+use super::link::PROBE_INTERVAL;
+use super::topology::Topology;
+
+/// How long a request is outstanding before the other replicas are asked whether they lead.
+const PROBE_DELAY: Duration = Duration::from_millis(150);
+/// The same for `ReadResults`, after the time for which a healthy leader holds it.
+const LONG_POLL_PROBE_DELAY: Duration = Duration::from_millis(100);
+/// How often a node with an outstanding request is probed, which exposes a connection lost in a reboot.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why an attempt must be repeated.
+pub(super) enum Retry {
+    NotLeader(Option<NodeId>),
+    Busy {
+        reason: String,
+        delay: Duration,
+    },
+    /// The client has no working connection to the node.
+    Disconnected(String),
+    /// The gateway has not heard from the node.
+    Unreachable,
+    GatewayFailed(String),
+    /// The node has not answered, and this replica has taken over the shard.
+    Superseded(NodeId),
+}
+
+impl Retry {
+    pub(super) fn describe_cause(&self) -> &str {
+        match self {
+            Self::NotLeader(Some(_)) => "not the leader",
+            Self::NotLeader(None) => "knows no leader",
+            Self::Busy { reason: cause, .. } | Self::Disconnected(cause) | Self::GatewayFailed(cause) => cause,
+            Self::Unreachable | Self::Superseded(_) => "no response",
+        }
+    }
+}
+
+pub(super) struct Attempt<'a> {
+    pub client: &'a Client,
+    pub topology: &'a Topology,
+    pub shard: ShardId,
+    pub node: NodeId,
+    pub uses_gateway: bool,
+    /// Whether unanswered probes end the attempt. A repeated one waits, in case the client's own link is slow.
+    pub detects_disconnection: bool,
+}
+
+impl Attempt<'_> {
+    pub(super) async fn send_request(&self, request: &ShardRequest) -> Result<Response, Retry> {
+        let response = if self.uses_gateway {
+            let forwarded = Request::Forward(self.node, self.shard, request.clone());
+            let response = self.topology.gateways.send(self.node, &forwarded, request.estimate_batch_bytes());
+            response.await.map_err(Retry::GatewayFailed)?
+        } else {
+            self.send_to_replica(request.clone()).await?
+        };
+        match response {
+            Response::Error(RequestError::NotLeader { leader, .. }) => Err(Retry::NotLeader(leader)),
+            Response::Error(RequestError::Unreachable(_)) => Err(Retry::Unreachable),
+            Response::Error(RequestError::Busy { reason, retry_after_ms }) => {
+                Err(Retry::Busy { reason, delay: Duration::from_millis(retry_after_ms.max(1).into()) })
+            }
+            response => Ok(response),
+        }
+    }
+
+    /// Waits for the response, however slow, unless the node is cut off or another replica takes over the shard.
+    async fn send_to_replica(&self, request: ShardRequest) -> Result<Response, Retry> {
+        let &Self { client, topology, shard, node, .. } = self;
+        let is_long_poll = matches!(request, ShardRequest::ReadResults { .. });
+        let delay =
+            if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
+        let detour = *topology.nodes[&node].detour.lock().unwrap();
+        let (first_node, request) = match detour {
+            Some((gateway, end)) if end > Instant::now() && topology.nodes.contains_key(&gateway) => {
+                (gateway, Request::Forward(node, shard, request))
+            }
+            _ => (node, Request::Shard(shard, request)),
+        };
+        let link = topology.get_link(shard, first_node);
+        // A node that answers other requests would also answer this one if it no longer led the shard.
+        let wait_until_leader = |replica| async move {
+            loop {
+                link.wait_for_silence(PROBE_DELAY).await;
+                if self.probe_leadership(replica).await {
+                    return replica;
+                }
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        let successor = async {
+            sleep(delay).await;
+            let others = topology.map.get_replicas(shard).iter().filter(|&&replica| replica != node);
+            select_all(others.map(|&replica| Box::pin(wait_until_leader(replica)))).await.0
+        };
+        let disconnection = async {
+            let (control_link, pacer) = (&topology.nodes[&first_node].control, &client.shared.probe_pacer);
+            loop {
+                sleep(KEEPALIVE_INTERVAL.max(delay)).await;
+                link.wait_for_silence(KEEPALIVE_INTERVAL).await;
+                // The first probe may wait behind a large request.
+                if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer))
+                    && self.detects_disconnection
+                {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            response = link.send(&request) => response.map_err(Retry::Disconnected),
+            leader = successor => Err(Retry::Superseded(leader)),
+            () = disconnection => Err(Retry::Disconnected("no response".to_owned())),
+        }
+    }
+
+    /// Returns whether `node` reports that it leads `shard` in the latest known epoch.
+    async fn probe_leadership(&self, node: NodeId) -> bool {
+        let &Self { client, topology, shard, .. } = self;
+        let status = topology.nodes[&node].control.probe_status(&client.shared.probe_pacer).await;
+        status.iter().flat_map(|status| &status.replicas).find(|replica| replica.shard == shard).is_some_and(
+            |replica| {
+                let known_epoch = client.shared.routes[shard.0 as usize].epoch.fetch_max(replica.epoch.0, Relaxed);
+                replica.role == ReplicaRole::Leader && replica.epoch.0 >= known_epoch
+            },
+        )
+    }
+}

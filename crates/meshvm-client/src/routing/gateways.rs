@@ -1,0 +1,248 @@
+//! The few nodes through which a client sends an operation on many shards, because it writes faster to few connections
+//! than to many (journal/gateways.md).
+//!
+//! The members are divided into groups of consecutive ids, which are neighbours in the nodes' grid. Each group has one
+//! gateway at a time. Any gateway reaches any node, and its own group at the lowest cost.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId, Request, RequestError, Response};
+use meshvm_transport::Credentials;
+use tokio::time::Instant;
+
+use super::ClientOptions;
+use super::link::Link;
+
+/// With fewer hosts, direct connections cost the client less than forwarding costs the gateways.
+const HOST_COUNT_MIN: usize = 80;
+const DEFAULT_GATEWAY_COUNT: usize = 20;
+/// How long small requests wait for others, so that they share a packet.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(2);
+const PING_DELAY: Duration = Duration::from_millis(100);
+/// Doubles for a gateway whose predecessor was silent soon after its start, because the client's own link may be slow.
+const INITIAL_PING_TIMEOUT: Duration = Duration::from_millis(400);
+const PING_TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// A gateway's launches go to another one once they would take this many times as long as there.
+const IMBALANCE_FACTOR_MAX: f64 = 1.5;
+/// The weight that earlier responses keep with each new one.
+const HISTORY_WEIGHT: f64 = 0.95;
+
+#[derive(Default)]
+struct Load {
+    outstanding_bytes: usize,
+    /// Decaying sums over the answered requests: their latency, and `outstanding_bytes` when they were sent.
+    sampled_seconds: f64,
+    sampled_bytes: f64,
+}
+
+struct Gateway {
+    /// In the `members` of its group.
+    member_index: usize,
+    link: Link,
+    started_at: Instant,
+    ping_timeout: Duration,
+    load: Mutex<Load>,
+    /// Held by the one outstanding request that sends the pings.
+    ping_lock: tokio::sync::Mutex<()>,
+    is_silent: AtomicBool,
+}
+
+impl Gateway {
+    async fn wait_until_silent(&self) {
+        let _guard = self.ping_lock.lock().await;
+        while !self.is_silent.load(Relaxed) {
+            self.link.wait_for_silence(PING_DELAY).await;
+            let has_failed = self.link.send_within(&Request::Ping, self.ping_timeout).await.is_err();
+            self.is_silent.store(has_failed && self.link.get_silence() >= self.ping_timeout, Relaxed);
+        }
+    }
+}
+
+/// Counts a request's bytes against its gateway until it is dropped.
+struct OutstandingRequest {
+    gateway: Arc<Gateway>,
+    byte_count: usize,
+    queued_bytes: usize,
+    sent_at: Instant,
+}
+
+impl OutstandingRequest {
+    fn new(gateway: Arc<Gateway>, byte_count: usize) -> Self {
+        let mut load = gateway.load.lock().unwrap();
+        load.outstanding_bytes += byte_count;
+        let queued_bytes = load.outstanding_bytes;
+        drop(load);
+        Self { gateway, byte_count, queued_bytes, sent_at: Instant::now() }
+    }
+
+    fn record_response(self) {
+        if self.byte_count > 0 {
+            let mut load = self.gateway.load.lock().unwrap();
+            load.sampled_seconds = load.sampled_seconds * HISTORY_WEIGHT + self.sent_at.elapsed().as_secs_f64();
+            load.sampled_bytes = load.sampled_bytes * HISTORY_WEIGHT + self.queued_bytes as f64;
+        }
+    }
+}
+
+impl Drop for OutstandingRequest {
+    fn drop(&mut self) {
+        self.gateway.load.lock().unwrap().outstanding_bytes -= self.byte_count;
+    }
+}
+
+struct Group {
+    /// With their addresses, in the order of their ids.
+    members: Vec<(NodeId, String)>,
+    gateway: Mutex<Arc<Gateway>>,
+}
+
+impl Group {
+    fn get_gateway(&self) -> Arc<Gateway> {
+        self.gateway.lock().unwrap().clone()
+    }
+}
+
+pub(super) struct Gateways {
+    groups: Vec<Group>,
+    cluster_id: ClusterId,
+    credentials: Option<Credentials>,
+}
+
+impl Gateways {
+    /// Opens no connection.
+    pub(super) fn new(map: &ClusterMap, options: &ClientOptions) -> Self {
+        let mut gateways =
+            Self { groups: Vec::new(), cluster_id: map.cluster_id, credentials: options.credentials.clone() };
+        let members: Vec<_> = map.members.iter().map(|(&node, member)| (node, member.address.clone())).collect();
+        let default_count = if map.count_hosts() >= HOST_COUNT_MIN { DEFAULT_GATEWAY_COUNT } else { 0 };
+        let group_count = options.gateway_count.unwrap_or(default_count).min(members.len());
+        // Clients have different gateways, and those of one client are in different columns of the grid.
+        let offset = rand::random_range(0..members.len());
+        for index in 0..group_count {
+            let members = &members[index * members.len() / group_count..(index + 1) * members.len() / group_count];
+            let mut candidates = (0..members.len()).map(|step| (offset + index + step) % members.len());
+            let member_index = candidates.find(|&candidate| map.may_hold_replicas(members[candidate].0)).unwrap_or(0);
+            let gateway = Mutex::new(gateways.create_gateway(members, member_index, INITIAL_PING_TIMEOUT));
+            gateways.groups.push(Group { members: members.to_vec(), gateway });
+        }
+        gateways
+    }
+
+    pub(super) fn count_groups(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub(super) fn open_connections(&self) {
+        self.groups.iter().for_each(|group| group.get_gateway().link.open_connection());
+    }
+
+    /// Sends `request`, a `Forward` to `node` with `byte_count` bytes of launches. The error says why its gateway has
+    /// not answered.
+    pub(super) async fn send(&self, node: NodeId, request: &Request, byte_count: usize) -> Result<Response, String> {
+        let group = &self.groups[self.choose_group(node, byte_count)];
+        let gateway = group.get_gateway();
+        let outstanding = OutstandingRequest::new(gateway.clone(), byte_count);
+        let outcome = tokio::select! {
+            biased;
+            outcome = gateway.link.send(request) => outcome,
+            () = gateway.wait_until_silent() => Err("no response".to_owned()),
+        };
+        match outcome {
+            // It may be the gateway that is cut off from the other nodes.
+            Err(_) | Ok(Response::Error(RequestError::Unreachable(_))) => self.replace_gateway(group, &gateway, node),
+            Ok(_) => outstanding.record_response(),
+        }
+        outcome.map_err(|cause| format!("its gateway, node {}: {cause}", group.members[gateway.member_index].0))
+    }
+
+    fn choose_group(&self, node: NodeId, byte_count: usize) -> usize {
+        let own_index = self.groups.partition_point(|group| group.members[0].0 <= node).saturating_sub(1);
+        if byte_count == 0 {
+            return own_index;
+        }
+        // A gateway that has not answered a launch yet keeps its own launches, and gets no others.
+        let estimate_seconds = |index: usize| {
+            let gateway = self.groups[index].get_gateway();
+            let load = gateway.load.lock().unwrap();
+            let seconds_per_byte = (load.sampled_bytes > 0.0).then(|| load.sampled_seconds / load.sampled_bytes)?;
+            Some(((load.outstanding_bytes + byte_count) as f64 * seconds_per_byte, index))
+        };
+        let fastest = (0..self.groups.len()).filter_map(estimate_seconds).min_by(|a, b| a.0.total_cmp(&b.0));
+        match estimate_seconds(own_index).zip(fastest) {
+            Some(((own_seconds, _), (seconds, index))) if own_seconds > IMBALANCE_FACTOR_MAX * seconds => index,
+            _ => own_index,
+        }
+    }
+
+    /// Appoints the next member other than `suspect`. The outstanding requests keep their connection.
+    fn replace_gateway(&self, group: &Group, failed: &Arc<Gateway>, suspect: NodeId) {
+        let mut gateway = group.gateway.lock().unwrap();
+        if Arc::ptr_eq(&gateway, failed) {
+            let mut member_index = (failed.member_index + 1) % group.members.len();
+            if group.members[member_index].0 == suspect {
+                member_index = (member_index + 1) % group.members.len();
+            }
+            let ping_timeout =
+                match (failed.started_at.elapsed() < 2 * PING_TIMEOUT_MAX, failed.is_silent.load(Relaxed)) {
+                    (true, true) => (2 * failed.ping_timeout).min(PING_TIMEOUT_MAX),
+                    (true, false) => failed.ping_timeout,
+                    (false, _) => INITIAL_PING_TIMEOUT,
+                };
+            tracing::debug!(
+                "node {} replaces a gateway that has not reached node {suspect}",
+                group.members[member_index].0
+            );
+            *gateway = self.create_gateway(&group.members, member_index, ping_timeout);
+        }
+    }
+
+    fn create_gateway(
+        &self,
+        members: &[(NodeId, String)],
+        member_index: usize,
+        ping_timeout: Duration,
+    ) -> Arc<Gateway> {
+        let link = Link::new(&members[member_index].1, Some(self.cluster_id), &self.credentials);
+        let (link, started_at) = (link.with_flush_interval(FLUSH_INTERVAL), Instant::now());
+        let (load, ping_lock, is_silent) = Default::default();
+        Arc::new(Gateway { member_index, link, started_at, ping_timeout, load, ping_lock, is_silent })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use meshvm_protocol::Member;
+
+    use super::*;
+
+    fn create_gateways(host_count: usize, node_count: usize) -> Gateways {
+        let create_member =
+            |index| Member { address: format!("host{}:{index}", index % host_count), failure_domain: String::new() };
+        let map = ClusterMap::new(ClusterId(1), (0..node_count).map(create_member).collect(), Some(1)).unwrap();
+        Gateways::new(&map, &ClientOptions::default())
+    }
+
+    #[test]
+    fn only_a_cluster_of_many_hosts_has_gateways_and_they_differ_in_row_and_column() {
+        assert_eq!([(1, 400), (64, 64)].map(|(hosts, nodes)| create_gateways(hosts, nodes).count_groups()), [0, 0]);
+        let groups = create_gateways(400, 400).groups;
+        let indexes = groups.iter().map(|group| group.members[group.get_gateway().member_index].0.0 - 1);
+        let (rows, columns): (BTreeSet<_>, BTreeSet<_>) = indexes.map(|index| (index / 20, index % 20)).unzip();
+        assert_eq!((groups.len(), rows.len(), columns.len()), (20, 20, 20));
+    }
+
+    #[test]
+    fn launches_leave_their_own_gateway_only_if_it_is_much_slower() {
+        let gateways = create_gateways(400, 400);
+        for (index, sampled_seconds) in [(0, 0.1), (1, 0.12), (2, 0.2)] {
+            let load = Load { outstanding_bytes: 1 << 20, sampled_seconds, sampled_bytes: 1e6 };
+            *gateways.groups[index].get_gateway().load.lock().unwrap() = load;
+        }
+        assert_eq!([20, 21, 41, 61].map(|node| gateways.choose_group(NodeId(node), 1000)), [0, 1, 0, 3]);
+        assert_eq!(gateways.choose_group(NodeId(41), 0), 2);
+    }
+}

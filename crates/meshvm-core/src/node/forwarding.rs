@@ -1,0 +1,70 @@
+//! Connects the node's `Gateway` to its clients, its peers and its replicas.
+
+use meshvm_protocol::{NodeId, Request, RequestError, Response, ShardId, ShardRequest};
+
+use super::{Effects, Node};
+use crate::error::{Result, create_busy_error};
+use crate::io::RequestId;
+use crate::wire::{Body, GatewayMessage};
+
+impl Node {
+    pub(super) fn forward_request(
+        &mut self,
+        id: RequestId,
+        node: NodeId,
+        shard: ShardId,
+        request: ShardRequest,
+    ) -> Result<()> {
+        let context = &mut self.context;
+        if node == context.node {
+            return self.handle_request(id, Request::Shard(shard, request));
+        } else if context.map.members.contains_key(&node) {
+            context.counters.requests_forwarded += 1;
+            let message = self.gateway.forward_request(id, (node, shard), request, &context.map, context.now);
+            context.send(node, Body::Gateway(message));
+        } else {
+            context.refuse(id, RequestError::Unreachable(node));
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_gateway_message(&mut self, sender: NodeId, message: GatewayMessage) -> Result<()> {
+        let context = &mut self.context;
+        match message {
+            GatewayMessage::Request(key, shard, request) => {
+                if let Some(id) = self.gateway.admit_request((sender, key), &request, &context.map, context.now) {
+                    return self.handle_request(id, Request::Shard(shard, *request));
+                }
+                let error = create_busy_error(format!("node {} has too many forwarded requests", context.node));
+                context.send(sender, Body::Gateway(GatewayMessage::Response(key, Box::new(Response::Error(error)))));
+            }
+            GatewayMessage::Response(key, response) => {
+                if let Some(id) = self.gateway.complete_call(key) {
+                    context.respond(id, *response);
+                }
+            }
+            GatewayMessage::Pending(keys) => self.gateway.extend_deadlines(&keys, context.now),
+        }
+        Ok(())
+    }
+
+    pub(super) fn tick_gateway(&mut self) {
+        let context = &mut self.context;
+        for (gateway, message) in self.gateway.report_pending_calls(context.now) {
+            context.send(gateway, Body::Gateway(message));
+        }
+        for (id, error) in self.gateway.expire_calls(context.routes.get_timeout(), context.now) {
+            context.counters.forwarded_requests_expired += 1;
+            context.refuse(id, error);
+        }
+    }
+
+    /// Replaces those of the responses in `effects` that are for other gateways with messages.
+    pub(super) fn return_responses(&mut self, effects: &mut Effects) {
+        let messages = self.gateway.divert_responses(&mut effects.responses);
+        if !messages.is_empty() {
+            messages.into_iter().for_each(|(gateway, message)| self.context.send(gateway, Body::Gateway(message)));
+            self.context.router.drain_due(&mut effects.messages, self.context.now);
+        }
+    }
+}
