@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use meshvm_protocol::{BATCH_BYTES, ShardId};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
 use crate::Result;
@@ -45,26 +45,58 @@ pub(crate) struct Batch<T> {
 
 pub(crate) struct BatchReceiver<T> {
     receiver: mpsc::UnboundedReceiver<Batch<T>>,
-    /// The group that did not fit into the previous batch.
-    overflow: Option<Batch<T>>,
+    /// The first group of the next batch.
+    head: Option<Batch<T>>,
 }
 
 impl<T> BatchReceiver<T> {
+    /// Also returns at the end of the queue. Cancel-safe.
+    async fn wait_for_items(&mut self) {
+        if self.head.is_none() {
+            self.head = self.receiver.recv().await;
+        }
+    }
+
     /// Returns what is queued, up to `BATCH_BYTES`, so batches grow only while the shard is busy. Cancel-safe.
     pub(crate) async fn receive_batch(&mut self) -> Option<Batch<T>> {
-        let mut batch = match self.overflow.take() {
-            Some(batch) => batch,
-            None => self.receiver.recv().await?,
-        };
+        self.wait_for_items().await;
+        let mut batch = self.head.take()?;
         while let Ok(mut next) = self.receiver.try_recv() {
             if batch.permit.byte_count() + next.permit.byte_count() > BATCH_BYTES {
-                self.overflow = Some(next);
+                self.head = Some(next);
                 break;
             }
             batch.items.append(&mut next.items);
             batch.permit.merge(next.permit);
         }
         Some(batch)
+    }
+}
+
+/// Bounds the bytes of the batches that are sent and not yet acknowledged. Further items wait in their queues, where
+/// they still join larger batches, and not in a socket.
+pub(crate) struct SendLimit {
+    /// Shards take turns, and only the first forms its batch.
+    turn: Mutex<()>,
+    free_bytes: Semaphore,
+    bytes_max: usize,
+}
+
+impl SendLimit {
+    pub(crate) fn new(bytes_max: usize) -> Self {
+        Self { turn: Mutex::new(()), free_bytes: Semaphore::new(bytes_max), bytes_max }
+    }
+
+    /// Like `BatchReceiver::receive_batch`, but waits for room, and is not cancel-safe.
+    pub(crate) async fn receive_batch<T>(
+        &self,
+        queue: &mut BatchReceiver<T>,
+    ) -> Option<(Batch<T>, SemaphorePermit<'_>)> {
+        queue.wait_for_items().await;
+        let _turn = self.turn.lock().await;
+        let batch = queue.receive_batch().await?;
+        let permit = self.free_bytes.acquire_many(batch.permit.byte_count().min(self.bytes_max) as u32).await;
+        Some((batch, permit.expect("the semaphore is never closed")))
     }
 }
 
@@ -96,7 +128,7 @@ where
         };
         let sender = self.senders.entry(group.shard).or_insert_with(|| {
             let (sender, receiver) = mpsc::unbounded_channel();
-            self.tasks.spawn((self.create_task)(group.shard, BatchReceiver { receiver, overflow: None }));
+            self.tasks.spawn((self.create_task)(group.shard, BatchReceiver { receiver, head: None }));
             sender
         });
         // The receiver is gone only if its task failed, which the next call reports.
@@ -121,5 +153,35 @@ where
             unwrap_task(outcome)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn items_join_one_batch_while_their_shard_waits_for_its_turn() {
+        let (limit, share) = (SendLimit::new(1), Window::new(3, 100).create_share());
+        let create_queue = || {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            (sender, BatchReceiver { receiver, head: None })
+        };
+        let [(first_sender, mut first_queue), (second_sender, mut second_queue)] = [create_queue(), create_queue()];
+        let push_item = async |sender: &mpsc::UnboundedSender<_>, item| {
+            assert!(sender.send(Batch { items: vec![item], permit: share.acquire(1).await }).is_ok());
+        };
+        push_item(&first_sender, 1).await;
+        let unacknowledged = limit.receive_batch(&mut first_queue).await;
+        push_item(&first_sender, 2).await;
+        push_item(&second_sender, 3).await;
+        let receive_items = async |queue| limit.receive_batch(queue).await.unwrap().0.items;
+        let acknowledge = async {
+            push_item(&second_sender, 4).await;
+            drop(unacknowledged);
+        };
+        let items =
+            tokio::join!(biased; receive_items(&mut first_queue), receive_items(&mut second_queue), acknowledge);
+        assert_eq!(items, (vec![2], vec![3, 4], ()));
     }
 }

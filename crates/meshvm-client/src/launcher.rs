@@ -1,16 +1,17 @@
 //! The work of a run on one home shard: sending its launches and collecting their results.
 
 use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{FuturesUnordered, unfold};
 use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResult, Response, ShardId, ShardRequest};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{SemaphorePermit, mpsc, watch};
 
-use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH};
+use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH, SendLimit};
 use crate::job_control::count_launches;
 use crate::result_cursor::ResultCursor;
 use crate::{Client, ClientError, Result, ResultBatch};
@@ -21,6 +22,8 @@ const TIMED_PARTITION_COUNT_MAX: usize = 256;
 /// What the shard tasks of one run share.
 pub(crate) struct RunState {
     pub(crate) client: Client,
+    /// Present with gateways, where the client's link is the limit.
+    pub(crate) send_limit: Option<SendLimit>,
     pub(crate) job: JobNumber,
     pub(crate) run_id: u64,
     pub(crate) definition: JobDefinition,
@@ -59,11 +62,18 @@ impl Client {
 pub(crate) async fn run_shard(
     run: Arc<RunState>,
     shard: ShardId,
-    mut queue: BatchReceiver<Launch>,
+    queue: BatchReceiver<Launch>,
     output: Option<mpsc::Sender<ResultBatch>>,
 ) -> Result<()> {
     let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
     let mut cursor = ResultCursor::new(&run.client, shard, run.job);
+    let mut batches = pin!(unfold(queue, |mut queue| async {
+        let batch = match &run.send_limit {
+            Some(limit) => limit.receive_batch(&mut queue).await.map(|(batch, permit)| (batch, Some(permit))),
+            None => queue.receive_batch().await.map(|batch| (batch, None)),
+        };
+        Some((batch?, queue))
+    }));
     let mut launches = FuturesUnordered::new();
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
@@ -94,8 +104,8 @@ pub(crate) async fn run_shard(
             return Ok(());
         }
         tokio::select! {
-            batch = queue.receive_batch(), if is_queue_open && launches.len() < PIPELINE_DEPTH => match batch {
-                Some(batch) => launches.push(send_launches(&run, shard, batch)),
+            batch = batches.next(), if is_queue_open && launches.len() < PIPELINE_DEPTH => match batch {
+                Some((batch, send_permit)) => launches.push(send_launches(&run, shard, batch, send_permit)),
                 None => is_queue_open = false,
             },
             Some(acknowledgement) = launches.next() => {
@@ -112,7 +122,12 @@ pub(crate) async fn run_shard(
     }
 }
 
-async fn send_launches(run: &RunState, shard: ShardId, batch: Batch<Launch>) -> Result<(Vec<String>, Instant, u64)> {
+async fn send_launches(
+    run: &RunState,
+    shard: ShardId,
+    batch: Batch<Launch>,
+    _send_permit: Option<SemaphorePermit<'_>>,
+) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
     let new_count =

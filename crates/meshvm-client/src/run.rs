@@ -9,7 +9,7 @@ use meshvm_protocol::{JobDefinition, JobEvent, JobRecord, Launch, RequestError, 
 use serde::Serialize;
 use tokio::sync::mpsc;
 
-use crate::batching::{ShardQueues, group_by_shard};
+use crate::batching::{SendLimit, ShardQueues, group_by_shard};
 use crate::catalog::check_owner;
 use crate::launcher::{RunState, run_shard};
 use crate::submission::RecordedSubmission;
@@ -129,6 +129,7 @@ impl Client {
         let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
         heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
         let state = Arc::new(RunState {
+            send_limit: launch_client.uses_gateways.then(|| SendLimit::new(self.launch_window().get_bytes_max() / 2)),
             client: launch_client,
             job: job.number,
             run_id,

@@ -42,6 +42,10 @@ impl Window {
         Arc::new(Self { bytes_min, bytes_max, usage, release_signal: Notify::new() })
     }
 
+    pub(crate) fn get_bytes_max(&self) -> usize {
+        self.bytes_max
+    }
+
     pub(crate) fn create_share(self: &Arc<Self>) -> Arc<Share> {
         self.lock_usage().share_count += 1;
         Arc::new(Share { window: self.clone(), used_bytes: AtomicUsize::new(0) })

@@ -65,7 +65,7 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
-    uses_gateways: bool,
+    pub(crate) uses_gateways: bool,
 }
 
 struct Shared {
