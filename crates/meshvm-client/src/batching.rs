@@ -162,7 +162,7 @@ mod tests {
 
     #[tokio::test]
     async fn items_join_one_batch_while_their_shard_waits_for_its_turn() {
-        let (limit, share) = (SendLimit::new(1), Window::new(3, 100).create_share());
+        let (limit, share) = (SendLimit::new(1), Window::new(3, 1, 100).create_share());
         let create_queue = || {
             let (sender, receiver) = mpsc::unbounded_channel();
             (sender, BatchReceiver { receiver, head: None })

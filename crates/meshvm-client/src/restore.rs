@@ -61,7 +61,11 @@ impl Client {
     /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.
     async fn load_jobs(&self, backup: &impl StoredBackup) -> Result<()> {
         let id = backup.get_id();
-        let window = Window::new(self.map().members.len(), self.options().unacknowledged_bytes_max as usize);
+        let window = Window::new(
+            self.map().members.len(),
+            self.map().count_hosts(),
+            self.options().unacknowledged_bytes_max as usize,
+        );
         let mut queues = ShardQueues::new(&window, |shard, queue| load_shard_programs(self.clone(), id, shard, queue));
         for block in backup.read_job_blocks()? {
             let (mut catalog, mut programs) = (Vec::new(), Vec::new());

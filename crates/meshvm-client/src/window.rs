@@ -15,6 +15,8 @@ const SMALL_CLUSTER_BYTES: usize = 48 << 20;
 const BYTES_MIN: usize = 4 << 20;
 /// With fewer programs in flight, too few messages share a packet or a sync. So a large cluster's window does not shrink.
 const BYTES_PER_NODE_PAIR_MIN: usize = 4 << 10;
+/// Each host has its own disk, so this much does not queue there for long.
+const BYTES_PER_HOST_MIN: usize = 1 << 20;
 /// A sync that takes longer has waited in the device's queue.
 const SYNC_TIME_MAX: Duration = Duration::from_millis(20);
 /// After a fast sync the window grows by this part of the acknowledged bytes, and after a slow one it shrinks by half to
@@ -35,9 +37,12 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    pub(crate) fn new(node_count: usize, bytes_max: usize) -> Arc<Self> {
+    pub(crate) fn new(node_count: usize, host_count: usize, bytes_max: usize) -> Arc<Self> {
         let bytes_max = bytes_max.clamp(1, (node_count * BYTES_PER_NODE).max(SMALL_CLUSTER_BYTES));
-        let bytes_min = (node_count.pow(2) * BYTES_PER_NODE_PAIR_MIN).max(BYTES_MIN).min(bytes_max);
+        let bytes_min = (node_count.pow(2) * BYTES_PER_NODE_PAIR_MIN)
+            .max(host_count * BYTES_PER_HOST_MIN)
+            .max(BYTES_MIN)
+            .min(bytes_max);
         let usage = Mutex::new(Usage { limit_bytes: bytes_max, used_bytes: 0, share_count: 0 });
         Arc::new(Self { bytes_min, bytes_max, usage, release_signal: Notify::new() })
     }
@@ -141,7 +146,7 @@ mod tests {
 
     #[test]
     fn slow_syncs_shrink_the_window_to_its_floor_and_fast_ones_restore_it() {
-        let window = Window::new(3, usize::MAX);
+        let window = Window::new(3, 1, usize::MAX);
         let share = window.create_share();
         let (slow, fast) = (2 * SYNC_TIME_MAX, SYNC_TIME_MAX / 2);
         let mut one_slow_node = vec![fast; 15];
@@ -153,9 +158,9 @@ mod tests {
     }
 
     #[test]
-    fn the_floor_grows_with_the_pairs_of_nodes() {
-        for (node_count, expected_mib) in [(32, 4), (64, 16), (400, 192)] {
-            let window = Window::new(node_count, 192 * MIB);
+    fn the_floor_grows_with_the_pairs_of_nodes_and_with_the_hosts() {
+        for (node_count, host_count, expected_mib) in [(32, 1, 4), (64, 1, 16), (64, 64, 64), (400, 1, 192)] {
+            let window = Window::new(node_count, host_count, 192 * MIB);
             (0..200).for_each(|_| window.record_acknowledgement(MIB, 2 * SYNC_TIME_MAX));
             assert_eq!(acquire_all(&window.create_share()).len(), expected_mib);
         }
@@ -163,7 +168,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_stalled_run_leaves_the_others_their_equal_part() {
-        let window = Window::new(3, 12 * MIB);
+        let window = Window::new(3, 1, 12 * MIB);
         let [stalled, second, _idle] = [(); 3].map(|()| window.create_share());
         let (stalled_permits, second_permits) = (acquire_all(&stalled), acquire_all(&second));
         assert_eq!((stalled_permits.len(), second_permits.len()), (12, 4));

@@ -138,7 +138,11 @@ impl Client {
             Ok(chunks) => chunks,
             Err(error) => return Ok(Err(error)),
         };
-        let window = Window::new(self.map().members.len(), self.options().unacknowledged_bytes_max as usize);
+        let window = Window::new(
+            self.map().members.len(),
+            self.map().count_hosts(),
+            self.options().unacknowledged_bytes_max as usize,
+        );
         let mut queues =
             ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
         let mut record_count = 0;

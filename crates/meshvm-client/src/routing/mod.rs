@@ -52,8 +52,8 @@ impl Default for ClientOptions {
             credentials: None,
             connect_timeout: Duration::from_secs(5),
             request_timeout: Duration::from_secs(120),
-            // Covers 1 GB/s at a commit latency of 200 ms.
-            unacknowledged_bytes_max: 192 << 20,
+            // With gateways half of it is in transit, which covers 600 MB/s at a commit latency of 200 ms.
+            unacknowledged_bytes_max: 256 << 20,
             import_thread_count_max: crate::files::THREAD_COUNT_MAX,
             cut_timeout: Duration::from_secs(30),
             gateway_count: None,
@@ -101,7 +101,7 @@ impl Client {
             last_refresh_at: Mutex::default(),
             seed_addresses: addresses.to_vec(),
             routes: map.all_shards().map(|_| Route::default()).collect(),
-            launch_window: Window::new(map.members.len(), options.unacknowledged_bytes_max as usize),
+            launch_window: Window::new(map.members.len(), map.count_hosts(), options.unacknowledged_bytes_max as usize),
             map,
             options,
             probe_pacer: ProbePacer::default(),
