@@ -1,8 +1,10 @@
 //! Reads the results of one job from one home shard, in order.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use meshvm_protocol::{FORWARDED_PAGE_BYTES, JobNumber, ProgramResult, ShardId};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Result};
 
@@ -11,6 +13,15 @@ const POLL_COST: Duration = Duration::from_micros(100);
 const POLL_DELAY_MAX: Duration = Duration::from_secs(2);
 /// A shard is polled at full speed when the job has fewer unfinished programs than this per poll in a round.
 const RESULTS_PER_POLL: u64 = 4;
+
+static FIRST_ROUND: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// Returns a time within `delay_max`, which is at least 1 ms, at which other cursors poll too, so that their requests
+/// and responses share packets.
+fn find_next_round(now: Instant, delay_max: Duration) -> Instant {
+    let period_ms = 1 << delay_max.as_millis().ilog2();
+    *FIRST_ROUND + Duration::from_millis(((now - *FIRST_ROUND).as_millis() as u64 + 1).next_multiple_of(period_ms))
+}
 
 pub(crate) struct ResultCursor {
     client: Client,
@@ -33,7 +44,7 @@ impl ResultCursor {
         async move {
             // The timer's resolution is 1 ms.
             if next_index > 0 && delay >= Duration::from_millis(1) {
-                tokio::time::sleep(delay).await;
+                sleep_until(find_next_round(Instant::now(), delay)).await;
             }
             client.read_results(shard, job, next_index).await
         }
@@ -44,6 +55,19 @@ impl ResultCursor {
         // So many bytes pay for a connection.
         if page.iter().map(ProgramResult::estimate_bytes).sum::<usize>() >= FORWARDED_PAGE_BYTES {
             self.client = self.client.bypass_gateways();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn polls_with_different_times_and_delays_meet_in_one_round() {
+        let get_time = |milliseconds| *FIRST_ROUND + Duration::from_millis(milliseconds);
+        for (now_ms, delay_ms, expected_ms) in [(128, 160, 256), (200, 130, 256), (255, 40, 256), (256, 1, 257)] {
+            assert_eq!(find_next_round(get_time(now_ms), Duration::from_millis(delay_ms)), get_time(expected_ms));
         }
     }
 }
