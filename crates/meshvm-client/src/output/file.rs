@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 
 use super::{OutputEncoder, OutputFormat, TableKind};
 
+/// The most results that the sync at the end of a run has to write.
+const WRITEBACK_BYTES: usize = 1 << 20;
+
 /// An unbuffered file or stdout. An existing file keeps its contents until there is something to replace them with.
 pub struct OutputFile {
     name: String,
@@ -22,6 +25,9 @@ pub struct OutputFile {
     replaced_path: Option<PathBuf>,
     path: PathBuf,
     is_terminal: bool,
+    /// The lines since the last `start_writeback`.
+    unwritten_bytes: usize,
+    writeback_offset: u64,
 }
 
 impl OutputFile {
@@ -42,6 +48,8 @@ impl OutputFile {
             is_named_file,
             kind: TableKind::Results,
             encoder: None,
+            unwritten_bytes: 0,
+            writeback_offset: 0,
             replaced_path: None,
             path: path.map(Path::to_owned).unwrap_or_default(),
         })
@@ -70,7 +78,20 @@ impl OutputFile {
     pub fn write_block(&mut self, block: &[u8]) -> io::Result<()> {
         let encoder = self.take_encoder()?;
         let outcome = self.encoder.insert(encoder).write_lines(block, &self.file);
+        self.unwritten_bytes += block.len();
+        if self.unwritten_bytes >= WRITEBACK_BYTES && self.is_named_file && matches!(self.kind, TableKind::Results) {
+            self.start_writeback();
+        }
         outcome.map_err(add_context("cannot write to", &self.name))
+    }
+
+    /// Does not wait. The final sync reports errors.
+    fn start_writeback(&mut self) {
+        // Linux starts to write the dirty pages of the range, and keeps them cached.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, self.writeback_offset, None, rustix::fs::Advice::DontNeed);
+        (self.unwritten_bytes, self.writeback_offset) =
+            (0, self.file.stream_position().unwrap_or(self.writeback_offset));
     }
 
     pub fn finish(self) -> io::Result<()> {
