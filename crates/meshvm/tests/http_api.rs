@@ -59,3 +59,37 @@ fn any_node_serves_a_job_from_import_to_deletion() {
         assert!(metrics.contains(expected), "{expected} is missing from {metrics}");
     }
 }
+
+#[test]
+fn program_imports_its_own_modules_through_http_and_the_command_line() {
+    let source = "from rates import Rate\ndef main(count):\n    return Rate(12).split(count)\n";
+    let rates = "from dataclasses import dataclass\nfrom meshvm import hop\n@dataclass\nclass Rate:\n    cents: int\n    \
+                 def split(self, count):\n        hop('a')\n        return self.cents // count\n";
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    let inputs = [json!({"id": "a", "input": 4}), json!({"id": "b", "input": 0})];
+    let launch = json!({"job_id": "http", "source": source, "modules": {"rates.py": rates}, "inputs": inputs});
+    assert_eq!(send_request(&cluster, 0, "POST /v1/jobs", &launch.to_string()).0, 200);
+    let (_, http_results) = send_request(&cluster, 1, "GET /v1/jobs/http/results", "");
+
+    cluster.sandbox.write_file("program.py", source);
+    cluster.sandbox.write_file("rates.py", rates);
+    cluster.sandbox.write_file("inputs.jsonl", format!("{}\n{}\n", inputs[0], inputs[1]));
+    let command_results = cluster.run_client(&["run", "program.py", "--inputs", "inputs.jsonl"]).parse_json_lines();
+    for mut results in [http_results.lines().map(|line| serde_json::from_str(line).unwrap()).collect(), command_results]
+    {
+        results.sort_by_key(|result: &Value| result["id"].to_string());
+        assert_eq!(results[0]["value"], 3);
+        let traceback = json!([{"function": "main", "line": 3}, {"function": "split", "line": 8, "file": "rates.py"}]);
+        assert_eq!(results[1]["error"]["traceback"], traceback);
+    }
+
+    let invalid_rates = "Rate = first\nimport os\n";
+    let check = json!({"source": source, "modules": {"rates.py": invalid_rates}});
+    let response: Value =
+        serde_json::from_str(&send_request(&cluster, 2, "POST /v1/check", &check.to_string()).1).unwrap();
+    assert_eq!((&response["error"]["file"], &response["error"]["errors"][1]["line"]), (&json!("rates.py"), &json!(2)));
+    cluster.sandbox.write_file("rates.py", invalid_rates);
+    for position in ["rates.py:1:8", "rates.py:2:8"] {
+        cluster.sandbox.run_meshvm("check program.py").assert_error(position);
+    }
+}
