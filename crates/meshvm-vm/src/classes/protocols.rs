@@ -88,7 +88,7 @@ impl Heap {
 
     /// Calls the `__hash__` of each object in `key` and stores the result in the object, where `hash_value` finds it.
     /// Every search begins with this, and so a dict can grow without calling bytecode.
-    pub(crate) fn refresh_hashes(&mut self, key: Value, depth: usize) -> Result<()> {
+    fn refresh_hashes(&mut self, key: Value, depth: usize) -> Result<()> {
         match self.find_special(key, "__hash__")? {
             Some(Value::NONE) => Err(exception!(TypeError, "unhashable type: '{}'", self.get_type_name(key))),
             Some(_) if key.has_tag(Kind::Instance) => {
@@ -105,6 +105,15 @@ impl Heap {
                 _ => Ok(()),
             },
         }
+    }
+
+    /// Like `hash_value`, for the key that a search looks for.
+    #[inline(always)]
+    pub(crate) fn hash_search_key(&mut self, key: Value, depth: usize) -> Result<u64> {
+        if key.to_small_int().is_none() && key.is_block() && self.has_classes() {
+            self.refresh_hashes(key, depth)?;
+        }
+        self.hash_value(key)
     }
 
     /// The hash of a class or an instance.
@@ -140,11 +149,16 @@ impl Heap {
     /// Whether the key `candidate` of a dict is `key`. As in CPython, `__eq__` sees only keys with equal hashes.
     #[inline(always)]
     pub(crate) fn is_same_key(&mut self, candidate: Value, key: Value, depth: usize) -> Result<bool> {
-        if candidate != key
-            && (candidate.is_block() || key.is_block())
-            && self.has_classes()
-            && (self.hash_value(candidate)? ^ self.hash_value(key)?) & INDEXED_HASH_BITS != 0
-        {
+        if candidate == key || !(candidate.is_block() || key.is_block()) {
+            self.is_same_item(candidate, key, depth)
+        } else {
+            self.compare_keys(candidate, key, depth)
+        }
+    }
+
+    #[inline(never)]
+    fn compare_keys(&mut self, candidate: Value, key: Value, depth: usize) -> Result<bool> {
+        if self.has_classes() && (self.hash_value(candidate)? ^ self.hash_value(key)?) & INDEXED_HASH_BITS != 0 {
             return Ok(false);
         }
         self.is_same_item(candidate, key, depth)

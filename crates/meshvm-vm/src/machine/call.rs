@@ -26,6 +26,7 @@ type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
 
 impl Interpreter {
     /// Executes an instruction that changes the call stack or needs the host.
+    #[inline(always)]
     pub(super) fn execute_control_instruction(&mut self, module: &Module, host: &mut dyn Host) -> Result<Flow> {
         self.heap.charge(CONTROL_GAS)?;
         let frame = self.get_frame();

@@ -56,6 +56,7 @@ fn get_saved_registers(generator: Value, register_count: usize) -> Block {
 }
 
 impl Interpreter {
+    #[inline(always)]
     pub(super) fn resume_generator(&mut self, module: &Module, generator: Value) -> Result<()> {
         let [index, status, message] = self.heap.read_fields(generator)?;
         if status == GENERATOR_RUNNING {
@@ -106,6 +107,7 @@ impl Interpreter {
         Ok(())
     }
 
+    #[inline(always)]
     pub(super) fn yield_item(&mut self, module: &Module, item: Value) -> Result<()> {
         let [.., consumer, frame] = self.frames[..] else { return Err(new_corruption_error()) };
         let (destination, result) = match module.functions[consumer.function].code.instructions[consumer.address] {
@@ -145,6 +147,7 @@ impl Interpreter {
     }
 
     /// Moves the current frame, which is at a `Yield`, into its generator.
+    #[inline(always)]
     fn suspend_generator(&mut self, module: &Module) -> Result<()> {
         let frame = self.get_frame();
         let (generator, register_count) = (self.stack[frame.base - 1], module.functions[frame.function].register_count);

@@ -160,13 +160,10 @@ impl Heap {
     /// The heap offset of the entry of `key`. `depth` is the nesting of the comparison that this search is part of.
     #[inline(always)]
     fn find_entry(&mut self, table: Table, key: Value, depth: usize) -> Result<Option<usize>> {
-        if key.is_block() && self.has_classes() {
-            self.refresh_hashes(key, depth)?;
-        }
         if table.index == Value::ZERO {
             if key.is_block() {
                 // Raises TypeError for an unhashable key.
-                self.hash_value(key)?;
+                self.hash_search_key(key, depth)?;
             }
             self.charge(2 + table.used_count / 2)?;
             if key.has_tag(Kind::Str) {
@@ -187,7 +184,7 @@ impl Heap {
             }
             return Ok(None);
         }
-        let hash = self.hash_value(key)?;
+        let hash = self.hash_search_key(key, depth)?;
         let mask = table.get_bucket_count().saturating_sub(1);
         for probe in 0..=mask {
             self.charge(2)?;

@@ -79,3 +79,17 @@ fn stored_traceback_keeps_the_file() {
     assert_eq!(postcard::to_allocvec(&frames[0]), postcard::to_allocvec(&("f", 3_u32)));
     assert_eq!(postcard::from_bytes(&postcard::to_allocvec(&frames).unwrap()), Ok(frames));
 }
+
+#[test]
+fn state_does_not_grow_with_the_members_of_unchanged_classes() {
+    let [small, large] = [1, 200].map(|count| {
+        let members: String = (0..count).map(|index| format!(" m{index}: int = {index}\n")).collect();
+        let mut runner = Runner::new(&format!(
+            "import dataclasses, enum, meshvm\n@dataclasses.dataclass\nclass Row:\n{members}class Kind(enum.Enum):\n{members}\
+             def main(request):\n Row.m0 += 7\n meshvm.hop('a')\n return Row.m0, Row().m0, len(Kind)\n"
+        ));
+        assert_eq!(format_result(&runner.run("null")).replace(' ', ""), format!("[7,0,{count}]"));
+        runner.states[0].image.len()
+    });
+    assert!(small == large && large < 1024, "{small} and {large} bytes");
+}
