@@ -9,10 +9,11 @@
 //! changes, so the delay of that read is not modelled.
 //!
 //! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits
-//! or is marked. [`ConfirmationModel`] checks when a marked shard serves again.
+//! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, and [`delegates`] the stops that run on copies.
 
 mod atomic;
 mod confirmation;
+pub mod delegates;
 mod fetch;
 mod properties;
 mod reachability;
