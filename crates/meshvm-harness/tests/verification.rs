@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use meshvm_harness::workload::{
-    Dataset, DatasetOptions, Generator, InvoiceFormat, RECONCILE_SOURCE, Replay, Requests, Shape, Verdict,
-    generate_dataset, run_python_script, verify_run,
+    Dataset, DatasetOptions, Generator, InvoiceFormat, RECONCILE_SOURCE, Replay, Requests, Shape, SharedPartitions,
+    Verdict, generate_dataset, run_python_script, verify_run,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -61,8 +61,17 @@ impl ReferenceRun {
     }
 
     fn with_invoice_format(source: &str, invoice_format: InvoiceFormat) -> Self {
+        Self::with_options(source, DatasetOptions { invoice_format, ..DatasetOptions::new(7, PROGRAM_COUNT) })
+    }
+
+    fn with_shared_partitions(source: &str, invoice_format: InvoiceFormat, program_count: usize) -> Self {
+        let shared_partitions = Some(SharedPartitions { partition_count: 2, record_count: 150 });
+        let options = DatasetOptions { invoice_bytes: 1024..=2048, ..DatasetOptions::new(7, program_count) };
+        Self::with_options(source, DatasetOptions { invoice_format, shared_partitions, ..options })
+    }
+
+    fn with_options(source: &str, options: DatasetOptions) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = DatasetOptions { invoice_format, ..DatasetOptions::new(7, PROGRAM_COUNT) };
         let dataset = generate_dataset(&options, directory.path()).unwrap();
         let [program, results, export] = ["program.py", "results", "export"].map(|name| directory.path().join(name));
         std::fs::write(&program, source).unwrap();
@@ -93,7 +102,7 @@ impl ReferenceRun {
         let stop_count: u64 = self.results.iter().map(|result| result["hop_count"].as_u64().unwrap()).sum();
         assert_eq!(
             (verdict.program_count, verdict.stop_count, verdict.record_count),
-            (PROGRAM_COUNT as u64, stop_count, self.records.len() as u64)
+            (self.options.program_count as u64, stop_count, self.records.len() as u64)
         );
         for (name, corrupt) in CORRUPTIONS {
             assert!(!self.verify(shape, *corrupt).is_correct(), "{shape:?}: {name} was not reported");
@@ -129,6 +138,45 @@ fn check_of_each_shape_is_exact() {
         };
         ReferenceRun::with_invoice_format(shape.source(), invoice_format).assert_check_is_exact(Some(shape));
     }
+}
+
+#[test]
+fn lost_updates_of_a_shared_partition_are_reported() {
+    let shape = Shape::SharedPartition;
+    let run = ReferenceRun::with_shared_partitions(shape.source(), InvoiceFormat::Rows, PROGRAM_COUNT);
+    run.assert_check_is_exact(Some(shape));
+    let corruptions: [(&str, Corruption); 3] = [
+        ("has reported the number", |results, _| increment(&mut results[0]["value"][1][0], 1)),
+        ("expected the total", |results, _| increment(&mut results[0]["value"][0], 1)),
+        ("claim/000000002", |_, records| {
+            let claim = records.iter_mut().find(|record| record["key"] == "claim/000000002").unwrap();
+            increment(&mut claim["value"]["zone_sum"], 1)
+        }),
+    ];
+    for (expected_text, corrupt) in corruptions {
+        let verdict = run.verify(Some(shape), corrupt).to_string();
+        assert!(verdict.contains(expected_text), "{expected_text}: {verdict}");
+    }
+}
+
+#[test]
+fn stale_reads_of_a_reference_table_are_reported() {
+    let shape = Shape::ReferenceTable;
+    let run = ReferenceRun::with_shared_partitions(shape.source(), InvoiceFormat::FixedWidth, 800);
+    assert!(run.records.iter().any(|record| record["value"]["revision"].as_i64() > Some(1)));
+    run.assert_check_is_exact(Some(shape));
+    // Under CPython all programs share the module's globals, so this emulates one cache whose invalidation is delayed
+    // by two visits of each program. The totals are consistent with the stale revisions.
+    let stale_read = "
+            cache = CACHES.setdefault(table, [])
+            cache.append(revision)
+            if grams % 3 == 0 and grams // 7 % AMENDMENT_INTERVAL != 0:
+                revision = cache[-800:][0]
+            offset =";
+    let source = shape.source().replace("\n            offset =", stale_read) + "CACHES = {}\n";
+    let verdict =
+        ReferenceRun::with_shared_partitions(&source, InvoiceFormat::FixedWidth, 800).verify(Some(shape), |_, _| ());
+    assert!(!verdict.is_correct() && verdict.violations.iter().all(|text| text.contains("stale read")), "{verdict}");
 }
 
 #[test]

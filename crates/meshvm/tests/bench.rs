@@ -33,6 +33,8 @@ fn single_job_cases_give_right_answers() {
         "graph-walk",
         "text-report",
         "rate-table",
+        "shared-partition",
+        "reference-table",
     ];
     for case in ["scan", "hot", "large-state"].into_iter().chain(shapes) {
         let report = run_case(&sandbox, case, 30, "--nodes 3");

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::invoice::{InvoiceFormat, LINE_WIDTH};
+use super::shared_partitions::{SharedInput, SharedPartitions};
 
 const MANIFEST_NUMBER_LIMIT: usize = 1_000_000_000;
 const NUMERIC_COLUMN_COUNT: usize = 8;
@@ -33,6 +34,8 @@ pub struct DatasetOptions {
     pub invoice_bytes: RangeInclusive<usize>,
     #[serde(default)]
     pub invoice_format: InvoiceFormat,
+    #[serde(default)]
+    pub shared_partitions: Option<SharedPartitions>,
     /// Datasets with different prefixes share no partition.
     pub partition_prefix: String,
 }
@@ -49,12 +52,21 @@ impl DatasetOptions {
             stop_counts: 5..=40,
             invoice_bytes: 4096..=65536,
             invoice_format: InvoiceFormat::FixedWidth,
+            shared_partitions: None,
             partition_prefix: "manifest/".to_owned(),
         }
     }
 
     pub fn record_count(&self) -> usize {
-        self.manifest_count * self.parcels_per_manifest
+        let shared_count =
+            self.shared_partitions.as_ref().map_or(0, |shared| shared.partition_count * shared.record_count);
+        self.manifest_count * self.parcels_per_manifest + shared_count
+    }
+
+    /// A shared partition's name has the length of a manifest's, so a shard stores them together.
+    fn get_shared_input(&self) -> Option<SharedInput> {
+        let prefix = format!("{}share", self.partition_prefix).into();
+        Some(SharedInput { prefix, partitions: self.shared_partitions.clone()? })
     }
 
     fn estimate_input_line_bytes(&self) -> usize {
@@ -119,7 +131,16 @@ impl Generator {
 
     pub fn write_records(&self, path: &Path) -> Result<()> {
         let item_bytes = RECORD_LINE_BYTES * self.options.parcels_per_manifest;
-        write_items(path, 0..self.manifests.len(), item_bytes, |index, output| self.append_manifest(index, output))
+        let shared = self.options.get_shared_input();
+        let shared_count = shared.as_ref().map_or(0, |shared| shared.partitions.partition_count);
+        write_items(path, 0..self.manifests.len() + shared_count, item_bytes, |index, output| {
+            match shared.as_ref().filter(|_| index >= self.manifests.len()) {
+                Some(shared) => {
+                    self.append_partition(index, &shared.get_partition(index), shared.partitions.record_count, output)
+                }
+                None => self.append_partition(index, &self.manifests[index], self.options.parcels_per_manifest, output),
+            }
+        })
     }
 
     /// Writes the inputs of the programs `invoice-N` for each N in `program_indices`.
@@ -128,9 +149,15 @@ impl Generator {
         write_items(path, program_indices, item_bytes, |index, output| self.append_input(index, output))
     }
 
-    fn append_manifest(&self, manifest_index: usize, output: &mut Vec<u8>) -> std::io::Result<()> {
-        let mut rng = seed_rng(self.options.seed, RandomStream::Records, manifest_index);
-        for parcel_index in 0..self.options.parcels_per_manifest {
+    fn append_partition(
+        &self,
+        index: usize,
+        name: &str,
+        record_count: usize,
+        output: &mut Vec<u8>,
+    ) -> std::io::Result<()> {
+        let mut rng = seed_rng(self.options.seed, RandomStream::Records, index);
+        for parcel_index in 0..record_count {
             writeln!(
                 output,
                 concat!(
@@ -138,7 +165,7 @@ impl Generator {
                     r#""service":"{}","zone":{},"scanned_grams":{},"postcode":"{:05}","adjustment_cents":0,"#,
                     r#""revision":0,"next_manifest":"{}"}}}}"#
                 ),
-                self.manifests[manifest_index],
+                name,
                 parcel_index,
                 rng.random_range(0..10_u64.pow(12)),
                 match rng.random_range(0..10) {
@@ -174,6 +201,9 @@ impl Generator {
             reference.iter_mut().for_each(|byte| *byte = REFERENCE_ALPHABET[usize::from(*byte % 32)]);
         }
         self.options.invoice_format.append_invoice(&invoice, output)?;
+        if let Some(shared) = self.options.get_shared_input() {
+            write!(output, r#","shared":{}"#, serde_json::to_string(&shared)?)?;
+        }
         output.write_all(b"}}\n")
     }
 }

@@ -7,6 +7,7 @@ mod model;
 mod python;
 mod replay;
 mod shapes;
+mod shared_partitions;
 mod store;
 mod transfers;
 mod verdict;
@@ -16,6 +17,7 @@ pub use invoice::InvoiceFormat;
 pub use python::{get_workload_directory, run_python_script};
 pub use replay::{Replay, Requests, verify_run};
 pub use shapes::Shape;
+pub use shared_partitions::SharedPartitions;
 pub use transfers::{Transfer, TransferLedger, TransferOptions};
 pub use verdict::Verdict;
 

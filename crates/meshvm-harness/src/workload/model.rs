@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use serde::Deserialize;
 
 use super::invoice::{Invoice, InvoiceLine};
+use super::shared_partitions::SharedInput;
 use super::store::{Manifest, Parcel};
 use super::verdict::Completion;
 
@@ -23,6 +24,7 @@ pub(super) struct Input {
     first_manifest: CompactString,
     stop_count: usize,
     invoice: Invoice,
+    shared: Option<SharedInput>,
 }
 
 /// An input, without the columns of the invoice that the program does not read.
@@ -30,6 +32,7 @@ pub(super) struct Request {
     pub(super) first_manifest: CompactString,
     pub(super) stop_count: usize,
     pub(super) invoice_lines: Vec<InvoiceLine>,
+    pub(super) shared: Option<SharedInput>,
 }
 
 impl Request {
@@ -43,7 +46,12 @@ impl Input {
     pub(super) fn into_request(self) -> Result<Request> {
         let invoice_lines = self.invoice.parse_lines().context("an invoice line is malformed")?;
         ensure!(!invoice_lines.is_empty(), "the invoice is shorter than one line");
-        Ok(Request { first_manifest: self.first_manifest, stop_count: self.stop_count, invoice_lines })
+        Ok(Request {
+            first_manifest: self.first_manifest,
+            stop_count: self.stop_count,
+            invoice_lines,
+            shared: self.shared,
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! They run on the data of `reconcile.py` with at least 16 parcels per manifest. Each reads only parcels, which none
 //! changes, and writes only by adding 1 to a partition's visit count, so its answers do not depend on the order of
-//! stops.
+//! stops. `shared_partitions.rs` has the two exceptions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 
 use super::model::Request;
+use super::shared_partitions::{verify_claims, verify_table_reads};
 use super::store::{Parcel, Store};
 use super::verdict::Completion;
 use super::{Dataset, Requests, Verdict};
@@ -34,13 +35,15 @@ pub enum Shape {
     GraphWalk,
     TextReport,
     RateTable,
+    SharedPartition,
+    ReferenceTable,
 }
 
-struct Stop<'a> {
-    partition: &'a CompactString,
+pub(super) struct Stop<'a> {
+    pub(super) partition: &'a CompactString,
     parcels: &'a [(CompactString, Parcel)],
     followed_index: usize,
-    followed_parcel: &'a Parcel,
+    pub(super) followed_parcel: &'a Parcel,
 }
 
 impl Shape {
@@ -57,11 +60,18 @@ impl Shape {
             Self::GraphWalk => include_str!("../../workload/shapes/graph_walk.py"),
             Self::TextReport => include_str!("../../workload/shapes/text_report.py"),
             Self::RateTable => include_str!("../../workload/shapes/rate_table.py"),
+            Self::SharedPartition => include_str!("../../workload/shapes/shared_partition.py"),
+            Self::ReferenceTable => include_str!("../../workload/shapes/reference_table.py"),
         }
     }
 
     /// Checks one job over `dataset`, given the outputs of `meshvm run` and of a later `meshvm export`.
     pub fn verify_run(self, dataset: &Dataset, results_path: &Path, export_path: &Path) -> Result<Verdict> {
+        match self {
+            Self::SharedPartition => return verify_claims(dataset, results_path, export_path),
+            Self::ReferenceTable => return verify_table_reads(dataset, results_path, export_path),
+            _ => {}
+        }
         let mut store = Store::load(&[&dataset.records_path])?;
         let requests = Requests::load(&dataset.inputs_path)?.0;
         let mut verdict = Verdict::default();
@@ -91,7 +101,7 @@ impl Shape {
         Ok(verdict)
     }
 
-    fn list_stops<'a>(self, request: &'a Request, store: &'a Store) -> Option<Vec<Stop<'a>>> {
+    pub(super) fn list_stops<'a>(self, request: &'a Request, store: &'a Store) -> Option<Vec<Stop<'a>>> {
         let mut stops: Vec<Stop> = Vec::new();
         for stop_index in 0..request.stop_count {
             let partition = match stops.as_slice() {
@@ -166,6 +176,7 @@ impl Shape {
                 let lanes: BTreeSet<_> = scanned_parcels.map(|parcel| (&parcel.postcode[..2], parcel.zone)).collect();
                 json!([total, lanes.len()])
             }
+            Self::SharedPartition | Self::ReferenceTable => unreachable!("{self:?} has a check of its own"),
             Self::TextReport => compute_text_report(request, stops),
             Self::RateTable => {
                 let get_rate = |postcode: i64| 450 + if postcode < 20_000 { postcode * 7919 % 1000 } else { 0 };

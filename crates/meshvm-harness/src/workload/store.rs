@@ -33,8 +33,10 @@ pub(super) struct Parcel {
 pub(super) struct Manifest {
     /// In key order.
     pub(super) parcels: Vec<(CompactString, Parcel)>,
-    /// The one record that programs create, with its key.
+    /// The record that every visit updates, with its key.
     pub(super) counter: Option<(&'static str, Value)>,
+    /// The other records that programs create, in key order.
+    pub(super) inserted_records: Vec<(CompactString, Value)>,
 }
 
 pub(super) struct Store {
@@ -49,9 +51,10 @@ struct RecordLine<Content> {
 }
 
 impl Manifest {
-    /// Returns the keys of the parcels, then that of the counter.
+    /// Returns the keys of the parcels, of the inserted records, and of the counter.
     fn keys(&self) -> impl Iterator<Item = &str> {
-        self.parcels.iter().map(|(key, _)| key.as_str()).chain(self.counter.iter().map(|(key, _)| *key))
+        let keys = self.parcels.iter().map(|(key, _)| key).chain(self.inserted_records.iter().map(|(key, _)| key));
+        keys.map(CompactString::as_str).chain(self.counter.iter().map(|(key, _)| *key))
     }
 
     /// Returns the index of `key` in `keys`, and the expected value if `json` differs from it.
@@ -65,8 +68,11 @@ impl Manifest {
         if let Ok(index) = self.parcels.binary_search_by(|(candidate, _)| candidate.as_str().cmp(key)) {
             return Some((index, compare(&self.parcels[index].1, json)));
         }
+        if let Ok(index) = self.inserted_records.binary_search_by(|(candidate, _)| candidate.as_str().cmp(key)) {
+            return Some((self.parcels.len() + index, compare(&self.inserted_records[index].1, json)));
+        }
         let (_, value) = self.counter.as_ref().filter(|(counter_key, _)| *counter_key == key)?;
-        Some((self.parcels.len(), compare(value, json)))
+        Some((self.parcels.len() + self.inserted_records.len(), compare(value, json)))
     }
 }
 

@@ -65,6 +65,9 @@ pub(crate) struct Settings {
     /// The skew of the partitions; 0 is uniform [default: by case, mostly 0.8]
     #[arg(long, value_name = "EXPONENT")]
     pub(crate) zipf_exponent: Option<f64>,
+    /// The number of partitions that all programs share [default: shared-partition: 1; reference-table: 4]
+    #[arg(long = "shared-partitions", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    pub(crate) shared_partition_count: Option<u16>,
     /// Use the running cluster at --address instead of a temporary one; the generated records stay in it
     #[arg(long = "remote", conflicts_with_all = ["node_count", "shard_count", "data_directory", "log_directory", "tls", "node_arguments"])]
     pub(crate) is_remote: bool,

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use meshvm_harness::workload::{DatasetOptions, InvoiceFormat, Shape};
+use meshvm_harness::workload::{DatasetOptions, InvoiceFormat, Shape, SharedPartitions};
 use serde::Serialize;
 
 use super::balance::describe_balance;
@@ -74,6 +74,10 @@ pub(crate) enum Case {
     TextReport,
     /// Each stop reads a module-level dict of 20,000 rates
     RateTable,
+    /// Every fourth stop reads three of 100,000 records of one partition, updates a counter there and inserts a record
+    SharedPartition,
+    /// Half the stops only read one of four tables of 64 records, which are amended at one visit in 2,000
+    ReferenceTable,
     /// 200,000 @atomic transfers between accounts of their own, against the same as plain programs
     Atomic,
     /// `atomic`, where each transfer also adds to one shared counter
@@ -141,6 +145,8 @@ impl Case {
             Self::GraphWalk => Shape::GraphWalk,
             Self::TextReport => Shape::TextReport,
             Self::RateTable => Shape::RateTable,
+            Self::SharedPartition => Shape::SharedPartition,
+            Self::ReferenceTable => Shape::ReferenceTable,
             _ => return None,
         })
     }
@@ -150,6 +156,7 @@ impl Case {
             Self::Lone => 200,
             Self::Atomic | Self::AtomicCounter => 200_000,
             Self::LargeState => 4_000,
+            Self::SharedPartition => 30_000,
             Self::Scan | Self::ReadMostly | Self::RewrittenState => 10_000,
             Self::GroupedRows | Self::RangeScans | Self::GraphWalk | Self::TextReport | Self::RateTable => 10_000,
             _ => 50_000,
@@ -157,7 +164,7 @@ impl Case {
         let program_count = settings.program_count.map_or(default_program_count, usize::from);
         let seed = settings.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let mut options = DatasetOptions::new(seed, program_count);
-        if self.get_shape().is_some_and(|shape| shape != Shape::PingPong) {
+        if self.get_shape().is_some_and(|shape| !matches!(shape, Shape::PingPong | Shape::ReferenceTable)) {
             options.invoice_bytes = INVOICE_LINE_BYTES..=INVOICE_LINE_BYTES;
         }
         let options = match self {
@@ -171,6 +178,25 @@ impl Case {
                 zipf_exponent: 1.2,
                 ..options
             },
+            Self::SharedPartition => {
+                let partition_count = settings.shared_partition_count.map_or(1, usize::from);
+                DatasetOptions {
+                    invoice_format: InvoiceFormat::Rows,
+                    invoice_bytes: 100 * INVOICE_LINE_BYTES..=500 * INVOICE_LINE_BYTES,
+                    shared_partitions: Some(SharedPartitions {
+                        partition_count,
+                        record_count: 100_000 / partition_count,
+                    }),
+                    ..options
+                }
+            }
+            Self::ReferenceTable => {
+                let partition_count = settings.shared_partition_count.map_or(4, usize::from);
+                DatasetOptions {
+                    shared_partitions: Some(SharedPartitions { partition_count, record_count: 64 }),
+                    ..options
+                }
+            }
             Self::TextReport => {
                 DatasetOptions { invoice_format: InvoiceFormat::Text, invoice_bytes: 2048..=40960, ..options }
             }
