@@ -17,6 +17,7 @@ const INPUT_SHAPE: RowShape<1> = RowShape {
     payload: ("input", INPUT_BYTES_MAX),
     payload_repeats_names: true,
     requires_object: false,
+    needs_payload: true,
 };
 
 /// Inputs that are known to be well-formed and to have distinct ids.
@@ -52,7 +53,8 @@ impl Inputs {
     pub async fn read(source: Source, options: &FileOptions) -> Result<Self> {
         let started_at = Instant::now();
         let file = source.into_json_lines(options, INPUT_SHAPE).await?.into_file().await?;
-        let mut chunks = file.to_lines().parse_rows(INPUT_SHAPE, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
+        let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
+        let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
         let mut line_numbers = HashMap::new();
         let mut chunk_hashes = Vec::new();
         while let Some(chunk) = chunks.next().await? {

@@ -24,7 +24,7 @@ mod validate;
 mod writer;
 
 pub use error::DocumentError;
-pub use from_json::{encode_json, encode_json_fields};
+pub use from_json::{encode_json, encode_json_fields, encode_json_scalar_fields};
 pub use merge::merge_maps;
 pub use reader::{Item, MapEntries, Reader, find_field, read_int, read_item, read_map, read_str};
 pub use to_json::{write_json, write_json_string};

@@ -1,4 +1,7 @@
-use meshvm_document::{DocumentError, encode_json, find_field, read_int, read_map, read_str, validate, write_json};
+use meshvm_document::{
+    DocumentError, encode_json, encode_json_fields, encode_json_scalar_fields, find_field, read_int, read_map,
+    read_str, validate, write_json,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::Value;
@@ -14,6 +17,18 @@ fn round_trip(json: &str) -> String {
     let mut output = Vec::new();
     write_json(&document, &mut output).unwrap();
     String::from_utf8(output).unwrap()
+}
+
+#[track_caller]
+fn compare_field_encoders(json: &[u8]) {
+    assert_eq!(encode_json_scalar_fields(json, &mut Vec::new()), encode_json_fields(json, &mut Vec::new()));
+}
+
+#[test]
+fn scalar_fields_are_kept_and_containers_emptied() {
+    let mut document = Vec::new();
+    encode_json_scalar_fields(br#"{"id": 1, "a": {"b": [NaN]}, "c": [1], "id": "x"}"#, &mut document).unwrap();
+    assert_eq!(Ok(document), encode(r#"{"id": "x", "a": {}, "c": []}"#));
 }
 
 #[test]
@@ -70,6 +85,7 @@ fn invalid_json_is_refused_and_leaves_output_unchanged() {
         let message = encode_json(json.as_bytes(), &mut output).unwrap_err().to_string();
         assert!(message.contains(expected), "{json}: {message}");
         assert_eq!(output, [7]);
+        compare_field_encoders(format!(r#"{{"input": [{json}]}}"#).as_bytes());
     }
     assert_eq!(round_trip(&too_deep[1..257]), too_deep[1..257]);
 }
@@ -126,6 +142,16 @@ proptest! {
     #[test]
     fn round_trip_agrees_with_serde_json(value in generate_value()) {
         prop_assert_eq!(round_trip(&format!("{value:#}")), value.to_string());
+    }
+
+    #[test]
+    fn corrupted_json_has_the_same_error_without_its_containers(value in generate_value(), index: usize) {
+        let mut json = format!(r#"{{"input": [{value}]}}"#).into_bytes();
+        let index = index % json.len();
+        for byte in 0..=u8::MAX {
+            json[index] = byte;
+            compare_field_encoders(&json);
+        }
     }
 
     #[test]

@@ -1,12 +1,15 @@
 //! One line of JSON Lines: a record or a program's input.
 
-use meshvm_document::{DocumentError, Item, encode_json_fields, read_item, read_map};
+use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scalar_fields, read_item, read_map};
 
 use super::template::Template;
 use super::{ColumnType, CsvOptions, DecimalSeparator};
 
 pub(super) const ENCODING_HINT: &str =
     "the text is not valid UTF-8; save the file as UTF-8 or pass its encoding, such as --encoding windows-1252";
+
+/// Above the ratio of the lengths of a document and its JSON text, which `1.0,` maximizes.
+const EXPANSION_FACTOR_MAX: usize = 3;
 
 /// A field's name and the maximum length of its value in bytes.
 pub(crate) type Field = (&'static str, usize);
@@ -19,6 +22,8 @@ pub(crate) struct RowShape<const N: usize> {
     /// Whether the payload of a CSV row also has the columns of `names`.
     pub(crate) payload_repeats_names: bool,
     pub(crate) requires_object: bool,
+    /// Without it, a row has the same errors, but its payload may be incomplete.
+    pub(crate) needs_payload: bool,
 }
 
 /// How the columns of a table become the fields of a `RowShape`.
@@ -101,7 +106,11 @@ impl<const N: usize> RowShape<N> {
             _ => return Err(format!("expected {}; for CSV, pass --format csv", self.describe())),
         }
         document.clear();
-        encode_json_fields(line, document).map_err(|error| match error {
+        let needs_payload = self.needs_payload
+            || line.len() * EXPANSION_FACTOR_MAX > self.payload.1
+            || flat_layout.is_some_and(RowLayout::converts_values);
+        let encode_fields = if needs_payload { encode_json_fields } else { encode_json_scalar_fields };
+        encode_fields(line, document).map_err(|error| match error {
             _ if str::from_utf8(line).is_err() => ENCODING_HINT.to_owned(),
             DocumentError::InvalidJson { .. } => format!("{error}; expected {}", self.describe()),
             _ => error.to_string(),

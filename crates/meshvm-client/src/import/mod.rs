@@ -27,6 +27,7 @@ const RECORD_SHAPE: RowShape<2> = RowShape {
     payload: ("value", RECORD_BYTES_MAX),
     payload_repeats_names: false,
     requires_object: false,
+    needs_payload: true,
 };
 
 /// Observes and stops a running import.

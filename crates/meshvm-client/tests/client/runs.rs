@@ -162,6 +162,17 @@ async fn duplicate_id_is_reported_with_both_lines() {
 }
 
 #[tokio::test]
+async fn invalid_or_oversized_input_is_refused_before_the_run() {
+    let floats = format!("[{}1]", "1.0,".repeat(1 << 20));
+    for (input, expected) in [("[1,]", "invalid JSON"), ("[9223372036854775808]", "64-bit"), (&floats, "the limit is")]
+    {
+        let text = format!("{{\"id\": 1, \"input\": 1}}\n{{\"id\": 2, \"input\": {input}}}");
+        let message = read_inputs("a", text).await.err().unwrap().to_string();
+        assert!(message.starts_with("a, line 2: ") && message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn file_that_changes_after_validation_is_refused() {
     let cluster = MockCluster::start().await;
     let file = tempfile::NamedTempFile::new().unwrap();
