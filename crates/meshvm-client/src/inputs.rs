@@ -1,11 +1,12 @@
 //! The validated inputs of a job.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use indexmap::IndexSet;
 use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
+use rustc_hash::FxBuildHasher;
 use twox_hash::XxHash3_128;
 
 use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
@@ -20,11 +21,16 @@ const INPUT_SHAPE: RowShape<1> = RowShape {
     needs_payload: true,
 };
 
+/// In the order of the inputs.
+type IdSet = IndexSet<String, FxBuildHasher>;
+
 /// Inputs that are known to be well-formed and to have distinct ids.
 #[derive(Clone)]
 pub struct Inputs {
-    /// The programs to launch. `storage` may have others.
-    ids: Arc<HashSet<String>>,
+    /// The programs to launch.
+    ids: Arc<IdSet>,
+    /// Whether `storage` may have others.
+    is_selection: bool,
     single_input_hash: Option<[u8; 16]>,
     /// Counts toward the times of a run.
     pub(crate) read_duration: Duration,
@@ -44,8 +50,14 @@ enum Storage {
 }
 
 impl Inputs {
-    fn new(ids: HashSet<String>, storage: Storage) -> Self {
-        Self { ids: Arc::new(ids), single_input_hash: None, read_duration: Duration::ZERO, storage }
+    fn new(ids: IdSet, storage: Storage) -> Self {
+        Self {
+            ids: Arc::new(ids),
+            is_selection: false,
+            single_input_hash: None,
+            read_duration: Duration::ZERO,
+            storage,
+        }
     }
 
     /// Checks every row of `source` in one parallel pass, keeping only the ids in memory. Standard input, CSV and
@@ -55,23 +67,24 @@ impl Inputs {
         let file = source.into_json_lines(options, INPUT_SHAPE).await?.into_file().await?;
         let shape = RowShape { needs_payload: false, ..INPUT_SHAPE };
         let mut chunks = file.to_lines().parse_rows(shape, THREAD_COUNT_MAX, |[id], _| id, |rows| rows);
-        let mut line_numbers = HashMap::new();
+        let (mut ids, mut line_numbers) = (IdSet::default(), Vec::new());
         let mut chunk_hashes = Vec::new();
         while let Some(chunk) = chunks.next().await? {
             chunk_hashes.push(chunk.hash);
             for (line_index, id) in chunk.output {
                 let line_number = chunk.first_line_number + line_index;
-                match line_numbers.entry(id) {
-                    Entry::Vacant(entry) => _ = entry.insert(line_number),
-                    Entry::Occupied(entry) => {
-                        let message = format!("the id {:?} is already used on line {}", entry.key(), entry.get());
+                match ids.insert_full(id) {
+                    (_, true) => line_numbers.push(line_number),
+                    (index, false) => {
+                        let message =
+                            format!("the id {:?} is already used on line {}", ids[index], line_numbers[index]);
                         return Err(ClientError::InvalidLine { file_name: file.name, line_number, message });
                     }
                 }
             }
         }
         let storage = Storage::File { file, chunk_hashes };
-        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(line_numbers.into_keys().collect(), storage) })
+        Ok(Self { read_duration: started_at.elapsed(), ..Self::new(ids, storage) })
     }
 
     /// Takes pairs of a program id and an input as JSON text.
@@ -90,11 +103,11 @@ impl Inputs {
     /// One input `{"partition": NAME}`, whose id is NAME, for each partition that starts with `prefix`. A job lists them
     /// once, before its first launch.
     pub fn from_partitions(prefix: impl Into<String>) -> Self {
-        Self::new(HashSet::new(), Storage::Partitions(prefix.into()))
+        Self::new(IdSet::default(), Storage::Partitions(prefix.into()))
     }
 
     fn from_launches(launches: Vec<Launch>) -> Result<Self> {
-        let mut ids = HashSet::new();
+        let mut ids = IdSet::default();
         for Launch { program_id, .. } in &launches {
             check_length(INPUT_SHAPE.names[0], program_id.len()).map_err(ClientError::InvalidArgument)?;
             if !ids.insert(program_id.clone()) {
@@ -111,7 +124,7 @@ impl Inputs {
         }
         match self.storage {
             Storage::Partitions(_) => Self::from_launches(create_partition_launches(ids)?),
-            _ => Ok(Self { ids: Arc::new(ids.into_iter().collect()), ..self }),
+            _ => Ok(Self { ids: Arc::new(ids.into_iter().collect()), is_selection: true, ..self }),
         }
     }
 
@@ -191,7 +204,7 @@ impl Inputs {
                 let mut chunks = file.to_lines().parse_rows(
                     INPUT_SHAPE,
                     THREAD_COUNT_MAX,
-                    move |[id], input| self.ids.contains(&id).then(|| Launch::new(id, input)),
+                    move |[id], input| (!self.is_selection || self.ids.contains(&id)).then(|| Launch::new(id, input)),
                     |rows| rows.into_iter().filter_map(|(_, launch)| launch).collect(),
                 );
                 for expected_hash in chunk_hashes {

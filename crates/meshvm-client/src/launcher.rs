@@ -1,6 +1,6 @@
 //! The work of a run on one home shard: sending its launches and collecting their results.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, unfold};
 use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResult, Response, ShardId, ShardRequest};
+use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
 
 use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH, SendLimit};
@@ -149,8 +150,8 @@ struct ResultMatcher<'a> {
     end_index: Option<u64>,
     launch_count: u64,
     /// The acknowledged launches without a result, and when they were sent.
-    awaited: HashMap<String, Instant>,
-    unmatched: HashMap<String, ProgramResult>,
+    awaited: FxHashMap<String, Instant>,
+    unmatched: FxHashMap<String, ProgramResult>,
     unmatched_bytes: usize,
     result_count: u64,
     ready: VecDeque<(ProgramResult, Option<Duration>)>,
