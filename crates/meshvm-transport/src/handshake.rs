@@ -20,6 +20,8 @@ use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, Tr
 const MAGIC: [u8; 4] = *b"\x89MVM";
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 const HELLO_BYTES_MAX: usize = 4096;
+/// The most that one system call writes. Each write can end in a short packet.
+const CLIENT_TLS_BUFFER_BYTES: usize = 512 << 10;
 /// Allows one retransmitted SYN. A fresh attempt then notices a healed partition sooner than TCP's backoff does.
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -125,7 +127,13 @@ async fn open_connection(
     let handshake = async {
         let halves = match credentials {
             // Boxing keeps the TLS state out of every caller's future.
-            Some(credentials) => split_stream(Box::pin(credentials.connect(socket)).await?),
+            Some(credentials) => {
+                let mut stream = Box::pin(credentials.connect(socket)).await?;
+                if matches!(hello, Hello::Client { .. }) {
+                    stream.get_mut().1.set_buffer_limit(Some(CLIENT_TLS_BUFFER_BYTES));
+                }
+                split_stream(stream)
+            }
             None => split_socket(socket),
         };
         send_hello(halves, hello).await
