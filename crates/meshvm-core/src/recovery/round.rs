@@ -39,14 +39,16 @@ impl Witness {
     /// A leader counts once another voter has answered in its epoch, which shows that it was not deposed, and not
     /// marked, before the round.
     fn find_current_leader(&self) -> Option<(LeaderEvidence, Mark)> {
-        self.answers.iter().find_map(|(node, answer)| {
+        let leaders = self.answers.iter().filter_map(|(node, answer)| {
             let leader = answer.leader.filter(|leader| leader.applied_index >= leader.last_index)?;
             let mut voters =
                 leader.voters.iter().filter(|&voter| voter != node).filter_map(|voter| self.answers.get(voter));
             let has_quorum =
                 voters.any(|voter| voter.epoch == answer.epoch && voter.mark.generation <= answer.mark.generation);
-            has_quorum.then_some((leader, answer.mark))
-        })
+            has_quorum.then_some((answer.epoch, leader, answer.mark))
+        });
+        // The answers of a dead leader and of a deleted replica are never replaced.
+        leaders.max_by_key(|&(epoch, ..)| epoch).map(|(_, leader, mark)| (leader, mark))
     }
 }
 
@@ -131,5 +133,33 @@ impl Round {
         }
         (self.requests, self.next_shard) = (requests, next_shard);
         recipients
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each answer is a node, its epoch, and whether it leads. A leader's `applied_index` is its epoch.
+    fn find_leader_epoch(answers: &[(u32, Option<u64>, bool)]) -> Option<u64> {
+        let answers = answers.iter().map(|&(node, epoch, is_leader)| {
+            let leader = epoch.filter(|_| is_leader).map(|applied_index| LeaderEvidence {
+                voters: [node, node + 1, node + 2].map(NodeId),
+                applied_index,
+                last_index: 0,
+                incarnation: Incarnation(0),
+                is_consistent: true,
+            });
+            (NodeId(node), Answer { epoch: epoch.map(Epoch), mark: Mark::default(), leader })
+        });
+        Witness { answers: answers.collect() }.find_current_leader().map(|(leader, _)| leader.applied_index)
+    }
+
+    #[test]
+    fn only_the_last_leader_with_a_quorum_counts() {
+        let leader = (1, Some(2), true);
+        assert_eq!(find_leader_epoch(&[leader, (2, Some(2), false)]), Some(2));
+        assert_eq!(find_leader_epoch(&[leader, (2, None, false), (3, Some(3), false), (4, Some(2), false)]), None);
+        assert_eq!(find_leader_epoch(&[leader, (2, Some(2), false), (3, Some(3), true), (4, Some(3), false)]), Some(3));
     }
 }

@@ -173,6 +173,8 @@ fn old_copies_of_the_metadata_shard_are_detected_by_a_later_map() {
 fn count_audit_messages(node_count: u32, data_shard_count: u32) -> u64 {
     let power_cut = build_fault(500, Target::AllNodes, FaultKind::Crash, 100);
     let mut scenario = Scenario { node_count, data_shard_count, ..build_scenario(4, [power_cut]) };
+    // The clients visit the shards one at a time, which must not count as a stall.
+    scenario.heal_time += Duration::from_millis(50) * data_shard_count;
     scenario.config.relay_threshold = node_count.try_into().unwrap();
     let totals = check_scenarios([scenario], &[]);
     assert!(totals["shards_confirmed"] > data_shard_count.into());
