@@ -262,10 +262,8 @@ fn find_survivor(
     };
     // A learner cannot campaign, even if only it has the entries that the voters wait for.
     let is_lost = is_forced || !members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
-    if !is_lost
-        && members.len() >= 2
-        && members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state))
-    {
+    let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss).count() >= 2;
+    if !is_lost && has_quorum && members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state)) {
         return Ok(None);
     }
     let create_error = |reason: String| RecoveryError::ShardNotReady { shard, reason };
