@@ -79,7 +79,7 @@ BUGS = {
         (
             Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
             Edit("leader/mod.rs", "write_buffer: Vec<u8>,", "write_buffer: Vec<u8>, ledger: crate::state::Ledger,"),
-            Edit("leader/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"),
+            Edit("leader/tail/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"),
             Edit(
                 "leader/custody/stop_record.rs",
                 "context.counters.link_bytes_proposed +=",
@@ -116,7 +116,7 @@ BUGS = {
         "context.respond(id, Response::Records { records, has_more });",
     ),
     "uncommitted-tail-not-read": plant(
-        "leader/custody/stop_record.rs", "self.proposals.expose_writes(writes, context);", ""
+        "leader/tail/mod.rs", "self.proposals.expose_writes(writes, context);", ""
     ),
     "fetched-copy-not-invalidated": plant(
         "leader/custody/stop_record.rs", "self.fetches.invalidate(arrival.get_queue_key());", ""
@@ -217,10 +217,10 @@ BUGS = {
     "atomic-no-wounds": plant("leader/atomic/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
     "atomic-locks-lost-in-failover": plant("leader/atomic/participant.rs", "shard.ledger.footprint_count > 0", "false"),
     "atomic-plain-stops-ignore-locks": plant(
-        "leader/execution/executor.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
+        "leader/execution/runner.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
     ),
     "atomic-fetch-ignores-locks": plant(
-        "leader/execution/fetch.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""
+        "leader/delegation.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""
     ),
     "atomic-import-ignores-locks": plant(
         "leader/records/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"
@@ -236,7 +236,7 @@ BUGS = {
     "cut-transfers-carry-no-clock": plant("leader/custody/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
     "cut-omits-late-decisions": plant("leader/tail/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
     "cut-omits-late-adds": plant("leader/tail/cuts.rs", "writes.absorb(patches);", ""),
-    "cut-read-before-decisions-arrive": plant("leader/tail/cuts.rs", "transfer.clock < clock", "false"),
+    "cut-read-before-decisions-arrive": plant("leader/export/cut_requests.rs", "transfer.clock < clock", "false"),
     "cut-ignores-fetched-stops": plant(
         "leader/execution/fetch.rs", "!self.preserve_records(&writes, shard, context)?", "false"
     ),

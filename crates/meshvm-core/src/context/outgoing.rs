@@ -1,32 +1,46 @@
 //! Addresses and buffers a node's messages and responses, until a step hands them to the driver.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use meshvm_protocol::{NodeId, RequestError, Response, ShardId};
-use meshvm_vm::State;
 
 use super::Context;
 use crate::io::RequestId;
-use crate::token::{FencingToken, QueueKey, TransferKind, measure_state};
+use crate::token::QueueKey;
 use crate::wire::{Acknowledgement, Body, CustodyMessage, GroupMessage, Lane, PayloadId, PeerMessage, RelayHeader};
 
 /// The size at which a batch of consensus messages is closed.
 const CONSENSUS_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub(crate) struct Receipts {
-    pub acknowledgements: Vec<Acknowledgement>,
-    pub congested_queues: BTreeSet<QueueKey>,
+struct Receipts {
+    acknowledgements: Vec<Acknowledgement>,
+    congested_queues: BTreeSet<QueueKey>,
+}
+
+#[derive(Default)]
+pub(super) struct Outgoing {
+    messages: Vec<(NodeId, PeerMessage)>,
+    responses: Vec<(RequestId, Response)>,
+    /// By peer, the messages and their size.
+    consensus_batches: BTreeMap<NodeId, (Vec<(ShardId, GroupMessage)>, usize)>,
+    /// By custodian node. They are sent together, in one message each.
+    receipts: BTreeMap<NodeId, Receipts>,
+    /// Messages from this node to itself.
+    local_messages: VecDeque<Body>,
+    /// See `Body::Consensus`.
+    is_shedding: bool,
+    is_idle: bool,
 }
 
 impl Context {
     pub(crate) fn send(&mut self, node: NodeId, body: Body) {
         if node == self.node {
-            self.local_messages.push_back(body);
+            self.outgoing.local_messages.push_back(body);
         } else if body.get_lane() == Lane::Consensus {
-            self.messages.push((node, body.into()));
+            self.outgoing.messages.push((node, body.into()));
         } else {
             self.router.send(node, body, self.get_detour_timeout(), self.now);
         }
@@ -46,34 +60,6 @@ impl Context {
     /// Sends `message` to the presumed leader of `shard`, and looks for another leader if that node stays silent.
     pub(crate) fn send_to_leader(&mut self, shard: ShardId, message: CustodyMessage) {
         self.route(shard, Body::Custody(shard, message));
-    }
-
-    /// Offers a transfer, and returns `false` if its queue is congested and only the token was sent.
-    pub(crate) fn offer(&mut self, destination: ShardId, token: FencingToken, state: &State) -> bool {
-        // An atomic program holds locks, so it does not spend a round trip to ask for room.
-        let has_capacity =
-            token.transfer.get_attempt_id().is_atomic() || !self.congested_queues.contains_key(&token.transfer.queue);
-        if has_capacity {
-            self.send_state(destination, token, state.clone());
-        } else {
-            self.send_to_leader(destination, CustodyMessage::Probe(vec![token]));
-        }
-        has_capacity
-    }
-
-    pub(crate) fn send_state(&mut self, destination: ShardId, token: FencingToken, state: State) {
-        let job = token.transfer.program.job;
-        if matches!(token.transfer.kind, TransferKind::Hop { .. })
-            && let Some(data) = self.modules.take_forwarded_definition(job)
-        {
-            self.send_to_leader(
-                destination,
-                CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data },
-            );
-        }
-        self.counters.states_sent += 1;
-        self.counters.state_bytes_sent += measure_state(&state) as u64;
-        self.send_to_leader(destination, CustodyMessage::Offer(token, state));
     }
 
     pub(crate) fn request_payload(&mut self, shard: ShardId, payload: PayloadId, reply_to: ShardId) {
@@ -99,7 +85,7 @@ impl Context {
     }
 
     pub(crate) fn send_to_group(&mut self, node: NodeId, shard: ShardId, message: GroupMessage) {
-        let (messages, bytes) = self.consensus_batches.entry(node).or_default();
+        let (messages, bytes) = self.outgoing.consensus_batches.entry(node).or_default();
         *bytes += message.estimate_bytes();
         messages.push((shard, message));
         if *bytes >= CONSENSUS_BATCH_BYTES {
@@ -110,24 +96,52 @@ impl Context {
     }
 
     fn build_consensus_batch(&self, messages: Vec<(ShardId, GroupMessage)>) -> Body {
-        let is_shedding = self.balancer.is_shedding();
+        let is_shedding = self.outgoing.is_shedding;
         Body::Consensus {
             boot_id: self.boot_id,
             map_version: self.map.version,
             is_shedding,
-            is_idle: self.is_idle,
+            is_idle: self.outgoing.is_idle,
             messages,
         }
     }
 
+    pub(crate) fn announce_shedding(&mut self, is_shedding: bool) {
+        self.outgoing.is_shedding = is_shedding;
+    }
+
+    pub(crate) fn announce_idleness(&mut self, is_idle: bool) {
+        self.outgoing.is_idle = is_idle;
+    }
+
+    pub(crate) fn has_local_messages(&self) -> bool {
+        !self.outgoing.local_messages.is_empty()
+    }
+
+    pub(crate) fn take_local_messages(&mut self) -> VecDeque<Body> {
+        mem::take(&mut self.outgoing.local_messages)
+    }
+
+    pub(crate) fn add_acknowledgement(&mut self, node: NodeId, acknowledgement: Acknowledgement) {
+        self.outgoing.receipts.entry(node).or_default().acknowledgements.push(acknowledgement);
+    }
+
+    pub(crate) fn report_congestion(&mut self, node: NodeId, queue: QueueKey) {
+        self.outgoing.receipts.entry(node).or_default().congested_queues.insert(queue);
+    }
+
+    pub(crate) fn has_receipts(&self) -> bool {
+        !self.outgoing.receipts.is_empty()
+    }
+
     pub(crate) fn send_receipts(&mut self) {
-        for (node, Receipts { acknowledgements, congested_queues }) in mem::take(&mut self.receipts) {
+        for (node, Receipts { acknowledgements, congested_queues }) in mem::take(&mut self.outgoing.receipts) {
             self.send(node, Body::Receipts { acknowledgements, congested_queues: Vec::from_iter(congested_queues) });
         }
     }
 
     pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
-        self.responses.push((id, response));
+        self.outgoing.responses.push((id, response));
     }
 
     pub(crate) fn refuse(&mut self, id: RequestId, error: RequestError) {
@@ -141,13 +155,13 @@ impl Context {
         messages: &mut Vec<(NodeId, PeerMessage)>,
         responses: &mut Vec<(RequestId, Response)>,
     ) {
-        messages.append(&mut self.messages);
-        for (node, (batch, _)) in mem::take(&mut self.consensus_batches) {
+        messages.append(&mut self.outgoing.messages);
+        for (node, (batch, _)) in mem::take(&mut self.outgoing.consensus_batches) {
             if !batch.is_empty() {
                 messages.push((node, self.build_consensus_batch(batch).into()));
             }
         }
         self.router.drain_due(messages, self.now);
-        responses.append(&mut self.responses);
+        responses.append(&mut self.outgoing.responses);
     }
 }

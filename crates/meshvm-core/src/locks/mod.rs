@@ -4,9 +4,11 @@
 //! rebuilds its [`LockTable`] from them.
 
 mod access;
+mod contention;
 mod footprint;
 mod table;
 
-pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner, draw_next_priority};
+pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner};
+pub(crate) use self::contention::Contention;
 pub(crate) use self::footprint::{Footprint, FootprintRecord};
 pub(crate) use self::table::{Holder, LockTable, ReleasedLocks};

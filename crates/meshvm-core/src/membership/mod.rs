@@ -18,7 +18,7 @@ use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
-use crate::raft::{Group, LogRecord, RaftLog};
+use crate::raft::{Group, LogRecord, RaftLog, RaftServices};
 use crate::replica::Replica;
 use crate::state::{EncodedMap, Shard};
 use crate::wire::{Body, MembershipMessage, Report};
@@ -52,16 +52,17 @@ impl Membership {
         sender: NodeId,
         message: MembershipMessage,
         replicas: &mut Replicas,
+        raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         match message {
-            MembershipMessage::Map(map) => self.adopt_map(map, replicas, context)?,
+            MembershipMessage::Map(map) => self.adopt_map(map, replicas, raft_services, context)?,
             MembershipMessage::MapRequest(version) => self.compare_versions(sender, version, context),
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);
                 match replicas.get(&ShardId::METADATA) {
                     Some(replica) if replica.leader.is_some() => self.authority.record_report(sender, report),
-                    Some(replica) => context.send(sender, replica.create_redirect(context)),
+                    Some(replica) => context.send(sender, replica.create_redirect(raft_services, context)),
                     None => self.redirect_sender(sender, ShardId::METADATA, context),
                 }
             }
@@ -98,18 +99,24 @@ impl Membership {
         context.send(node, Body::Membership(MembershipMessage::Map(map.clone())));
     }
 
-    fn adopt_map(&mut self, encoded: EncodedMap, replicas: &mut Replicas, context: &mut Context) -> Result<()> {
+    fn adopt_map(
+        &mut self,
+        encoded: EncodedMap,
+        replicas: &mut Replicas,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<()> {
         if encoded.version <= context.map.version {
             return Ok(());
         }
         let old = mem::replace(&mut context.map, decode(&encoded.data)?);
-        LogRecord::Map.append_to(&context.log, encoded.data.clone());
+        LogRecord::Map.append_to(&context.disk.log, encoded.data.clone());
         if !context.map.members.contains_key(&context.node) && old.members.contains_key(&context.node) {
             tracing::warn!("node {} was removed from the cluster; stop it and delete its data directory", context.node);
         }
         self.encoded_map = Some(encoded);
         self.map_recipients.clear();
-        reconcile_replicas(replicas, context);
+        reconcile_replicas(replicas, raft_services, context);
         // Heartbeats spread the map to all nodes. Those that must act on it get it directly from its author.
         if replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) {
             for node in list_affected_nodes(&old, &context.map) {
@@ -120,15 +127,20 @@ impl Membership {
     }
 
     /// Call once per heartbeat interval.
-    pub(crate) fn tick(&mut self, replicas: &mut Replicas, context: &mut Context) -> Result<()> {
+    pub(crate) fn tick(
+        &mut self,
+        replicas: &mut Replicas,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<()> {
         let now = context.now;
         self.map_recipients.retain(|_, sent| now - *sent < MAP_RESEND_INTERVAL);
         let applied_map = replicas.get(&ShardId::METADATA).and_then(|replica| replica.shard.ledger.map.clone());
         if let Some(map) = applied_map {
-            self.adopt_map(map, replicas, context)?;
+            self.adopt_map(map, replicas, raft_services, context)?;
         }
         self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
-        self.watch_peers(replicas, context);
+        self.watch_peers(replicas, raft_services, context);
         self.send_report(replicas, context);
         if self.is_outdated || now >= *self.next_poll.get_or_insert(now + MAP_POLL_INTERVAL) {
             self.next_poll = None;
@@ -152,11 +164,11 @@ impl Membership {
     }
 
     /// Counts heartbeat intervals instead of reading the clock, so that a pause of this node adds nothing.
-    fn watch_peers(&mut self, replicas: &Replicas, context: &mut Context) {
+    fn watch_peers(&mut self, replicas: &Replicas, raft_services: &mut RaftServices, context: &mut Context) {
         let mut silences = BTreeMap::new();
         for (&shard, replica) in replicas {
             for node in context.map.get_replica_set(shard).iter_nodes() {
-                if node == context.node || context.liveness.is_alive(node, context.now) {
+                if node == context.node || raft_services.liveness.is_alive(node, context.now) {
                     continue;
                 }
                 // The peer may have an old map, in which it does not know this node.
@@ -195,13 +207,13 @@ fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
 }
 
 /// Creates the replicas that the map assigns to this node, and deletes those that it shows to be removed.
-pub(crate) fn reconcile_replicas(replicas: &mut Replicas, context: &mut Context) {
+pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut RaftServices, context: &mut Context) {
     context.routes.update_node_count(&context.map);
     context.router.update_members(&context.map, &context.config);
     replicas.retain(|&shard, replica| {
         let published = *context.map.get_replica_set(shard);
         replica.group.learn_configuration(&published.configuration);
-        replica.check_leadership(context);
+        replica.check_leadership(raft_services, context);
         // From now on the map answers rejoin queries in place of the replica, so it must know as much. A
         // replica that its own log adds again stays, because its acknowledgements may lead to its promotion.
         let is_removed = !published.has_node(context.node)
@@ -210,15 +222,15 @@ pub(crate) fn reconcile_replicas(replicas: &mut Replicas, context: &mut Context)
         if is_removed {
             tracing::info!(%shard, "deleting the replica");
             context.counters.replicas_deleted += 1;
-            LogRecord::Removal { shard }.append_to(&context.log, Default::default());
-            replica.snapshots.cancel_download(context);
-            context.tables.dropped.push(replica.shard.table.id);
+            LogRecord::Removal { shard }.append_to(&context.disk.log, Default::default());
+            replica.snapshots.cancel_download(raft_services, context);
+            context.disk.tables.dropped.push(replica.shard.table.id);
         }
         !is_removed
     });
     for shard in context.map.iter_shards_of(context.node).collect::<Vec<_>>() {
         replicas.entry(shard).or_insert_with(|| {
-            let state = Shard::create_empty(shard, context.tables.create());
+            let state = Shard::create_empty(shard, context.disk.tables.create());
             Replica::new(Group::new(shard, RaftLog::new(state.applied), None, context), state)
         });
     }

@@ -154,9 +154,9 @@ impl Checkpointer {
             self.begin_if_due(replicas, context);
         }
         // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
-        context.memory.is_log_full = context.log.end() > self.log_end_max;
+        context.memory.is_log_full = context.disk.log.end() > self.log_end_max;
         match mem::replace(&mut self.phase, Phase::Writing) {
-            Phase::AwaitingSync(checkpoint, position) if position <= context.synced_position => Some(*checkpoint),
+            Phase::AwaitingSync(checkpoint, position) if position <= context.disk.synced_position => Some(*checkpoint),
             phase => {
                 self.phase = phase;
                 None
@@ -165,11 +165,12 @@ impl Checkpointer {
     }
 
     fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
-        let end = context.log.end();
+        let end = context.disk.log.end();
         if end != self.last_growth.0 {
             self.last_growth = (end, context.now);
         }
-        let has_garbage = end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.tables.dropped.is_empty();
+        let has_garbage =
+            end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.disk.tables.dropped.is_empty();
         let is_idle = has_garbage && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
         let is_due = is_idle
             || !self.next_requests.is_empty()
@@ -185,8 +186,8 @@ impl Checkpointer {
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
         self.current_requests.append(&mut self.next_requests);
-        self.log_end_max = context.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
-        self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.log.end());
+        self.log_end_max = context.disk.log.end().saturating_add(context.config.checkpoint_log_bytes.saturating_mul(2));
+        self.phase = Phase::AwaitingSync(Box::new(checkpoint), context.disk.log.end());
     }
 
     pub(crate) fn finish(
@@ -214,8 +215,8 @@ impl Checkpointer {
             needed_position = positions.into_iter().flatten().fold(needed_position, u64::min);
         }
         self.retained_entry_count = count_entries(replicas);
-        context.tables.store = store;
-        context.log.0.borrow_mut().discard_before(needed_position);
+        context.disk.tables.store = store;
+        context.disk.log.0.borrow_mut().discard_before(needed_position);
     }
 }
 
@@ -227,8 +228,8 @@ fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
 fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition, context: &mut Context) -> Checkpoint {
     let mut manifest = Manifest {
         format_version: crate::DISK_FORMAT_VERSION,
-        log_position: context.log.end(),
-        next_table: context.tables.next_id,
+        log_position: context.disk.log.end(),
+        next_table: context.disk.tables.next_id,
         map: (context.map.version > 0).then(|| context.map.clone()),
         ..Manifest::default()
     };
@@ -252,5 +253,5 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         let (table, applied, mark) = (shard.table.id, shard.applied, replica.group.get_mark());
         manifest.replicas.insert(id, SavedReplica { table, applied, vote, mark, ledger, logged_values });
     }
-    Checkpoint { dropped_tables: mem::take(&mut context.tables.dropped), tables, manifest }
+    Checkpoint { dropped_tables: mem::take(&mut context.disk.tables.dropped), tables, manifest }
 }

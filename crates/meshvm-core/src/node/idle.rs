@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use meshvm_protocol::ShardId;
 
 use crate::context::Context;
-use crate::raft::IDLE_HEARTBEAT_PERIOD;
+use crate::raft::{IDLE_HEARTBEAT_PERIOD, RaftServices};
 use crate::replica::Replica;
 
 /// A node is idle once none of its replicas has applied a stop for this many heartbeat intervals.
@@ -22,18 +22,24 @@ pub(crate) struct IdleDetector {
 }
 
 impl IdleDetector {
-    /// Also updates `Context::is_idle`. Call once per heartbeat interval.
-    pub(crate) fn is_heartbeat_due(&mut self, replicas: &BTreeMap<ShardId, Replica>, context: &mut Context) -> bool {
+    /// Also announces whether the node is idle. Call once per heartbeat interval.
+    pub(crate) fn is_heartbeat_due(
+        &mut self,
+        replicas: &BTreeMap<ShardId, Replica>,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> bool {
         let stop_count = replicas.values().map(|replica| replica.shard.stop_count).sum();
         let has_new_stops = std::mem::replace(&mut self.stop_count, stop_count) != stop_count;
         self.intervals_since_stop = if has_new_stops { 0 } else { self.intervals_since_stop.saturating_add(1) };
-        context.is_idle = self.intervals_since_stop >= IDLE_INTERVAL_COUNT
-            && replicas.values().all(|replica| replica.group.is_quiescent(context));
-        if context.is_idle && self.skippable_count > 0 {
+        let is_idle = self.intervals_since_stop >= IDLE_INTERVAL_COUNT
+            && replicas.values().all(|replica| replica.group.is_quiescent(raft_services, context));
+        context.announce_idleness(is_idle);
+        if is_idle && self.skippable_count > 0 {
             self.skippable_count -= 1;
             return false;
         }
-        self.skippable_count = if context.is_idle { IDLE_HEARTBEAT_PERIOD - 1 } else { 0 };
+        self.skippable_count = if is_idle { IDLE_HEARTBEAT_PERIOD - 1 } else { 0 };
         true
     }
 }

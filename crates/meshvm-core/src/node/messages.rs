@@ -1,16 +1,11 @@
 //! Dispatches the messages of peers, and those that the node sends to itself.
 
-use std::time::Duration;
-
 use meshvm_protocol::NodeId;
 
 use super::Node;
 use crate::error::FatalError;
 use crate::replica::Replica;
 use crate::wire::{AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer};
-
-/// How long a congested queue gets tokens instead of states after its last complaint.
-const CONGESTION_DURATION: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Takes a message from the connection to `peer`, which is its source or a relay.
@@ -61,16 +56,18 @@ impl Node {
             Body::Gateway(message) => self.handle_gateway_message(sender, message)?,
             Body::Ping => context.router.answer_ping(sender, context.now),
             Body::Pong => context.router.record_pong(sender),
-            Body::Membership(message) => self.membership.handle_message(sender, message, replicas, context)?,
+            Body::Membership(message) => {
+                self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
+            }
             Body::Consensus { boot_id, map_version, is_shedding, is_idle, messages } => {
-                context.balancer.record_peer(sender, is_shedding);
+                self.raft_services.balancer.record_peer(sender, is_shedding);
                 self.membership.compare_versions(sender, map_version, context);
-                if context.liveness.record_message(sender, boot_id, is_idle, context.now) {
+                if self.raft_services.liveness.record_message(sender, boot_id, is_idle, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
                 }
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
-                        replica.handle_group_message(sender, message, context);
+                        replica.handle_group_message(sender, message, &mut self.raft_services, context);
                     } else if let GroupMessage::RejoinQuery { nonce, .. } = message
                         && context.has_shard(shard)
                     {
@@ -82,30 +79,35 @@ impl Node {
             }
             Body::Custody(shard, message) => {
                 if let Some(replica) = replicas.get_mut(&shard) {
-                    replica.handle_custody_message(sender, message, context)?;
+                    replica.handle_custody_message(
+                        sender,
+                        message,
+                        &mut self.services,
+                        &mut self.raft_services,
+                        context,
+                    )?;
                 }
             }
             Body::PayloadRequest { shard, reply_to, payload } => {
                 if let Some(replica) = replicas.get_mut(&shard) {
-                    replica.serve_payload(sender, reply_to, payload, context)?;
+                    replica.serve_payload(sender, reply_to, payload, &mut self.raft_services, context)?;
                 }
             }
             Body::Receipts { acknowledgements, congested_queues } => {
                 for acknowledgement in acknowledgements {
-                    self.delegate.acknowledge(acknowledgement.destination, acknowledgement.id);
+                    self.services.delegate.acknowledge(acknowledgement.destination, acknowledgement.id);
                     if let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&acknowledgement.id.source) {
                         leader.handle_acknowledgement(acknowledgement, context);
                     }
                 }
-                let expiry = context.now + CONGESTION_DURATION;
-                context.congested_queues.extend(congested_queues.into_iter().map(|queue| (queue, expiry)));
+                context.congestion.add_queues(congested_queues, context.now);
             }
             Body::StateRequest { destination, id, is_forwarded } => {
-                if self.delegate.resend_state(destination, id, context) {
+                if self.services.delegate.resend_state(destination, id, &mut self.services.runtime, context) {
                     return Ok(());
                 }
                 match replicas.get_mut(&id.source).and_then(|replica| replica.leader.as_mut()) {
-                    Some(leader) => leader.handle_state_request(destination, id.sequence, context),
+                    Some(leader) => leader.handle_state_request(destination, id.sequence, &mut self.services, context),
                     // This node is a former delegate or custodian. The receiver is keeping room for the state.
                     None if !is_forwarded => {
                         context.route(id.source, Body::StateRequest { destination, id, is_forwarded: true })
@@ -113,7 +115,9 @@ impl Node {
                     None => {}
                 }
             }
-            Body::Fetch { shard, id, message } => self.delegate.handle_message(shard, id, message, context)?,
+            Body::Fetch { shard, id, message } => {
+                self.services.delegate.handle_message(shard, id, message, &mut self.services.runtime, context)?
+            }
             Body::FindFinished(homes) => {
                 let mut serials = Vec::new();
                 for home in homes {
@@ -123,21 +127,23 @@ impl Node {
                     };
                     serials.push((home, replica.shard.ledger.finished_serials.clone()));
                     if replica.leader.is_none() {
-                        context.send(sender, replica.create_redirect(context));
+                        context.send(sender, replica.create_redirect(&mut self.raft_services, context));
                     }
                 }
                 context.send(sender, Body::Finished(serials));
             }
             Body::Finished(serials) => {
-                serials.into_iter().for_each(|(home, serials)| context.finished_programs.update(home, serials))
+                serials.into_iter().for_each(|(home, serials)| self.services.finished_programs.update(home, serials))
             }
             Body::AuditRequest { nonce, shards } => {
                 context.send(sender, Body::AuditResponse(AuditResponse::new(nonce, &shards, replicas, context)))
             }
-            Body::AuditResponse(response) => self.auditor.handle_response(sender, response, replicas, context)?,
+            Body::AuditResponse(response) => {
+                self.auditor.handle_response(sender, response, replicas, &mut self.raft_services, context)?
+            }
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
-                    context.send(sender, replica.create_redirect(context));
+                    context.send(sender, replica.create_redirect(&mut self.raft_services, context));
                 }
             }
             Body::Redirect { shard, .. } if !context.has_shard(shard) => {}
@@ -149,7 +155,7 @@ impl Node {
                 context.routes.learn_leader(shard, epoch, leader, &context.map);
                 if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.is_leader()) {
                     replica.group.observe_epoch(epoch);
-                    replica.check_leadership(context);
+                    replica.check_leadership(&mut self.raft_services, context);
                 }
             }
             Body::SnapshotRequest { shard, index, start_after } => {
@@ -160,7 +166,7 @@ impl Node {
             }
             Body::SnapshotChunk(shard, chunk) => {
                 if let Some(replica) = replicas.get_mut(&shard) {
-                    replica.handle_snapshot_chunk(sender, chunk, context);
+                    replica.handle_snapshot_chunk(sender, chunk, &mut self.raft_services, context);
                 }
             }
         }
@@ -169,13 +175,13 @@ impl Node {
 
     /// Handles the messages that the node has sent to itself so far, and the route changes.
     pub(super) fn handle_local_messages(&mut self) -> Result<(), FatalError> {
-        for body in std::mem::take(&mut self.context.local_messages) {
+        for body in self.context.take_local_messages() {
             self.handle_message(self.context.node, body)?;
         }
         let changed_shards = self.context.routes.take_changed();
         if !changed_shards.is_empty() {
             for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
-                leader.handle_route_changes(&changed_shards, &mut self.context);
+                leader.handle_route_changes(&changed_shards, &mut self.services, &mut self.context);
             }
         }
         Ok(())

@@ -23,10 +23,9 @@ pub use self::startup::Startup;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::Timestamp;
-use crate::leader::Leader;
+use crate::leader::{Leader, LeaderServices};
 use crate::membership::Membership;
-use crate::placement::Delegate;
-use crate::raft::ShardLoad;
+use crate::raft::{RaftServices, ShardLoad};
 use crate::recovery::Auditor;
 use crate::replica::Replica;
 use crate::routing::Gateway;
@@ -45,7 +44,8 @@ const BUSY_TRANSFER_COUNT: usize = 200;
 pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
     checkpointer: Checkpointer,
-    delegate: Delegate,
+    raft_services: RaftServices,
+    services: LeaderServices,
     membership: Membership,
     auditor: Auditor,
     gateway: Gateway,
@@ -60,12 +60,18 @@ pub struct Node {
 }
 
 impl Node {
-    pub(crate) fn new(replicas: BTreeMap<ShardId, Replica>, checkpointer: Checkpointer, context: Context) -> Self {
+    pub(crate) fn new(
+        replicas: BTreeMap<ShardId, Replica>,
+        checkpointer: Checkpointer,
+        raft_services: RaftServices,
+        context: Context,
+    ) -> Self {
         let now = context.now;
         Self {
             replicas,
             checkpointer,
-            delegate: Delegate::default(),
+            raft_services,
+            services: LeaderServices::default(),
             membership: Membership::default(),
             auditor: Auditor::default(),
             gateway: Gateway::new(context.boot_id),
@@ -85,7 +91,7 @@ impl Node {
         match input {
             Input::Message { sender, message } => self.receive_message(sender, message)?,
             Input::Request { id, request } => self.handle_request(id, request)?,
-            Input::LogSynced(position) => context.record_sync(position),
+            Input::LogSynced(position) => context.disk.record_sync(position, context.now),
             Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
             Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
             Input::PeerUnreachable(node) => {
@@ -103,7 +109,7 @@ impl Node {
             self.tick_gateway();
         }
         for replica in self.replicas.values_mut() {
-            replica.advance(&mut self.context)?;
+            replica.advance(&mut self.services, &mut self.raft_services, &mut self.context)?;
         }
         self.handle_local_messages()?;
         let has_more_work = self.run_programs()?;
@@ -111,12 +117,10 @@ impl Node {
             if let Some(leader) = &mut replica.leader {
                 leader.finish_step(&mut replica.group, &mut self.context);
             }
-            replica.advance(&mut self.context)?;
+            replica.advance(&mut self.services, &mut self.raft_services, &mut self.context)?;
         }
         let context = &mut self.context;
-        for plan in std::mem::take(&mut context.fetch_plans) {
-            self.delegate.begin_fetch(plan, context);
-        }
+        self.services.delegate.begin_planned_fetches(context);
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
             effects.checkpoint = Some(checkpoint);
         }
@@ -124,9 +128,12 @@ impl Node {
         self.return_responses(effects);
 
         let context = &self.context;
-        self.deadline = if has_more_work || !context.local_messages.is_empty() {
+        self.deadline = if has_more_work || context.has_local_messages() {
             now
-        } else if context.needs_tick() || self.replicas.values().any(|replica| replica.needs_tick(context)) {
+        } else if self.raft_services.failover_priority.get_start(context.now).is_some()
+            || context.needs_tick()
+            || self.replicas.values().any(|replica| replica.needs_tick(context))
+        {
             self.next_tick.min(self.next_heartbeat)
         } else {
             self.next_heartbeat
@@ -143,7 +150,7 @@ impl Node {
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
     /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
-        if self.context.has_recent_lock_wait() || self.get_failover_start().is_some() {
+        if self.services.contention.has_recent_lock_wait(self.context.now) || self.get_failover_start().is_some() {
             return Duration::ZERO;
         }
         if self.context.config.spans_hosts {
@@ -153,7 +160,7 @@ impl Node {
     }
 
     fn get_failover_start(&self) -> Option<Timestamp> {
-        self.context.failover_priority.get_start(self.context.now)
+        self.raft_services.failover_priority.get_start(self.context.now)
     }
 
     fn count_transfers(&self) -> usize {
@@ -162,7 +169,7 @@ impl Node {
 
     /// Whether the node has recently led a shard with many times the stops of its others.
     pub fn leads_hot_shard(&self) -> bool {
-        self.context.balancer.is_shedding()
+        self.raft_services.balancer.is_shedding()
     }
 
     /// The latest version that the node knows. The driver finds the addresses of peers in it.
@@ -191,7 +198,7 @@ impl Node {
 
     fn advance_clock(&mut self, now: Timestamp) {
         if now > self.context.now {
-            let pause = self.context.liveness.record_step(now, self.deadline);
+            let pause = self.raft_services.liveness.record_step(now, self.deadline);
             self.context.set_clock(now, pause.unwrap_or_default());
             if let Some(pause) = pause {
                 self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
@@ -204,22 +211,25 @@ impl Node {
         let now = context.now;
         self.next_tick = now + TICK_INTERVAL;
         for replica in self.replicas.values_mut() {
-            replica.tick(context)?;
+            replica.tick(&mut self.raft_services, &mut self.services, context)?;
         }
-        self.auditor.tick(&mut self.replicas, context);
+        self.auditor.tick(&mut self.replicas, &mut self.raft_services, context);
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + context.config.heartbeat_interval;
-            if self.idle_detector.is_heartbeat_due(&self.replicas, context) {
-                self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(context));
+            if self.idle_detector.is_heartbeat_due(&self.replicas, &mut self.raft_services, context) {
+                self.replicas
+                    .values_mut()
+                    .for_each(|replica| replica.send_heartbeats(&mut self.raft_services, context));
             }
             let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
                 shard: shard.id,
                 stop_count: shard.stop_count,
                 is_led: leader.is_some(),
             });
-            context.balancer.update(loads, context.config.hot_stop_rate, now);
-            self.delegate.expire(context);
-            self.membership.tick(&mut self.replicas, context)?;
+            self.raft_services.balancer.update(loads, context.config.hot_stop_rate, now);
+            context.announce_shedding(self.raft_services.balancer.is_shedding());
+            self.services.delegate.expire(context);
+            self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
             context.routes.age_hop_latency();
             context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         }
@@ -229,11 +239,11 @@ impl Node {
         let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
         let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());
         let get_leader = |home| context.routes.get(home, &context.map).leader;
-        for homes in context.finished_programs.poll(homes, get_leader, context.counters.stops_committed, now) {
+        for homes in self.services.finished_programs.poll(homes, get_leader, context.counters.stops_committed, now) {
             homes.iter().for_each(|&home| context.watch_leader(home));
             context.route(homes[0], Body::FindFinished(homes));
         }
-        context.congested_queues.retain(|_, expiry| *expiry > now);
+        context.congestion.expire_queues(now);
         context.send_receipts();
         Ok(())
     }
@@ -242,27 +252,27 @@ impl Node {
     fn run_programs(&mut self) -> Result<bool, FatalError> {
         let failover_start = self.get_failover_start().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
         let context = &mut self.context;
-        context.pacer.begin_step(
+        self.services.runtime.pacer.begin_step(
             self.replicas.values_mut().filter_map(|replica| replica.shard.last_stop_job.take()),
             context.now,
         );
         let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
         // Each message of a failover would wait for the stops of the other shards.
-        leaders.retain(|(leader, _)| failover_start.is_none_or(|start| leader.start_time >= start));
+        leaders.retain(|(leader, _)| failover_start.is_none_or(|start| leader.get_start_time() >= start));
         let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
         leaders.rotate_left(first_index);
         self.last_first_shard = leaders.first().map_or(ShardId::METADATA, |(_, shard)| shard.id);
 
         let mut has_started_programs = false;
         for (leader, shard) in &mut leaders {
-            has_started_programs |= leader.start_programs(shard, context)?;
+            has_started_programs |= leader.start_programs(&mut self.services, shard, context)?;
         }
         let mut gas = 0;
         loop {
             let gas_before_round = gas;
             for (leader, shard) in &mut leaders {
                 if gas < STEP_GAS && context.memory.can_run_stop() {
-                    gas += leader.run_next_stop(shard, context)?;
+                    gas += leader.borrow_runner(&mut self.services).run_next_stop(shard, context)?;
                 }
             }
             if gas == gas_before_round {
@@ -270,11 +280,14 @@ impl Node {
             }
         }
         for (leader, shard) in &mut leaders {
-            if !context.memory.can_run_stop() || leader.run_suspended_stop(shard, context)? {
+            if !context.memory.can_run_stop()
+                || leader.borrow_runner(&mut self.services).run_suspended_stop(shard, context)?
+            {
                 break;
             }
         }
-        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
+        let has_runnable_stops =
+            leaders.iter().any(|(leader, _)| leader.has_runnable_stops(&mut self.services, context));
         Ok(has_started_programs || (has_runnable_stops && context.memory.can_run_stop()))
     }
 }

@@ -28,7 +28,7 @@ impl Node {
             }
             Request::GetRecoveryState => Response::RecoveryState(self.get_recovery_state()?),
             Request::OverrideShard(request) => match self.replicas.get_mut(&request.shard) {
-                Some(replica) => replica.override_shard(request, &mut self.context)?,
+                Some(replica) => replica.override_shard(request, &mut self.raft_services, &mut self.context)?,
                 None => Response::Error(RequestError::Invalid(format!("the node has no shard {}", request.shard))),
             },
             Request::AcceptDisks(request) => {
@@ -50,9 +50,17 @@ impl Node {
                     ShardRequest::Recover { incarnation, step }
                         if replica.needs_audit() || replica.get_working_leader().is_some() =>
                     {
-                        replica.commit_recovery_step(incarnation, step, &mut self.context)?
+                        replica.commit_recovery_step(incarnation, step, &mut self.raft_services, &mut self.context)?
                     }
-                    _ => return replica.handle_request(id, request, &mut self.context),
+                    _ => {
+                        return replica.handle_request(
+                            id,
+                            request,
+                            &mut self.raft_services,
+                            &mut self.services,
+                            &mut self.context,
+                        );
+                    }
                 },
                 None if self.context.has_shard(shard) => {
                     let map = &self.context.map;
@@ -91,7 +99,7 @@ impl Node {
             ("resident_input_bytes", memory.resident_inputs.used() as u64),
             ("suspended_stop_bytes", memory.suspended_stops.used() as u64),
             ("memtable_bytes", memory.memtable_bytes as u64),
-            ("unsynced_log_bytes", context.log.end() - context.synced_position),
+            ("unsynced_log_bytes", context.disk.log.end() - context.disk.synced_position),
             ("outbox_length", sum(|replica| replica.shard.ledger.count_unacknowledged())),
             ("stored_links", sum(|replica| replica.shard.ledger.count_links())),
             (
@@ -107,7 +115,7 @@ impl Node {
         ];
         NodeStatus {
             node: context.node,
-            replicas: self.replicas.values().map(|replica| replica.get_status(context)).collect(),
+            replicas: self.replicas.values().map(|replica| replica.get_status(&self.raft_services, context)).collect(),
             counters: context.counters.to_map(),
             gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
         }

@@ -17,10 +17,10 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
-use crate::raft::{Group, LogRecord, RaftLog, Vote};
+use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote};
 use crate::replica::Replica;
 use crate::state::Shard;
-use crate::store::{Memtable, SharedLog, Table, Tables};
+use crate::store::{Disk, Memtable, SharedLog, Table, Tables};
 use crate::wire::Mark;
 
 struct ReplayedReplica {
@@ -121,8 +121,9 @@ impl Startup {
             let message = format!("the log ends at {}, before its checkpoint at {}", log.end(), self.replay_position);
             return Err(FatalError::Damaged(message));
         }
-        let mut context =
-            Context::new(self.identity, self.config, SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
+        let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
+        let mut context = Context::new(self.identity, self.config, disk, now);
+        let mut raft_services = RaftServices::new(&context);
         let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
             (
                 id,
@@ -133,8 +134,8 @@ impl Startup {
             )
         });
         let mut replicas = replicas.collect();
-        reconcile_replicas(&mut replicas, &mut context);
-        Ok(Node::new(replicas, Checkpointer::new(self.replay_position, now), context))
+        reconcile_replicas(&mut replicas, &mut raft_services, &mut context);
+        Ok(Node::new(replicas, Checkpointer::new(self.replay_position, now), raft_services, context))
     }
 }
 

@@ -11,13 +11,14 @@ use meshvm_protocol::{JobNumber, ShardId};
 use meshvm_vm::{State, read_summary};
 use rustc_hash::FxHashMap;
 
+use super::offers::{offer_state, send_state};
 use super::planner::FetchOutcome;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
 use crate::state::{split_trace, strip_trace};
-use crate::stop::{PreparedStop, RunningStop, Tracer};
+use crate::stop::{PreparedStop, RunningStop, Runtime, Tracer};
 use crate::store::{PartitionCopy, TableReader, encode_writes};
 use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
 use crate::wire::{CopyVersion, CustodyMessage, FetchMessage, FetchedStop};
@@ -55,29 +56,46 @@ struct Holding {
 pub(crate) struct Delegate {
     /// By destination and transfer.
     holdings: FxHashMap<(ShardId, TransferId), Holding>,
+    /// From the leaders of this node, until the end of the step.
+    plans: Vec<FetchPlan>,
 }
 
 /// Asks the job's planner about a committed transfer. Returns the largest partition to fetch, or `None` to move.
-pub(crate) fn plan_fetch(destination: ShardId, token: &FencingToken, context: &mut Context) -> Option<usize> {
+pub(crate) fn plan_fetch(
+    destination: ShardId,
+    token: &FencingToken,
+    runtime: &mut Runtime,
+    context: &mut Context,
+) -> Option<usize> {
     let transfer = &token.transfer;
     let is_remote = context.get_presumed_leader(destination) != context.node;
     let is_plain_hop = matches!(transfer.kind, TransferKind::Hop { .. }) && !transfer.get_attempt_id().is_atomic();
     if !is_remote || !is_plain_hop || !context.memory.delegated_states.is_below_limit() {
         return None;
     }
-    let is_congested = context.congested_queues.contains_key(&transfer.queue);
-    context.modules.get_planner(transfer.program.job)?.plan_fetch(transfer.state_bytes as usize, is_congested)
+    let is_congested = context.congestion.contains(transfer.queue);
+    runtime.modules.get_planner(transfer.program.job)?.plan_fetch(transfer.state_bytes as usize, is_congested)
 }
 
-fn record_outcome(job: JobNumber, outcome: FetchOutcome, context: &mut Context) {
+fn record_outcome(job: JobNumber, outcome: FetchOutcome, runtime: &mut Runtime, context: &mut Context) {
     context.counters.fetches_abandoned += u64::from(matches!(outcome, FetchOutcome::Moved));
-    if let Some(planner) = context.modules.get_planner(job) {
+    if let Some(planner) = runtime.modules.get_planner(job) {
         planner.record_outcome(outcome);
     }
 }
 
 impl Delegate {
-    pub(crate) fn begin_fetch(&mut self, plan: FetchPlan, context: &mut Context) {
+    pub(crate) fn add_plan(&mut self, plan: FetchPlan) {
+        self.plans.push(plan);
+    }
+
+    pub(crate) fn begin_planned_fetches(&mut self, context: &mut Context) {
+        for plan in std::mem::take(&mut self.plans) {
+            self.begin_fetch(plan, context);
+        }
+    }
+
+    fn begin_fetch(&mut self, plan: FetchPlan, context: &mut Context) {
         let FetchPlan { destination, token, state, bytes_max } = plan;
         let partition =
             read_summary(split_trace(&state.image).0).map(|summary| summary.partition.to_owned()).unwrap_or_default();
@@ -106,42 +124,57 @@ impl Delegate {
         shard: ShardId,
         id: TransferId,
         message: FetchMessage,
+        runtime: &mut Runtime,
         context: &mut Context,
     ) -> Result<()> {
         let Some(holding) = self.holdings.get_mut(&(shard, id)) else { return Ok(()) };
         let job = holding.token.transfer.program.job;
         let must_move = match (&holding.phase, message) {
             (Phase::Fetching, FetchMessage::Records { version, records }) => {
-                !holding.run_stop(shard, version, &records, context)?
+                !holding.run_stop(shard, version, &records, runtime, context)?
             }
             (Phase::Fetching | Phase::Proposed { .. }, FetchMessage::Conflict | FetchMessage::TooLarge) => true,
             (Phase::Proposed { next_state, partition_bytes }, FetchMessage::Committed { destination, token }) => {
-                record_outcome(job, FetchOutcome::Committed { partition_bytes: *partition_bytes }, context);
+                record_outcome(job, FetchOutcome::Committed { partition_bytes: *partition_bytes }, runtime, context);
                 let state = next_state.clone();
                 self.holdings.remove(&(shard, id));
                 if hash_state(&state) == token.transfer.state_hash && context.has_shard(destination) {
-                    self.continue_program(destination, token, state, context);
+                    self.continue_program(destination, token, state, runtime, context);
                 }
                 return Ok(());
             }
             _ => false,
         };
         if must_move && let Some(Holding { token, state, .. }) = self.holdings.remove(&(shard, id)) {
-            record_outcome(job, FetchOutcome::Moved, context);
-            self.move_state(shard, token, state, context);
+            record_outcome(job, FetchOutcome::Moved, runtime, context);
+            self.move_state(shard, token, state, runtime, context);
         }
         Ok(())
     }
 
-    fn continue_program(&mut self, destination: ShardId, token: FencingToken, state: State, context: &mut Context) {
-        if let Some(bytes_max) = plan_fetch(destination, &token, context) {
+    fn continue_program(
+        &mut self,
+        destination: ShardId,
+        token: FencingToken,
+        state: State,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) {
+        if let Some(bytes_max) = plan_fetch(destination, &token, runtime, context) {
             return self.begin_fetch(FetchPlan { destination, token, state, bytes_max }, context);
         }
-        self.move_state(destination, token, state, context);
+        self.move_state(destination, token, state, runtime, context);
     }
 
-    fn move_state(&mut self, destination: ShardId, token: FencingToken, state: State, context: &mut Context) {
-        let has_sent_state = context.offer(destination, token, &state);
+    fn move_state(
+        &mut self,
+        destination: ShardId,
+        token: FencingToken,
+        state: State,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) {
+        let has_sent_state = offer_state(destination, token, &state, runtime, context);
         let pool = if has_sent_state { &context.memory.delegated_states } else { &context.memory.waiting_ghosts };
         if has_sent_state || pool.is_below_limit() {
             self.hold(destination, token, state, Phase::Offered, pool, context.now);
@@ -149,7 +182,13 @@ impl Delegate {
     }
 
     /// Sends the state that `destination` has requested, and returns `false` if this delegate does not have it.
-    pub(crate) fn resend_state(&mut self, destination: ShardId, id: TransferId, context: &mut Context) -> bool {
+    pub(crate) fn resend_state(
+        &mut self,
+        destination: ShardId,
+        id: TransferId,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) -> bool {
         let Some(holding) = self.holdings.get_mut(&(destination, id)) else { return false };
         // The token would be fenced, so the new custodian must send the state.
         if context.routes.get(id.source, &context.map).epoch > holding.token.source_epoch {
@@ -159,7 +198,7 @@ impl Delegate {
         if let Phase::Fetching = holding.phase {
             holding.phase = Phase::Offered;
         }
-        context.send_state(destination, holding.token, holding.state.clone());
+        send_state(destination, holding.token, holding.state.clone(), runtime, context);
         true
     }
 
@@ -177,9 +216,7 @@ impl Delegate {
 
     pub(crate) fn expire(&mut self, context: &Context) {
         self.holdings.retain(|_, holding| {
-            if matches!(holding.phase, Phase::Offered)
-                && context.congested_queues.contains_key(&holding.token.transfer.queue)
-            {
+            if matches!(holding.phase, Phase::Offered) && context.congestion.contains(holding.token.transfer.queue) {
                 holding.deadline = context.now + HOLDING_TIMEOUT;
             }
             holding.deadline > context.now
@@ -194,19 +231,20 @@ impl Holding {
         shard: ShardId,
         version: CopyVersion,
         records: &PartitionCopy,
+        runtime: &mut Runtime,
         context: &mut Context,
     ) -> Result<bool> {
         let program = self.token.transfer.program;
-        let Some(job) = context.modules.get(program.job).filter(|_| records.is_valid()) else {
+        let Some(job) = runtime.modules.get(program.job).filter(|_| records.is_valid()) else {
             return Ok(false);
         };
         let state = State { image: strip_trace(&self.state.image), ..self.state.clone() };
-        let Ok(mut running) = RunningStop::resume(&job, &state, context) else { return Ok(false) };
-        let Some(ending) = running.run_slice(TableReader::from_copy(records), None, context)? else {
+        let Ok(mut running) = RunningStop::resume(&job, &state, runtime) else { return Ok(false) };
+        let Some(ending) = running.run_slice(TableReader::from_copy(records), None, runtime, context)? else {
             return Ok(false);
         };
         let mut writes = Vec::new();
-        encode_writes(&running.into_writes(context), &mut writes);
+        encode_writes(&running.into_writes(runtime), &mut writes);
         let tracer = Tracer { inbound: Some((&self.token, &self.state.image)), epoch: version.epoch, context };
         let (stop, next_state) = PreparedStop::new(program, &tracer, self.token.transfer.get_input(), ending, None);
         self.reservation.grow(next_state.image.len());

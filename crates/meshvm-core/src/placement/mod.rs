@@ -1,7 +1,9 @@
 //! Where a stop runs: `planner` chooses between a move and a fetch, and `delegate` carries out a fetch.
 
 mod delegate;
+mod offers;
 mod planner;
 
 pub(crate) use self::delegate::{Delegate, FetchPlan, plan_fetch};
+pub(crate) use self::offers::{offer_state, send_state};
 pub(crate) use self::planner::Planner;

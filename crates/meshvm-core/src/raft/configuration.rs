@@ -9,7 +9,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use raft::{INVALID_ID, StateRole};
 
 use super::group::Peer;
-use super::{Group, RaftLog};
+use super::{Group, RaftLog, RaftServices};
 use crate::context::Context;
 use crate::state::ControlEntry;
 
@@ -95,12 +95,14 @@ impl Group {
     }
 
     /// Takes the next step towards the target in the map. The leader must have applied an entry of its epoch.
-    pub(crate) fn advance_move(&mut self, context: &mut Context) {
+    pub(crate) fn advance_move(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
         if !self.configurations.pending.is_empty() || !self.can_propose() || self.is_handing_over() {
             return;
         }
         let old = self.configurations.committed;
-        let Some(mut new) = self.choose_next_configuration(context).filter(|new| *new != old) else { return };
+        let Some(mut new) = self.choose_next_configuration(raft_services, context).filter(|new| *new != old) else {
+            return;
+        };
         (new.version, new.entry) = (old.version + 1, (self.epoch(), self.get_last_entry().index + 1));
         tracing::info!(shard = %self.shard, voters = ?new.voters, joiner = ?new.joiner, "changing the configuration");
         context.counters.configurations_proposed += 1;
@@ -113,12 +115,12 @@ impl Group {
         self.log_pending_changes(context);
     }
 
-    fn choose_next_configuration(&self, context: &Context) -> Option<Configuration> {
+    fn choose_next_configuration(&self, raft_services: &RaftServices, context: &Context) -> Option<Configuration> {
         let (old, replicas) = (self.configurations.committed, context.map.get_replica_set(self.shard));
         if replicas.plan_version < old.plan_version {
             return None;
         }
-        let is_alive = |node| node == context.node || context.liveness.is_alive(node, context.now);
+        let is_alive = |node| node == context.node || raft_services.liveness.is_alive(node, context.now);
         let mut new = Configuration { plan_version: replicas.plan_version, ..old };
         match old.joiner {
             // Clients find a shard through its voters in the map, which is not updated while the metadata shard is stalled.

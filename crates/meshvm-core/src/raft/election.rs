@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshvm_protocol::{Epoch, NodeId};
 use raft::{INVALID_ID, StateRole};
 
-use super::Group;
+use super::{Group, RaftServices};
 use crate::context::Context;
 use crate::io::Timestamp;
 use crate::wire::{RaftKind, RaftMessage};
@@ -45,11 +45,17 @@ pub(super) struct Election {
 }
 
 impl Election {
-    pub(super) fn record_leader_contact(&mut self, leader: NodeId, epoch: Epoch, context: &mut Context) {
+    pub(super) fn record_leader_contact(
+        &mut self,
+        leader: NodeId,
+        epoch: Epoch,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
         if self.failover_epoch.take() == Some(epoch) {
-            context.failover_priority.cancel();
+            raft_services.failover_priority.cancel();
         }
-        self.last_leader_contact = Some(context.liveness.get_contact_time(leader, context.now));
+        self.last_leader_contact = Some(raft_services.liveness.get_contact_time(leader, context.now));
         self.next_campaign = context.now;
         self.failed_campaign_count = 0;
         self.deferred_epoch = None;
@@ -57,10 +63,10 @@ impl Election {
     }
 
     /// Only once, because a shard without a quorum holds pre-votes for ever.
-    fn begin_failover(&mut self, epoch: Epoch, context: &mut Context) {
+    fn begin_failover(&mut self, epoch: Epoch, raft_services: &mut RaftServices, context: &mut Context) {
         if self.failover_epoch.is_none() {
             self.failover_epoch = Some(epoch);
-            context.failover_priority.begin(context.now);
+            raft_services.failover_priority.begin(context.now);
         }
     }
 }
@@ -82,9 +88,10 @@ impl Group {
     }
 
     /// Returns the leader, unless it is suspected.
-    pub(crate) fn get_leader(&self, context: &Context) -> Option<NodeId> {
+    pub(crate) fn get_leader(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
         let leader_id = self.raw.raft.leader_id;
-        let is_trusted = self.is_leader() || self.get_leader_silence(context.now) <= context.liveness.get_timeout();
+        let is_trusted =
+            self.is_leader() || self.get_leader_silence(context.now) <= raft_services.liveness.get_timeout();
         (leader_id != INVALID_ID && is_trusted).then_some(NodeId(leader_id as u32))
     }
 
@@ -109,12 +116,12 @@ impl Group {
         self.rejoin.is_none()
             && self.is_voter(context.node)
             && has_complete_log
-            && context.get_sync_delay() < DISK_STALL_TIMEOUT
+            && context.disk.get_sync_delay(context.now) < DISK_STALL_TIMEOUT
     }
 
-    pub(super) fn may_vote_for(&self, request: &RaftMessage, context: &Context) -> bool {
+    pub(super) fn may_vote_for(&self, request: &RaftMessage, raft_services: &RaftServices, context: &Context) -> bool {
         // A node that has just been cut off or paused has a long timeout, which must not delay the other follower.
-        let silence_min = (context.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout * 3 / 2);
+        let silence_min = (raft_services.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout * 3 / 2);
         // Under load, the winner of the last vote may take that long to be heard.
         let has_just_voted = self.election.last_vote.is_some_and(|time| context.now - time < silence_min);
         let has_live_leader = self.is_leader() || has_just_voted || self.get_leader_silence(context.now) < silence_min;
@@ -127,16 +134,22 @@ impl Group {
     }
 
     /// Gives a candidate that this replica has supported the time to win.
-    pub(super) fn defer_to_candidate(&mut self, candidate: NodeId, kind: RaftKind, context: &mut Context) {
+    pub(super) fn defer_to_candidate(
+        &mut self,
+        candidate: NodeId,
+        kind: RaftKind,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
         if kind == RaftKind::PreVote {
-            self.election.begin_failover(self.epoch(), context);
+            self.election.begin_failover(self.epoch(), raft_services, context);
         }
         // Only once, because a pre-candidate that cannot receive asks for ever.
         let epoch = self.epoch();
         if kind == RaftKind::PreVote && self.election.deferred_epoch.replace(epoch) == Some(epoch) {
             return;
         }
-        let timeout = context.liveness.get_timeout();
+        let timeout = raft_services.liveness.get_timeout();
         if kind == RaftKind::Vote {
             self.election.last_vote = Some(context.now);
         }
@@ -159,31 +172,32 @@ impl Group {
     }
 
     /// `is_drained` tells whether all of the leader's proposals are committed.
-    pub(crate) fn tick(&mut self, is_drained: bool, context: &mut Context) {
-        self.observe_role(context);
+    pub(crate) fn tick(&mut self, is_drained: bool, raft_services: &mut RaftServices, context: &mut Context) {
+        self.observe_role(raft_services, context);
         if self.is_leader() {
-            self.tick_handover(is_drained, context);
-            return self.check_leader_health(context);
+            self.tick_handover(is_drained, raft_services, context);
+            return self.check_leader_health(raft_services, context);
         }
         // The voters' disks are probably as slow as this one, and a retry would discard their votes.
         if self.raw.raft.state == StateRole::Candidate && !self.is_durable(context) {
-            self.election.next_campaign = self.election.next_campaign.max(context.now + context.liveness.get_timeout());
+            self.election.next_campaign =
+                self.election.next_campaign.max(context.now + raft_services.liveness.get_timeout());
         }
         let rank = if self.election.has_seen_outdated_candidate { 0 } else { self.get_successor_rank(context) };
-        let timeout = context.liveness.get_timeout() + FAILOVER_STAGGER * rank;
+        let timeout = raft_services.liveness.get_timeout() + FAILOVER_STAGGER * rank;
         if self.get_leader_silence(context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)
         {
             self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
             tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
-            self.election.begin_failover(self.epoch(), context);
+            self.election.begin_failover(self.epoch(), raft_services, context);
             self.raw.campaign().expect("a voter can campaign");
         }
     }
 
     /// Starts the timers of a role that raft-rs has entered since the last tick.
-    fn observe_role(&mut self, context: &mut Context) {
+    fn observe_role(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
         let role = (self.epoch(), self.raw.raft.state);
         let previous_role = self.election.observed_role.replace(role);
         if previous_role == Some(role) {
@@ -196,7 +210,7 @@ impl Group {
                 context.counters.elections_started += 1;
                 // Votes wait for the disks, and a retry discards them, so the timeout grows until it is enough.
                 let factor = 1 << self.election.failed_campaign_count.min(BACKOFF_DOUBLING_COUNT_MAX);
-                let timeout = context.liveness.get_timeout() * factor;
+                let timeout = raft_services.liveness.get_timeout() * factor;
                 self.election.next_campaign = context.now + timeout + context.draw_jitter(timeout);
                 self.election.failed_campaign_count += 1;
                 self.election.last_vote = Some(context.now);
@@ -212,20 +226,21 @@ impl Group {
     }
 
     /// Resigns if no quorum is heard, or if the followers commit what this node's disk does not sync.
-    fn check_leader_health(&mut self, context: &Context) {
+    fn check_leader_health(&mut self, raft_services: &RaftServices, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
-        let timeout = 2 * context.liveness.get_timeout();
+        let timeout = 2 * raft_services.liveness.get_timeout();
         let voters = || self.configurations.get_effective().iter_voters();
         let is_heard =
-            |&node: &NodeId| node == context.node || context.liveness.get_silence(node, context.now) <= timeout;
+            |&node: &NodeId| node == context.node || raft_services.liveness.get_silence(node, context.now) <= timeout;
         let has_quorum = voters().filter(is_heard).count() > voters().count() / 2;
         let log = &self.raw.raft.raft_log;
-        let is_disk_stalled = log.committed > log.persisted && context.get_sync_delay() > DISK_STALL_TIMEOUT;
+        let is_disk_stalled =
+            log.committed > log.persisted && context.disk.get_sync_delay(context.now) > DISK_STALL_TIMEOUT;
         if !has_quorum || is_disk_stalled {
             tracing::warn!(shard = %self.shard, epoch = %self.epoch(), has_quorum, is_disk_stalled, "resigning");
             self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
             self.election.last_leader_contact = None;
-            self.election.next_campaign = context.now + context.liveness.get_timeout();
+            self.election.next_campaign = context.now + raft_services.liveness.get_timeout();
         }
     }
 
@@ -235,17 +250,18 @@ impl Group {
     }
 
     /// The preferred replica or, if this one is next to be removed, any voter that stays.
-    fn choose_successor(&self, context: &Context) -> Option<NodeId> {
+    fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
         let target = context.map.get_replica_set(self.shard).target;
         let has_four_voters = self.configurations.get_effective().joiner.is_some_and(|joiner| joiner.is_voter);
         if has_four_voters && !target.contains(&context.node) {
             return target
                 .into_iter()
-                .find(|&node| self.is_voter(node) && context.liveness.is_alive(node, context.now));
+                .find(|&node| self.is_voter(node) && raft_services.liveness.is_alive(node, context.now));
         }
-        let is_eligible =
-            |&node: &NodeId| node != context.node && self.is_voter(node) && !context.balancer.is_peer_shedding(node);
-        if target[0] == context.node && context.balancer.should_shed(self.shard) {
+        let is_eligible = |&node: &NodeId| {
+            node != context.node && self.is_voter(node) && !raft_services.balancer.is_peer_shedding(node)
+        };
+        if target[0] == context.node && raft_services.balancer.should_shed(self.shard) {
             let followers = if self.shard.0.count_ones().is_multiple_of(2) {
                 [target[1], target[2]]
             } else {
@@ -256,10 +272,11 @@ impl Group {
         Some(target[0]).filter(is_eligible)
     }
 
-    fn tick_handover(&mut self, is_drained: bool, context: &mut Context) {
+    fn tick_handover(&mut self, is_drained: bool, raft_services: &mut RaftServices, context: &mut Context) {
         let now = context.now;
         // A successor would have to begin the audit again.
-        let Some(preferred) = self.choose_successor(context).filter(|_| !self.mark.is_unconfirmed()) else {
+        let Some(preferred) = self.choose_successor(raft_services, context).filter(|_| !self.mark.is_unconfirmed())
+        else {
             if self.election.handover_deadline.take().is_some() {
                 self.raw.raft.abort_leader_transfer();
             }
@@ -282,7 +299,7 @@ impl Group {
                 if now >= self.election.next_handover
                     && matched > 0
                     && matched + HANDOVER_LAG_MAX >= raft.raft_log.committed
-                    && context.liveness.is_stable_for(preferred, LEADER_DWELL_TIME, now)
+                    && raft_services.liveness.is_stable_for(preferred, LEADER_DWELL_TIME, now)
                 {
                     self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT);
                 }

@@ -15,7 +15,7 @@ use super::configuration::Configurations;
 use super::election::Election;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
-use super::{LogRecord, RaftLog, Vote};
+use super::{LogRecord, RaftLog, RaftServices, Vote};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
@@ -171,6 +171,7 @@ impl Group {
         &mut self,
         sender: NodeId,
         message: GroupMessage,
+        raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Option<NodeId> {
         match message {
@@ -182,15 +183,15 @@ impl Group {
             _ if self.rejoin.is_some() => {}
             GroupMessage::Raft(message, mark) => {
                 self.mark.merge(mark);
-                self.step(sender, message, context);
+                self.step(sender, message, raft_services, context);
             }
             GroupMessage::Heartbeat { epoch, committed, replicated_index, mark } => {
                 self.mark.merge(mark);
                 self.replicated_index = self.replicated_index.max(replicated_index);
-                self.handle_heartbeat(sender, epoch, committed, context);
+                self.handle_heartbeat(sender, epoch, committed, raft_services, context);
             }
             GroupMessage::SnapshotOffer { epoch, compacted } if self.contains(compacted) => {
-                self.step(sender, RaftMessage::probe(epoch, compacted), context);
+                self.step(sender, RaftMessage::probe(epoch, compacted), raft_services, context);
             }
             GroupMessage::SnapshotOffer { epoch, .. } => {
                 self.observe_epoch(epoch);
@@ -200,21 +201,21 @@ impl Group {
         None
     }
 
-    fn step(&mut self, sender: NodeId, message: RaftMessage, context: &mut Context) {
+    fn step(&mut self, sender: NodeId, message: RaftMessage, raft_services: &mut RaftServices, context: &mut Context) {
         let (kind, nonce) = (message.kind, message.nonce);
         match kind {
             RaftKind::Append if message.epoch < self.epoch() => {
                 context.counters.fenced_entries += message.entries.len() as u64;
             }
             RaftKind::Append => {
-                self.election.record_leader_contact(sender, message.epoch, context);
+                self.election.record_leader_contact(sender, message.epoch, raft_services, context);
                 // The leader resends what is dropped here.
-                let backlog = context.log.end() - context.synced_position;
+                let backlog = context.disk.log.end() - context.disk.synced_position;
                 if backlog > context.memory.log_backlog_limit || context.memory.must_await_checkpoint() {
                     return;
                 }
             }
-            RaftKind::PreVote | RaftKind::Vote if !self.may_vote_for(&message, context) => return,
+            RaftKind::PreVote | RaftKind::Vote if !self.may_vote_for(&message, raft_services, context) => return,
             RaftKind::PreVote => self.replace_stale_candidate(&message),
             RaftKind::TimeoutNow if !self.may_campaign(context) => return,
             RaftKind::AppendResponse | RaftKind::PreVoteResponse | RaftKind::VoteResponse if !self.has_peer(sender) => {
@@ -246,7 +247,7 @@ impl Group {
             && !reply.reject
         {
             reply.context = nonce.to_le_bytes().to_vec().into();
-            self.defer_to_candidate(sender, kind, context);
+            self.defer_to_candidate(sender, kind, raft_services, context);
         }
     }
 
@@ -256,14 +257,21 @@ impl Group {
         }
     }
 
-    fn handle_heartbeat(&mut self, sender: NodeId, epoch: Epoch, committed: Option<EntryId>, context: &mut Context) {
+    fn handle_heartbeat(
+        &mut self,
+        sender: NodeId,
+        epoch: Epoch,
+        committed: Option<EntryId>,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
         self.observe_epoch(epoch);
         match committed {
             Some(committed) if epoch == self.epoch() && !self.is_leader() => {
                 if self.raw.raft.leader_id != u64::from(sender.0) {
                     self.raw.raft.become_follower(epoch.0, sender.0.into());
                 }
-                self.election.record_leader_contact(sender, epoch, context);
+                self.election.record_leader_contact(sender, epoch, raft_services, context);
                 // Unlike Raft's own heartbeat, this names the entry's epoch, so it is safe after a disk loss.
                 if committed.index > 0 {
                     self.raw.raft.raft_log.maybe_commit(committed.index, committed.epoch.0);
@@ -275,15 +283,20 @@ impl Group {
     }
 
     /// Whether a heartbeat would repair nothing: the shard has a leader, and no follower of this one lacks an entry.
-    pub(crate) fn is_quiescent(&self, context: &Context) -> bool {
+    pub(crate) fn is_quiescent(&self, raft_services: &RaftServices, context: &Context) -> bool {
         let is_current = |peer: &Peer| self.get_match_index(peer.node) == self.raw.raft.raft_log.last_index();
         self.rejoin.is_none()
-            && self.get_leader(context).is_some()
+            && self.get_leader(raft_services, context).is_some()
             && (!self.is_leader() || self.peers.iter().all(is_current))
     }
 
     /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers.
-    pub(crate) fn send_heartbeats(&mut self, is_serving: bool, context: &mut Context) {
+    pub(crate) fn send_heartbeats(
+        &mut self,
+        is_serving: bool,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
         if self.rejoin.is_some() {
             return self.send_rejoin_queries(context);
         }
@@ -301,20 +314,20 @@ impl Group {
                 GroupMessage::Heartbeat { epoch: self.epoch(), committed, replicated_index, mark: self.mark };
             context.send_to_group(self.peers[peer_index].node, self.shard, heartbeat);
             if self.is_leader() {
-                self.retry_follower(peer_index, context);
+                self.retry_follower(peer_index, raft_services, context);
             }
         }
     }
 
     /// Resumes replication to a follower that has made no progress for a heartbeat interval.
-    fn retry_follower(&mut self, peer_index: usize, context: &mut Context) {
+    fn retry_follower(&mut self, peer_index: usize, raft_services: &mut RaftServices, context: &mut Context) {
         let (epoch, compacted, last_index) = (self.epoch(), self.entries().compacted(), self.get_last_entry().index);
         let peer = &mut self.peers[peer_index];
         let progress = self.raw.raft.mut_prs().get_mut(peer.node.0.into()).expect("peers are members");
         let lagging_at = (progress.matched < last_index).then_some(progress.matched);
         let is_stalled = lagging_at.is_some() && lagging_at == peer.lagging_at;
         peer.lagging_at = lagging_at;
-        if !is_stalled || !context.liveness.is_alive(peer.node, context.now) {
+        if !is_stalled || !raft_services.liveness.is_alive(peer.node, context.now) {
             return;
         }
         if progress.next_idx <= compacted.index {
@@ -349,7 +362,7 @@ impl Group {
 
     /// Whether everything that this group has logged is durable.
     pub(super) fn is_durable(&self, context: &Context) -> bool {
-        self.written_position <= context.synced_position
+        self.written_position <= context.disk.synced_position
     }
 
     /// Sends `messages` once everything that this group has logged is durable.
@@ -361,7 +374,7 @@ impl Group {
     pub(crate) fn flush(&mut self, context: &mut Context) -> Result<u64> {
         self.save_vote(context);
         loop {
-            while let Some(synced) = self.unsynced.pop_front_if(|next| next.position <= context.synced_position) {
+            while let Some(synced) = self.unsynced.pop_front_if(|next| next.position <= context.disk.synced_position) {
                 if let Some(number) = synced.ready_number {
                     self.raw.on_persist_ready(number);
                 }
@@ -393,13 +406,13 @@ impl Group {
     fn save_vote(&mut self, context: &Context) {
         // Before the vote, with which a blank disk stops being blank.
         if self.mark != self.saved_mark {
-            LogRecord::Mark { shard: self.shard, mark: self.mark }.append_to(&context.log, Bytes::new());
-            (self.saved_mark, self.written_position) = (self.mark, context.log.end());
+            LogRecord::Mark { shard: self.shard, mark: self.mark }.append_to(&context.disk.log, Bytes::new());
+            (self.saved_mark, self.written_position) = (self.mark, context.disk.log.end());
         }
         let vote = self.get_vote();
         if self.rejoin.is_none() && self.saved_vote != Some(vote) {
-            LogRecord::Vote { shard: self.shard, vote }.append_to(&context.log, Bytes::new());
-            self.written_position = context.log.end();
+            LogRecord::Vote { shard: self.shard, vote }.append_to(&context.disk.log, Bytes::new());
+            self.written_position = context.disk.log.end();
             if self.saved_vote.replace(vote).is_none() {
                 self.first_vote_position = self.written_position;
             }
@@ -412,7 +425,7 @@ impl Group {
             let id = EntryId { epoch: Epoch(entry.term), index: entry.index };
             let position = self.log_entry(id, entry.data.clone(), context);
             self.entries_mut().append(id, entry.data, position);
-            self.written_position = context.log.end();
+            self.written_position = context.disk.log.end();
         }
         if let Some(entry) = ready.committed_entries().last() {
             self.applicable_index = entry.index;
@@ -438,7 +451,7 @@ impl Group {
 
     fn log_entry(&self, id: EntryId, data: Bytes, context: &Context) -> LogPosition {
         let committed_index = self.raw.raft.raft_log.committed.min(id.index);
-        LogRecord::Entry { shard: self.shard, id, committed_index }.append_to(&context.log, data)
+        LogRecord::Entry { shard: self.shard, id, committed_index }.append_to(&context.disk.log, data)
     }
 
     pub(crate) fn record_applied(&mut self, applied: EntryId) {
@@ -488,7 +501,7 @@ fn create_raw_node(
     let voters = configuration.iter_voters().map(|node| u64::from(node.0));
     let learner = configuration.joiner.filter(|joiner| !joiner.is_voter).map(|joiner| u64::from(joiner.node.0));
     let initial_state = RaftState::new(hard_state, ConfState::from((voters, learner)));
-    let storage = RaftStorage { entries, log: context.log.clone(), initial_state, failure: RefCell::default() };
+    let storage = RaftStorage { entries, log: context.disk.log.clone(), initial_state, failure: RefCell::default() };
     RawNode::new(&config, storage, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the Raft configuration is valid")
 }

@@ -19,10 +19,35 @@ mod raft_log;
 mod rejoin;
 mod snapshot;
 
-pub(crate) use self::balancer::{Balancer, ShardLoad};
-pub(crate) use self::failover_priority::FailoverPriority;
+use self::balancer::Balancer;
+pub(crate) use self::balancer::ShardLoad;
+use self::failover_priority::FailoverPriority;
 pub(crate) use self::group::Group;
-pub(crate) use self::liveness::{IDLE_HEARTBEAT_PERIOD, Liveness};
+pub(crate) use self::liveness::IDLE_HEARTBEAT_PERIOD;
+use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::raft_log::RaftLog;
 pub(crate) use self::snapshot::Snapshots;
+use crate::context::Context;
+use crate::flow::Throttle;
+
+/// What the Raft groups of one node share.
+pub(crate) struct RaftServices {
+    pub liveness: Liveness,
+    pub balancer: Balancer,
+    pub failover_priority: FailoverPriority,
+    snapshot_download_count: usize,
+    snapshot_throttle: Throttle,
+}
+
+impl RaftServices {
+    pub(crate) fn new(context: &Context) -> Self {
+        Self {
+            liveness: Liveness::new(context.node, &context.config, context.now),
+            balancer: Balancer::default(),
+            failover_priority: FailoverPriority::default(),
+            snapshot_download_count: 0,
+            snapshot_throttle: Throttle::new(context.config.snapshot_bytes_per_second),
+        }
+    }
+}

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshvm_protocol::{Configuration, Epoch, Incarnation, Joiner, NodeId};
 use raft::INVALID_ID;
 
-use super::Group;
+use super::{Group, RaftServices};
 use crate::context::Context;
 use crate::state::EntryId;
 use crate::wire::{GroupMessage, LogSummary, Mark, RejoinAnswer};
@@ -283,11 +283,11 @@ impl Group {
     }
 
     pub(crate) fn has_durable_vote(&self, context: &Context) -> bool {
-        self.saved_vote.is_some() && self.first_vote_position <= context.synced_position
+        self.saved_vote.is_some() && self.first_vote_position <= context.disk.synced_position
     }
 
     /// Says why this replica is not a working member of a shard with a leader.
-    pub(crate) fn describe_problem(&self, context: &Context) -> Option<String> {
+    pub(crate) fn describe_problem(&self, raft_services: &RaftServices, context: &Context) -> Option<String> {
         let list_peers = |is_listed: &dyn Fn(NodeId) -> bool| {
             let nodes = self
                 .list_witnesses(context)
@@ -319,10 +319,10 @@ Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
                 "restarted, and waits for {} to confirm what its disk may have lost",
                 list_peers(&|node| !answers.contains_key(&node))
             )),
-            None if self.get_leader(context).is_some() => {
+            None if self.get_leader(raft_services, context).is_some() => {
                 self.floor.map(|floor| format!("catching up to log index {}", floor.index))
             }
-            None => Some(match list_peers(&|node| !context.liveness.is_alive(node, context.now)) {
+            None => Some(match list_peers(&|node| !raft_services.liveness.is_alive(node, context.now)) {
                 silent_peers if !silent_peers.is_empty() => format!("no leader: no heartbeat from {silent_peers}"),
                 _ if self.get_last_entry() < self.get_floor() => format!(
                     "no leader: waits for a candidate with log index {}; if this lasts, the replica that had it has \

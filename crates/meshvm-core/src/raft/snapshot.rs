@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshvm_protocol::{NodeId, ShardId};
 
+use super::RaftServices;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{LogPosition, Timestamp};
@@ -90,7 +91,7 @@ impl Snapshots {
         let (mut pairs, mut bytes) = (Vec::new(), 0);
         let mut cache = UnpackedCommands::default();
         upload.snapshot.table.read().scan(&[], &keys::get_successor(&start_after), |key, value| {
-            let value = value.read_cached(&context.log, &mut cache)?;
+            let value = value.read_cached(&context.disk.log, &mut cache)?;
             bytes += key.len() + value.len();
             pairs.push((Bytes::copy_from_slice(key), value));
             Ok(if bytes < context.config.snapshot_chunk_bytes {
@@ -105,30 +106,36 @@ impl Snapshots {
         Ok(())
     }
 
-    pub(crate) fn begin_download(&mut self, source: NodeId, shard: ShardId, context: &mut Context) {
-        if self.download.is_none() && context.snapshot_download_count < DOWNLOAD_COUNT_MAX {
-            context.snapshot_download_count += 1;
+    pub(crate) fn begin_download(
+        &mut self,
+        source: NodeId,
+        shard: ShardId,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
+        if self.download.is_none() && raft_services.snapshot_download_count < DOWNLOAD_COUNT_MAX {
+            raft_services.snapshot_download_count += 1;
             self.download = Some(Download {
                 source,
                 applied: None,
-                table: context.tables.create(),
+                table: context.disk.tables.create(),
                 last_key: Vec::new(),
-                next_request: context.snapshot_throttle.get_resume_time(),
+                next_request: raft_services.snapshot_throttle.get_resume_time(),
                 unanswered_count: 0,
             });
-            self.tick(shard, context);
+            self.tick(shard, raft_services, context);
         }
     }
 
-    fn end_download(&mut self, context: &mut Context) -> Option<Table> {
+    fn end_download(&mut self, raft_services: &mut RaftServices) -> Option<Table> {
         let download = self.download.take()?;
-        context.snapshot_download_count -= 1;
+        raft_services.snapshot_download_count -= 1;
         Some(download.table)
     }
 
-    pub(crate) fn cancel_download(&mut self, context: &mut Context) {
-        let table = self.end_download(context);
-        context.tables.dropped.extend(table.map(|table| table.id));
+    pub(crate) fn cancel_download(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+        let table = self.end_download(raft_services);
+        context.disk.tables.dropped.extend(table.map(|table| table.id));
     }
 
     /// Returns the copied shard after the last chunk.
@@ -136,6 +143,7 @@ impl Snapshots {
         &mut self,
         sender: NodeId,
         chunk: SnapshotChunk,
+        raft_services: &mut RaftServices,
         shard: &Shard,
         context: &mut Context,
     ) -> Option<Shard> {
@@ -144,7 +152,7 @@ impl Snapshots {
                 && download.applied.is_none_or(|applied| applied == chunk.applied)
         })?;
         download.applied = Some(chunk.applied);
-        download.next_request = context.snapshot_throttle.record_bytes(chunk.estimate_bytes(), context.now);
+        download.next_request = raft_services.snapshot_throttle.record_bytes(chunk.estimate_bytes(), context.now);
         download.unanswered_count = 0;
         if let Some((last_key, _)) = chunk.pairs.last() {
             download.last_key = last_key.to_vec();
@@ -153,10 +161,10 @@ impl Snapshots {
             download.table.active.insert_new(key[..].into(), value[..].into());
         }
         let Some(ledger) = chunk.ledger else {
-            self.tick(shard.id, context);
+            self.tick(shard.id, raft_services, context);
             return None;
         };
-        let table = self.end_download(context)?;
+        let table = self.end_download(raft_services)?;
         Some(Shard {
             id: shard.id,
             applied: chunk.applied,
@@ -167,13 +175,13 @@ impl Snapshots {
         })
     }
 
-    pub(crate) fn tick(&mut self, shard: ShardId, context: &mut Context) {
+    pub(crate) fn tick(&mut self, shard: ShardId, raft_services: &mut RaftServices, context: &mut Context) {
         self.uploads.retain(|_, upload| context.now - upload.last_request < UPLOAD_IDLE_TIMEOUT);
         let Some(download) = self.download.as_mut().filter(|download| context.now >= download.next_request) else {
             return;
         };
         if download.unanswered_count == REQUEST_COUNT_MAX {
-            self.cancel_download(context);
+            self.cancel_download(raft_services, context);
         } else if !context.memory.must_await_checkpoint() {
             download.unanswered_count += 1;
             download.next_request = context.now + REQUEST_INTERVAL;

@@ -18,6 +18,7 @@ use meshvm_protocol::{AuditState, DiskAcceptance, NodeId, ShardId};
 use super::round::Round;
 use crate::context::Context;
 use crate::error::Result;
+use crate::raft::RaftServices;
 use crate::replica::{Audit, Replica};
 use crate::wire::{AuditResponse, Body};
 
@@ -29,12 +30,12 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    pub(crate) fn tick(&mut self, replicas: &mut Replicas, context: &mut Context) {
+    pub(crate) fn tick(&mut self, replicas: &mut Replicas, raft_services: &mut RaftServices, context: &mut Context) {
         // A node without replicas is in no round, but it passes its map on. So this check also runs while the shard serves.
         if let Some(replica) = replicas.get_mut(&ShardId::METADATA).filter(|replica| replica.can_report_regression())
             && let Some(proof) = replica.find_lost_map(context.map.version)
         {
-            replica.report_regression(&proof, context);
+            replica.report_regression(&proof, raft_services, context);
         }
         let mut shards = Vec::new();
         for (&shard, replica) in replicas.iter_mut() {
@@ -64,6 +65,7 @@ impl Auditor {
         sender: NodeId,
         AuditResponse { nonce, map_version, evidence }: AuditResponse,
         replicas: &mut Replicas,
+        raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };
@@ -71,7 +73,7 @@ impl Auditor {
             if replica.get_audit().is_some()
                 && let Some(proof) = replica.find_contradiction(&evidence, map_version)?
             {
-                replica.report_regression(&proof, context);
+                replica.report_regression(&proof, raft_services, context);
             }
             // A replica that is contradicted, or that misses an answer, leaves the round.
             replica.audit = replica.get_audit();

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::leader::read_last_job;
 use crate::membership::encode_map;
+use crate::raft::RaftServices;
 use crate::replica::{Durability, Replica};
 use crate::state::{ControlEntry, EntryId, has_program_effects};
 
@@ -42,7 +43,12 @@ impl Replica {
         })
     }
 
-    pub(crate) fn override_shard(&mut self, request: ShardOverride, context: &mut Context) -> Result<Response> {
+    pub(crate) fn override_shard(
+        &mut self,
+        request: ShardOverride,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<Response> {
         let ShardOverride { boot_id, shard, incarnation, voters, map_version } = request;
         let number = incarnation.get_first_number();
         if boot_id != context.boot_id {
@@ -63,8 +69,8 @@ impl Replica {
             return Ok(Response::Error(RequestError::Invalid(message)));
         }
         tracing::warn!(%shard, incarnation = incarnation.0, "restarting the shard from this replica");
-        self.dismiss_leader(context);
-        self.snapshots.cancel_download(context);
+        self.dismiss_leader(raft_services, context);
+        self.snapshots.cancel_download(raft_services, context);
         let applied_map = self.shard.ledger.map.clone().filter(|map| map.version > context.map.version);
         self.apply_salvageable_entries(context)?;
 
@@ -80,7 +86,7 @@ impl Replica {
         self.shard.applied = EntryId { epoch: Epoch(number), index: number };
         (self.shard.ledger.configuration, self.shard.ledger.has_regressed) = (Some(configuration), false);
         self.group.restart_from_snapshot(self.shard.applied, &configuration, context);
-        self.check_leadership(context);
+        self.check_leadership(raft_services, context);
         self.durability = Durability::NeedsCheckpoint;
         Ok(Response::Done)
     }
@@ -100,6 +106,7 @@ impl Replica {
         &mut self,
         incarnation: Incarnation,
         step: RecoveryStep,
+        raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<Response> {
         if self.shard.ledger.has_committed(incarnation, step) {
@@ -113,7 +120,7 @@ impl Replica {
                 last_job: self.get_last_job()?,
             }));
         }
-        self.dismiss_leader(context);
+        self.dismiss_leader(raft_services, context);
         self.group.propose(ControlEntry::Recovery(incarnation, step).encode());
         Ok(Response::Error(create_busy_error(format!("shard {} is committing a recovery step", self.shard.id))))
     }

@@ -4,6 +4,7 @@ use meshvm_protocol::{AuditState, Epoch};
 
 use super::Replica;
 use crate::context::Context;
+use crate::raft::RaftServices;
 use crate::state::ControlEntry;
 
 /// A leader's part in its node's round.
@@ -40,10 +41,10 @@ impl Replica {
     }
 
     /// A deposed leader may see evidence of its successor's work, but cannot commit its verdict.
-    pub(crate) fn report_regression(&mut self, proof: &str, context: &mut Context) {
+    pub(crate) fn report_regression(&mut self, proof: &str, raft_services: &mut RaftServices, context: &mut Context) {
         tracing::error!(shard = %self.shard.id, proof, "another node knows of entries that this leader lacks");
         context.counters.regressions_detected += 1;
-        self.dismiss_leader(context);
+        self.dismiss_leader(raft_services, context);
         self.group.propose(ControlEntry::Regression.encode());
     }
 }

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::leader::Leader;
+use crate::leader::{Leader, LeaderServices};
 use crate::state::Shard;
 use crate::wire::{Body, CustodyMessage};
 
@@ -50,9 +50,17 @@ impl ElectedLeader {
         }
     }
 
-    pub(crate) fn deliver_messages(self, leader: &mut Leader, shard: &Shard, context: &mut Context) -> Result<()> {
+    pub(crate) fn deliver_messages(
+        self,
+        leader: &mut Leader,
+        services: &mut LeaderServices,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
         let messages: Vec<_> = self.early_messages.into_iter().map(|(sender, message, _)| (sender, message)).collect();
-        messages.into_iter().try_for_each(|(sender, message)| leader.handle_message(sender, message, shard, context))
+        messages
+            .into_iter()
+            .try_for_each(|(sender, message)| leader.handle_message(sender, message, services, shard, context))
     }
 
     /// Tells the senders to look for another leader.

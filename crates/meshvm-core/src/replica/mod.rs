@@ -10,8 +10,8 @@ use self::elected_leader::ElectedLeader;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::io::RequestId;
-use crate::leader::{Leader, read_input_part};
-use crate::raft::{Group, Snapshots};
+use crate::leader::{Leader, LeaderServices, read_input_part};
+use crate::raft::{Group, RaftServices, Snapshots};
 use crate::state::{Applied, Shard};
 use crate::store::{Table, keys};
 use crate::wire::{Body, CustodyMessage, GroupMessage, PayloadId, SnapshotChunk};
@@ -56,11 +56,14 @@ impl Replica {
     }
 
     /// Ends the leader's work as soon as its epoch has ended. Call after anything that can change the Raft role.
-    pub(crate) fn check_leadership(&mut self, context: &mut Context) {
-        if self.leader.as_ref().is_some_and(|leader| !self.group.is_leader() || leader.epoch != self.group.epoch())
+    pub(crate) fn check_leadership(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+        if self
+            .leader
+            .as_ref()
+            .is_some_and(|leader| !self.group.is_leader() || leader.get_epoch() != self.group.epoch())
             || self.group.get_mark().is_unconfirmed()
         {
-            self.dismiss_leader(context);
+            self.dismiss_leader(raft_services, context);
         }
         let (is_elected, epoch) = (self.group.is_leader() && self.get_audit_state().is_none(), self.group.epoch());
         if let Some(elected_leader) = self.elected_leader.take_if(|elected| !is_elected || elected.epoch != epoch) {
@@ -72,10 +75,10 @@ impl Replica {
     }
 
     /// Discards the leader's volatile state. If the replica still leads, `advance` creates it again.
-    pub(crate) fn dismiss_leader(&mut self, context: &mut Context) {
+    pub(crate) fn dismiss_leader(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
         if let Some(leader) = self.leader.take() {
             self.shard.table.defer_records();
-            leader.resign(self.group.get_leader(context), context);
+            leader.resign(self.group.get_leader(raft_services, context), context);
         }
     }
 
@@ -91,7 +94,13 @@ impl Replica {
         self.leader.as_mut().filter(|_| !self.group.is_handing_over()).map(|leader| (leader, &self.shard))
     }
 
-    pub(crate) fn handle_group_message(&mut self, sender: NodeId, message: GroupMessage, context: &mut Context) {
+    pub(crate) fn handle_group_message(
+        &mut self,
+        sender: NodeId,
+        message: GroupMessage,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
         if self.durability != Durability::Durable {
             return;
         }
@@ -99,27 +108,35 @@ impl Replica {
             && (self.can_report_regression() || (self.leader.is_some() && self.group.can_propose()))
             && self.group.has_diverged_from(log)
         {
-            self.report_regression(&format!("node {sender} has {log:?}"), context);
+            self.report_regression(&format!("node {sender} has {log:?}"), raft_services, context);
         }
-        if let Some(source) = self.group.handle_message(sender, message, context) {
-            self.snapshots.begin_download(source, self.shard.id, context);
+        if let Some(source) = self.group.handle_message(sender, message, raft_services, context) {
+            self.snapshots.begin_download(source, self.shard.id, raft_services, context);
         }
-        self.check_leadership(context);
+        self.check_leadership(raft_services, context);
     }
 
-    pub(crate) fn handle_snapshot_chunk(&mut self, sender: NodeId, chunk: SnapshotChunk, context: &mut Context) {
-        let Some(mut shard) = self.snapshots.handle_chunk(sender, chunk, &self.shard, context) else { return };
+    pub(crate) fn handle_snapshot_chunk(
+        &mut self,
+        sender: NodeId,
+        chunk: SnapshotChunk,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) {
+        let Some(mut shard) = self.snapshots.handle_chunk(sender, chunk, raft_services, &self.shard, context) else {
+            return;
+        };
         // If the log has the snapshot's entry, the entries after it may be acknowledged, and must be kept.
         if !self.group.contains(shard.applied) {
             tracing::info!(shard = %shard.id, index = shard.applied.index, "installing a snapshot");
             context.counters.snapshots_installed += 1;
             self.group.reset_to_snapshot(shard.applied, context);
-            self.check_leadership(context);
+            self.check_leadership(raft_services, context);
             self.durability = Durability::NeedsCheckpoint;
             std::mem::swap(&mut self.shard, &mut shard);
             self.learn_applied_configuration();
         }
-        context.tables.dropped.push(shard.table.id);
+        context.disk.tables.dropped.push(shard.table.id);
     }
 
     fn learn_applied_configuration(&mut self) {
@@ -129,20 +146,26 @@ impl Replica {
     }
 
     /// Says who serves the shard, as far as this replica knows.
-    pub(crate) fn create_redirect(&self, context: &Context) -> Body {
-        Body::Redirect { shard: self.shard.id, epoch: self.group.epoch(), leader: self.group.get_leader(context) }
+    pub(crate) fn create_redirect(&self, raft_services: &RaftServices, context: &Context) -> Body {
+        Body::Redirect {
+            shard: self.shard.id,
+            epoch: self.group.epoch(),
+            leader: self.group.get_leader(raft_services, context),
+        }
     }
 
     pub(crate) fn handle_custody_message(
         &mut self,
         sender: NodeId,
         message: CustodyMessage,
+        services: &mut LeaderServices,
+        raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         match (&mut self.leader, &mut self.elected_leader) {
-            (Some(leader), _) => leader.handle_message(sender, message, &self.shard, context)?,
+            (Some(leader), _) => leader.handle_message(sender, message, services, &self.shard, context)?,
             (None, Some(elected_leader)) => elected_leader.defer_message(sender, message, context),
-            (None, None) => context.send(sender, self.create_redirect(context)),
+            (None, None) => context.send(sender, self.create_redirect(raft_services, context)),
         }
         Ok(())
     }
@@ -153,9 +176,11 @@ impl Replica {
         sender: NodeId,
         reply_to: ShardId,
         payload: PayloadId,
+        raft_services: &mut RaftServices,
         context: &mut Context,
     ) -> Result<()> {
-        let read = |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.log)).transpose();
+        let read =
+            |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.disk.log)).transpose();
         let data = match payload {
             PayloadId::Link(_, link) => read(&keys::encode_link(link))?,
             PayloadId::JobDefinition(job) => read(&keys::encode_job_definition(job))?,
@@ -170,45 +195,57 @@ impl Replica {
             context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));
         }
         if self.leader.is_none() {
-            context.send(sender, self.create_redirect(context));
+            context.send(sender, self.create_redirect(raft_services, context));
         }
         Ok(())
     }
 
-    pub(crate) fn handle_request(&mut self, id: RequestId, request: ShardRequest, context: &mut Context) -> Result<()> {
+    pub(crate) fn handle_request(
+        &mut self,
+        id: RequestId,
+        request: ShardRequest,
+        raft_services: &mut RaftServices,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) -> Result<()> {
         let shard = self.shard.id;
 
         if let Some((leader, shard)) = self.get_working_leader() {
-            return leader.handle_request(id, request, shard, context);
+            return leader.handle_request(id, request, services, shard, context);
         }
         let error = if let Some(state) = self.get_reportable_audit_state() {
             create_busy_error(format!("shard {shard}: {state}"))
         } else if self.group.is_leader() {
             create_busy_error(format!("shard {shard} is changing its leader"))
         } else {
-            RequestError::NotLeader { shard, leader: self.group.get_leader(context) }
+            RequestError::NotLeader { shard, leader: self.group.get_leader(raft_services, context) }
         };
         context.refuse(id, error);
         Ok(())
     }
 
-    pub(crate) fn tick(&mut self, context: &mut Context) -> Result<()> {
-        self.snapshots.tick(self.shard.id, context);
+    pub(crate) fn tick(
+        &mut self,
+        raft_services: &mut RaftServices,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) -> Result<()> {
+        self.snapshots.tick(self.shard.id, raft_services, context);
         if self.durability == Durability::Durable {
-            self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), context);
-            self.check_leadership(context);
+            self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), raft_services, context);
+            self.check_leadership(raft_services, context);
         }
         if let Some(elected_leader) = &self.elected_leader {
             elected_leader.prepare_table(&mut self.shard, context)?;
         }
         if self.leader.is_some() {
-            self.group.advance_move(context);
+            self.group.advance_move(raft_services, context);
         }
-        self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(&self.shard, context))
+        self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(services, &self.shard, context))
     }
 
-    pub(crate) fn send_heartbeats(&mut self, context: &mut Context) {
-        self.group.send_heartbeats(self.leader.is_some(), context);
+    pub(crate) fn send_heartbeats(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+        self.group.send_heartbeats(self.leader.is_some(), raft_services, context);
     }
 
     pub(crate) fn needs_tick(&self, context: &Context) -> bool {
@@ -219,9 +256,14 @@ impl Replica {
     }
 
     /// Flushes the Raft group and applies the entries that are committed and durable.
-    pub(crate) fn advance(&mut self, context: &mut Context) -> Result<()> {
+    pub(crate) fn advance(
+        &mut self,
+        services: &mut LeaderServices,
+        raft_services: &mut RaftServices,
+        context: &mut Context,
+    ) -> Result<()> {
         let applicable_index = self.group.flush(context)?;
-        self.check_leadership(context);
+        self.check_leadership(raft_services, context);
         while self.shard.applied.index < applicable_index {
             let outcomes = self.group.entries_mut().apply_next(&mut self.shard)?;
             context.counters.fenced_commands +=
@@ -232,15 +274,15 @@ impl Replica {
             match &mut self.leader {
                 // A control entry has no commands, and is not among the leader's proposals.
                 Some(_) if outcomes.is_empty() => {}
-                Some(leader) => leader.complete_entry(outcomes, &self.shard, context)?,
+                Some(leader) => leader.complete_entry(outcomes, services, &self.shard, context)?,
                 None => {}
             }
         }
         if self.leader.is_none() && self.is_caught_up_leader() && self.get_audit_state().is_none() {
             self.shard.table.index_records()?;
-            let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), context)?);
+            let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), services, context)?);
             if let Some(elected_leader) = self.elected_leader.take() {
-                elected_leader.deliver_messages(leader, &self.shard, context)?;
+                elected_leader.deliver_messages(leader, services, &self.shard, context)?;
             }
         }
         if self.durability == Durability::Durable {
@@ -253,7 +295,7 @@ impl Replica {
         self.get_audit_state().filter(|&state| state != AuditState::AwaitingLeader)
     }
 
-    pub(crate) fn get_status(&self, context: &Context) -> ReplicaStatus {
+    pub(crate) fn get_status(&self, raft_services: &RaftServices, context: &Context) -> ReplicaStatus {
         let is_copying = self.snapshots.is_downloading() || self.durability != Durability::Durable;
         let role = match &self.leader {
             Some(_) => ReplicaRole::Leader,
@@ -265,7 +307,7 @@ impl Replica {
             shard: self.shard.id,
             role,
             epoch: self.group.epoch(),
-            leader: self.group.get_leader(context),
+            leader: self.group.get_leader(raft_services, context),
             applied_index: self.shard.applied.index,
             stop_count: self.shard.stop_count,
             outbox_length: self.shard.ledger.count_unacknowledged(),
@@ -276,7 +318,7 @@ impl Replica {
             } else if let Some(state) = self.get_reportable_audit_state() {
                 Some(state.to_string())
             } else {
-                self.group.describe_problem(context)
+                self.group.describe_problem(raft_services, context)
             },
         }
     }

@@ -16,16 +16,27 @@ use self::host::StopHost;
 pub(crate) use self::host::scan_partition;
 pub(crate) use self::locking_host::AccessTracker;
 use self::locking_host::LockingHost;
-pub(crate) use self::modules::{LoadedJob, ModuleCache};
+pub(crate) use self::modules::LoadedJob;
+use self::modules::ModuleCache;
 pub(crate) use self::prepared::{Ending, PreparedStop};
 pub(crate) use self::trace::Tracer;
 use crate::context::Context;
 use crate::error::Result;
+use crate::flow::Pacer;
 use crate::locks::{Holder, LockTable};
 use crate::store::{GapCache, Key, Memtable, TableReader, keys};
 
 /// A machine that has grown beyond this is freed instead of reused.
 const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
+
+/// What all stops on a node's core thread share.
+#[derive(Default)]
+pub(crate) struct Runtime {
+    pub modules: ModuleCache,
+    pub pacer: Pacer,
+    /// Reused by the stops that finish within one slice.
+    spare_machine: Option<Box<Machine>>,
+}
 
 pub(crate) struct RunningStop {
     machine: Box<Machine>,
@@ -46,24 +57,24 @@ pub(crate) struct RunningStop {
 
 impl RunningStop {
     /// Begins stop 0. The error says why the input is unusable.
-    pub(crate) fn start(job: &LoadedJob, packed_input: &[u8], context: &mut Context) -> Result<Self, String> {
+    pub(crate) fn start(job: &LoadedJob, packed_input: &[u8], runtime: &mut Runtime) -> Result<Self, String> {
         let input = unpack(packed_input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
         // The VM refuses data access before the first hop, so the partition is not used.
-        let mut stop = Self::new("", 0, context);
+        let mut stop = Self::new("", 0, runtime);
         stop.machine.start(&job.module, job.budget, input).map_err(|error| error.to_string())?;
         Ok(stop)
     }
 
     /// Begins the stop that `state`, without its trailers, has hopped to. The error says why the state is unusable.
-    pub(crate) fn resume(job: &LoadedJob, state: &State, context: &mut Context) -> Result<Self, String> {
+    pub(crate) fn resume(job: &LoadedJob, state: &State, runtime: &mut Runtime) -> Result<Self, String> {
         let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
-        let mut stop = Self::new(summary.partition, summary.usage.gas_used, context);
+        let mut stop = Self::new(summary.partition, summary.usage.gas_used, runtime);
         stop.machine.resume_with_parts(&job.module, job.budget, state).map_err(|error| error.to_string())?;
         Ok(stop)
     }
 
-    fn new(partition: &str, gas_used: u64, context: &mut Context) -> Self {
-        let machine = context.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
+    fn new(partition: &str, gas_used: u64, runtime: &mut Runtime) -> Self {
+        let machine = runtime.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
         Self {
             machine,
             partition_prefix: keys::encode_record(partition, ""),
@@ -82,7 +93,8 @@ impl RunningStop {
         &mut self,
         reader: TableReader<'_>,
         locking: Option<(&LockTable, &mut AccessTracker)>,
-        context: &mut Context,
+        runtime: &mut Runtime,
+        context: &Context,
     ) -> Result<Option<Ending>> {
         let holder = locking.as_ref().and_then(|(locks, tracker)| locks.get_holder(tracker.owner.id));
         let earlier = holder.and_then(Holder::get_modifications);
@@ -112,7 +124,7 @@ impl RunningStop {
         };
         let gas_used = ending.as_ref().map_or_else(|| self.machine.get_usage(), Ending::get_usage).gas_used;
         self.slice_gas_used = gas_used.saturating_sub(std::mem::replace(&mut self.gas_used, gas_used));
-        self.has_overrun |= context.pacer.record_slice(self.slice_gas_used, context.config.slice_gas);
+        self.has_overrun |= runtime.pacer.record_slice(self.slice_gas_used, context.config.slice_gas);
         Ok(ending.filter(|_| self.get_missing_input().is_none()))
     }
 
@@ -126,14 +138,14 @@ impl RunningStop {
     }
 
     /// Ends the stop without effect.
-    pub(crate) fn discard(self, context: &mut Context) {
-        self.into_writes(context);
+    pub(crate) fn discard(self, runtime: &mut Runtime) {
+        self.into_writes(runtime);
     }
 
     /// Ends the stop, and keeps its machine for the next one.
-    pub(crate) fn into_writes(self, context: &mut Context) -> Memtable {
+    pub(crate) fn into_writes(self, runtime: &mut Runtime) -> Memtable {
         if self.machine.memory_bytes() <= SPARE_MACHINE_BYTES_MAX {
-            context.spare_machine = Some(self.machine);
+            runtime.spare_machine = Some(self.machine);
         }
         self.writes
     }

@@ -10,9 +10,12 @@ use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
-use crate::codec::encode;
+use crate::codec::{decode, encode};
+use crate::error::FatalError;
 use crate::flow::Pool;
 use crate::placement::Planner;
+use crate::state::Shard;
+use crate::store::keys;
 
 const JOB_COUNT_MAX: usize = 1024;
 const ENCODED_BYTES_MAX: usize = 4 << 20;
@@ -60,6 +63,22 @@ impl ModuleCache {
         self.use_count += 1;
         cached.last_use = self.use_count;
         Some(cached.job.clone())
+    }
+
+    /// Looks in the cache, then in `shard`.
+    pub(crate) fn find_job(&mut self, number: JobNumber, shard: &Shard) -> Result<Option<LoadedJob>, FatalError> {
+        if let Some(job) = self.get(number) {
+            return Ok(Some(job));
+        }
+        let definition = shard.table.read().get_inline(&keys::encode_job_definition(number))?;
+        Ok(definition.and_then(|definition| self.load_encoded(number, definition)))
+    }
+
+    /// A definition that the home accepted and this node cannot load stalls the job; it does not fail it.
+    pub(crate) fn load_encoded(&mut self, number: JobNumber, definition: &[u8]) -> Option<LoadedJob> {
+        let definition = decode::<JobDefinition>(definition).map_err(|error| error.to_string());
+        let job = definition.and_then(|definition| self.load(number, &definition).map_err(|error| error.to_string()));
+        job.inspect_err(|error| tracing::error!(job = %number, %error, "cannot load the job's module")).ok()
     }
 
     pub(crate) fn get_delayed_states(&self, number: JobNumber) -> Option<&Pool> {

@@ -2,11 +2,12 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::table::{Table, TableId};
-use crate::io::{Log, LogPosition, LogReader, StoreView};
+use crate::io::{Log, LogPosition, LogReader, StoreView, Timestamp};
 
 /// The node's log, shared with the Raft groups, which read old entries back.
 #[derive(Clone)]
@@ -35,5 +36,36 @@ impl Tables {
     pub(crate) fn create(&mut self) -> Table {
         self.next_id.0 += 1;
         Table::new(TableId(self.next_id.0 - 1), self.store.clone())
+    }
+}
+
+pub(crate) struct Disk {
+    pub log: SharedLog,
+    pub tables: Tables,
+    /// Every log record before this position is durable.
+    pub synced_position: LogPosition,
+    /// The last time at which a sync finished or nothing was waiting for one.
+    last_sync_progress: Timestamp,
+}
+
+impl Disk {
+    pub(crate) fn new(log: SharedLog, tables: Tables, now: Timestamp) -> Self {
+        Self { synced_position: log.end(), log, tables, last_sync_progress: now }
+    }
+
+    pub(crate) fn record_sync(&mut self, position: LogPosition, now: Timestamp) {
+        self.synced_position = self.synced_position.max(position);
+        self.last_sync_progress = now;
+    }
+
+    /// During `pause` the node could not notice syncs.
+    pub(crate) fn advance_clock(&mut self, now: Timestamp, pause: Duration) {
+        self.last_sync_progress =
+            if self.synced_position >= self.log.end() { now } else { self.last_sync_progress + pause };
+    }
+
+    /// How long log records have been waiting without any sync finishing.
+    pub(crate) fn get_sync_delay(&self, now: Timestamp) -> Duration {
+        now - self.last_sync_progress
     }
 }

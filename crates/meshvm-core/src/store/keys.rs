@@ -100,6 +100,11 @@ pub(crate) fn get_partition_prefix(key: &[u8]) -> Option<&[u8]> {
     key.get(..1 + length.len() + usize::from(u16::from_be_bytes(*length)))
 }
 
+/// Returns the name of the partition if `key` is the key of a record.
+pub(crate) fn get_partition_name(key: &[u8]) -> Option<&[u8]> {
+    get_partition_prefix(key)?.get(1 + size_of::<u16>()..)
+}
+
 /// The beginning of the record keys of all partitions whose name has `length` bytes and starts with `prefix`.
 pub(crate) fn encode_partition_name_prefix(length: usize, prefix: &str) -> Key {
     join(Space::Record, &[&(length as u16).to_be_bytes(), prefix.as_bytes()])

@@ -13,7 +13,7 @@ mod table;
 mod value;
 mod writes;
 
-pub(crate) use self::disk::{SharedLog, Tables};
+pub(crate) use self::disk::{Disk, SharedLog, Tables};
 pub(crate) use self::gaps::GapCache;
 pub(crate) use self::keys::{Key, LinkId};
 pub(crate) use self::memtable::Memtable;

@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use meshvm_protocol::{AttemptSummary, Outcome, ProgramError, ProgramResult, ShardId, Status};
+use meshvm_protocol::{AttemptSummary, NodeId, Outcome, ProgramError, ProgramResult, ShardId, Status};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -14,11 +14,12 @@ use smallvec::SmallVec;
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::{FatalError, Result};
-use crate::leader::Leader;
-use crate::leader::tail::{Completion, Inbound};
+use crate::leader::custody::Custody;
+use crate::leader::services::LeaderServices;
+use crate::leader::tail::{Completion, DecisionCompletion, Inbound, Proposal, Tail};
 use crate::state::{Command, Decision, Shard, strip_trace};
 use crate::stop::{Attempt, Tracer};
-use crate::store::{Memtable, TableReader, encode_writes, keys};
+use crate::store::{Memtable, TableReader, keys};
 use crate::token::{AttemptId, FencingToken, ProgramKey};
 use crate::wire::{CommitQuery, CustodyMessage};
 
@@ -38,6 +39,14 @@ fn read_record(reader: &TableReader<'_>, serial: u64) -> Result<Option<AttemptRe
 
 fn must_abort(record: Option<AttemptRecord>, attempt: AttemptId) -> bool {
     record.is_some_and(|record| record.last_aborted_number >= attempt.number)
+}
+
+/// The transfer with which an attempt comes home.
+pub(crate) struct AttemptResult<'a> {
+    pub token: &'a FencingToken,
+    pub holder: NodeId,
+    pub status: Status,
+    pub image: &'a Bytes,
 }
 
 #[derive(Default)]
@@ -61,13 +70,174 @@ impl Coordinator {
         })?;
         Ok(coordinator)
     }
-}
 
-pub(crate) struct DecisionCompletion {
-    pub inbound: Inbound,
-    decision: Decision,
-    is_final: bool,
-    has_waited: bool,
+    /// Includes the uncommitted tail.
+    fn read_attempt_record(&self, serial: u64, tail: &Tail, shard: &Shard) -> Result<Option<AttemptRecord>> {
+        if !self.wounded_serials.contains(&serial) {
+            return Ok(None);
+        }
+        read_record(&tail.read(shard), serial)
+    }
+
+    /// Returns the next attempt of a queued atomic program.
+    pub(crate) fn begin_attempt(
+        &self,
+        program: ProgramKey,
+        services: &mut LeaderServices,
+        tail: &Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Attempt> {
+        Ok(match self.read_attempt_record(program.serial, tail, shard)? {
+            Some(AttemptRecord { last_aborted_number, priority, total_gas }) => {
+                Attempt { number: last_aborted_number.saturating_add(1), priority, total_gas, ..Attempt::default() }
+            }
+            None => {
+                Attempt { number: 1, priority: services.contention.draw_priority(context.node), ..Attempt::default() }
+            }
+        })
+    }
+
+    /// Includes the uncommitted tail.
+    fn is_finished(&self, serial: u64, shard: &Shard) -> Result<bool> {
+        Ok(self.finishing_serials.contains(&serial)
+            || shard.table.read().get(&keys::encode_program_id(serial))?.is_none())
+    }
+
+    /// Does not answer for a finished program, whose decision is on its way.
+    pub(crate) fn handle_commit_query(
+        &mut self,
+        query: CommitQuery,
+        reply_to: ShardId,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<()> {
+        if !self.is_finished(query.attempt.serial, shard)? {
+            tail.confirm_leadership(Completion::NotCommitted(query, reply_to), context);
+        }
+        Ok(())
+    }
+
+    /// Answers only if the attempt is doomed, or when it becomes so. Any other end reaches `reply_to` as a decision.
+    pub(crate) fn handle_attempt_query(
+        &mut self,
+        attempt: AttemptId,
+        wounds: bool,
+        reply_to: ShardId,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        if must_abort(read_record(&shard.table.read(), attempt.serial)?, attempt) {
+            context.send_to_leader(reply_to, CustodyMessage::AttemptAborted(attempt));
+            return Ok(());
+        }
+        if self.is_finished(attempt.serial, shard)? {
+            return Ok(());
+        }
+        let is_wounded = must_abort(self.read_attempt_record(attempt.serial, tail, shard)?, attempt);
+        let watchers = self.watchers.entry(attempt).or_default();
+        if !watchers.contains(&reply_to) {
+            watchers.push(reply_to);
+        }
+        if wounds && !is_wounded {
+            context.counters.attempts_wounded += 1;
+            self.wounded_serials.insert(attempt.serial);
+            let mut writes = Memtable::default();
+            let record = AttemptRecord { last_aborted_number: attempt.number, priority: 0, total_gas: 0 };
+            writes.put(keys::encode_attempt(attempt.serial), encode(&record)[..].into());
+            let completion = Completion::Wound(attempt);
+            tail.propose_writes(Proposal { writes, completion, ..Proposal::default() }, shard, context)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn complete_wound(&mut self, attempt: AttemptId, context: &mut Context) {
+        for watcher in self.watchers.remove(&attempt).unwrap_or_default() {
+            context.send_to_leader(watcher, CustodyMessage::AttemptAborted(attempt));
+        }
+    }
+
+    /// Decides the attempt whose result has arrived.
+    pub(crate) fn propose_decision(
+        &mut self,
+        AttemptResult { token, holder, mut status, image }: AttemptResult<'_>,
+        services: &mut LeaderServices,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let (program, inbound) = (token.transfer.program, Inbound::new(token, holder));
+        let (mut packed_outcome, attempt) = Attempt::split(&strip_trace(image))?;
+        services.contention.observe_priority(attempt.priority);
+        let (id, mut writes) = (program.get_attempt_id(attempt.number), Memtable::default());
+        let must_abort = must_abort(self.read_attempt_record(program.serial, tail, shard)?, id);
+        let mut is_final = true;
+        if must_abort {
+            let is_cancelled = status == Status::Cancelled || tail.get_job_flags().is_cancelled(program.job);
+            let max_attempts = services.runtime.modules.find_job(program.job, shard)?.and_then(|job| job.max_attempts);
+            is_final = is_cancelled || max_attempts.is_some_and(|limit| attempt.number >= limit.get());
+            status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
+            if is_final {
+                packed_outcome = create_final_outcome(status, &attempt, packed_outcome)?;
+            }
+        }
+        if !is_final {
+            let Attempt { number, priority, total_gas, .. } = attempt;
+            let record = AttemptRecord { last_aborted_number: number, priority, total_gas };
+            writes.put(keys::encode_attempt(program.serial), encode(&record)[..].into());
+        } else if must_abort || attempt.number > 1 {
+            writes.delete(keys::encode_attempt(program.serial));
+        }
+        let commits = status == Status::Completed;
+        let (participants, clock) = (attempt.participants, tail.get_cuts().clock);
+        let decision = Decision { program, attempt: attempt.number, commits, participants, clock };
+
+        let result = Tracer { inbound: Some((token, image)), epoch: tail.epoch, context }.finish_trace(&packed_outcome);
+        if is_final {
+            self.finishing_serials.insert(program.serial);
+        }
+        let reservation = Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + image.len()));
+        let completion = Completion::Decision(DecisionCompletion {
+            inbound,
+            decision: decision.clone(),
+            is_final,
+            has_waited: attempt.has_waited,
+        });
+        tail.propose(
+            Proposal { writes, completion, reservation, decision_clock: None },
+            shard,
+            context,
+            |entry, writes| {
+                let result = is_final.then(|| (status, entry.add_payload(&result)));
+                Command::Decide { inbound: inbound.id, decision, result, writes }
+            },
+        )
+    }
+
+    /// `sequences` are those of the transfers to the participants.
+    pub(crate) fn complete_decision(
+        &mut self,
+        completion: &DecisionCompletion,
+        sequences: SmallVec<[u64; 4]>,
+        custody: &mut Custody,
+        context: &mut Context,
+    ) {
+        let DecisionCompletion { inbound, ref decision, is_final, .. } = *completion;
+        let program = decision.program;
+        custody.acknowledge_inbound(inbound, context);
+        self.watchers.remove(&program.get_attempt_id(decision.attempt));
+        for key in decision.participants.iter().copied().zip(sequences) {
+            custody.outbox.offer_token(key, decision.to_transfer(), context);
+        }
+        context.counters.results_committed += u64::from(is_final);
+        context.counters.attempts_repeated += u64::from(!is_final);
+        if is_final {
+            self.finishing_serials.remove(&program.serial);
+            self.wounded_serials.remove(&program.serial);
+        }
+    }
 }
 
 /// Returns the outcome of a doomed attempt that is not repeated. Its value and error may rest on inconsistent reads.
@@ -83,163 +253,4 @@ fn create_final_outcome(status: Status, attempt: &Attempt, packed_outcome: Bytes
     });
     let attempts = Some(AttemptSummary { attempt_count: attempt.number, total_gas_used: attempt.total_gas });
     Ok(ProgramResult::pack_outcome(&Outcome { error, attempts, ..Outcome::new(status, usage) }))
-}
-
-impl Leader {
-    /// Includes the uncommitted tail.
-    fn read_attempt_record(&self, serial: u64, shard: &Shard) -> Result<Option<AttemptRecord>> {
-        if !self.coordinator.wounded_serials.contains(&serial) {
-            return Ok(None);
-        }
-        read_record(&self.proposals.read(shard), serial)
-    }
-
-    /// Returns the next attempt of a queued atomic program.
-    pub(crate) fn begin_attempt(&self, program: ProgramKey, shard: &Shard, context: &mut Context) -> Result<Attempt> {
-        Ok(match self.read_attempt_record(program.serial, shard)? {
-            Some(AttemptRecord { last_aborted_number, priority, total_gas }) => {
-                Attempt { number: last_aborted_number.saturating_add(1), priority, total_gas, ..Attempt::default() }
-            }
-            None => Attempt { number: 1, priority: context.draw_priority(), ..Attempt::default() },
-        })
-    }
-
-    /// Includes the uncommitted tail.
-    fn is_finished(&self, serial: u64, shard: &Shard) -> Result<bool> {
-        Ok(self.coordinator.finishing_serials.contains(&serial)
-            || shard.table.read().get(&keys::encode_program_id(serial))?.is_none())
-    }
-
-    /// Does not answer for a finished program, whose decision is on its way.
-    pub(crate) fn handle_commit_query(
-        &mut self,
-        query: CommitQuery,
-        reply_to: ShardId,
-        shard: &Shard,
-        context: &Context,
-    ) -> Result<()> {
-        if !self.is_finished(query.attempt.serial, shard)? {
-            self.proposals.add_writes(Memtable::default(), Completion::NotCommitted(query, reply_to), context);
-        }
-        Ok(())
-    }
-
-    /// Answers only if the attempt is doomed, or when it becomes so. Any other end reaches `reply_to` as a decision.
-    pub(crate) fn handle_attempt_query(
-        &mut self,
-        attempt: AttemptId,
-        wounds: bool,
-        reply_to: ShardId,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<()> {
-        context.last_lock_wait = Some(context.now);
-        if must_abort(read_record(&shard.table.read(), attempt.serial)?, attempt) {
-            context.send_to_leader(reply_to, CustodyMessage::AttemptAborted(attempt));
-            return Ok(());
-        }
-        if self.is_finished(attempt.serial, shard)? {
-            return Ok(());
-        }
-        let is_wounded = must_abort(self.read_attempt_record(attempt.serial, shard)?, attempt);
-        let watchers = self.coordinator.watchers.entry(attempt).or_default();
-        if !watchers.contains(&reply_to) {
-            watchers.push(reply_to);
-        }
-        if wounds && !is_wounded {
-            context.counters.attempts_wounded += 1;
-            self.coordinator.wounded_serials.insert(attempt.serial);
-            let mut writes = Memtable::default();
-            let record = AttemptRecord { last_aborted_number: attempt.number, priority: 0, total_gas: 0 };
-            writes.put(keys::encode_attempt(attempt.serial), encode(&record)[..].into());
-            self.proposals.add_writes(writes, Completion::Wound(attempt), context);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn complete_wound(&mut self, attempt: AttemptId, context: &mut Context) {
-        for watcher in self.coordinator.watchers.remove(&attempt).unwrap_or_default() {
-            context.send_to_leader(watcher, CustodyMessage::AttemptAborted(attempt));
-        }
-    }
-
-    /// Decides the attempt whose result has arrived.
-    pub(crate) fn propose_decision(
-        &mut self,
-        inbound: Inbound,
-        token: &FencingToken,
-        mut status: Status,
-        image: &Bytes,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<()> {
-        let program = token.transfer.program;
-        let (mut packed_outcome, attempt) = Attempt::split(&strip_trace(image))?;
-        context.observe_priority(attempt.priority);
-        let (id, mut writes) = (program.get_attempt_id(attempt.number), Memtable::default());
-        let must_abort = must_abort(self.read_attempt_record(program.serial, shard)?, id);
-        let mut is_final = true;
-        if must_abort {
-            let is_cancelled = status == Status::Cancelled || self.job_flags.is_cancelled(program.job);
-            let max_attempts = self.find_job(program.job, shard, context)?.and_then(|job| job.max_attempts);
-            is_final = is_cancelled || max_attempts.is_some_and(|limit| attempt.number >= limit.get());
-            status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
-            if is_final {
-                packed_outcome = create_final_outcome(status, &attempt, packed_outcome)?;
-            }
-        }
-        if !is_final {
-            let Attempt { number, priority, total_gas, .. } = attempt;
-            let record = AttemptRecord { last_aborted_number: number, priority, total_gas };
-            writes.put(keys::encode_attempt(program.serial), encode(&record)[..].into());
-        } else if must_abort || attempt.number > 1 {
-            writes.delete(keys::encode_attempt(program.serial));
-        }
-        let commits = status == Status::Completed;
-        let (participants, clock) = (attempt.participants, self.cuts.clock);
-        let decision = Decision { program, attempt: attempt.number, commits, participants, clock };
-
-        let result = Tracer { inbound: Some((token, image)), epoch: self.epoch, context }.finish_trace(&packed_outcome);
-        let batch = self.proposals.open_batch();
-        batch.reservations.push(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + image.len()));
-        let command = Command::Decide {
-            inbound: inbound.id,
-            decision: decision.clone(),
-            result: is_final.then(|| (status, batch.entry.add_payload(&result))),
-            writes: encode_writes(&writes, &mut self.write_buffer),
-        };
-        let completion = DecisionCompletion { inbound, decision, is_final, has_waited: attempt.has_waited };
-        batch.add(&command, Completion::Decision(completion));
-        if is_final {
-            self.coordinator.finishing_serials.insert(program.serial);
-        }
-        self.proposals.expose_writes(writes, context);
-        Ok(())
-    }
-
-    /// `sequences` are those of the transfers to the participants.
-    pub(crate) fn complete_decision(
-        &mut self,
-        completion: DecisionCompletion,
-        sequences: SmallVec<[u64; 4]>,
-        shard: &Shard,
-        context: &mut Context,
-    ) {
-        let DecisionCompletion { inbound, decision, is_final, has_waited } = completion;
-        let program = decision.program;
-        self.acknowledge_inbound(inbound, context);
-        self.coordinator.watchers.remove(&program.get_attempt_id(decision.attempt));
-        for key in decision.participants.iter().copied().zip(sequences) {
-            self.outbox.offer_token(key, decision.to_transfer(), context);
-        }
-        context.counters.results_committed += u64::from(is_final);
-        context.counters.attempts_repeated += u64::from(!is_final);
-        if is_final {
-            self.coordinator.finishing_serials.remove(&program.serial);
-            self.coordinator.wounded_serials.remove(&program.serial);
-        } else {
-            self.launcher.enqueue_serial(program.job, program.serial);
-        }
-        self.launcher.adjust_window(program.job, has_waited || !is_final, shard);
-    }
 }

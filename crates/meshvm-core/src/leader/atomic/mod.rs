@@ -4,6 +4,20 @@ mod coordinator;
 mod participant;
 mod waiters;
 
-pub(crate) use self::coordinator::{Coordinator, DecisionCompletion};
-pub(crate) use self::participant::{Release, load_locks};
-pub(crate) use self::waiters::Waiters;
+use std::collections::VecDeque;
+
+pub(crate) use self::coordinator::{AttemptResult, Coordinator};
+use self::participant::Release;
+use self::waiters::Waiters;
+use crate::locks::LockTable;
+
+/// The locks on a shard's records, and the stops that wait for them.
+#[derive(Default)]
+pub(crate) struct Participant {
+    pub locks: LockTable,
+    waiters: Waiters,
+    /// The ends of attempts that this shard has learned of, and not yet proposed.
+    releases: VecDeque<Release>,
+    /// Reused for encoding each footprint's writes.
+    write_buffer: Vec<u8>,
+}

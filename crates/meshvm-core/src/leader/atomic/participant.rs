@@ -3,19 +3,20 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use meshvm_protocol::{Outcome, ProgramError, Status};
+use meshvm_protocol::{NodeId, Outcome, ProgramError, Status};
 use smallvec::SmallVec;
 
+use super::Participant;
 use crate::context::Context;
 use crate::error::Result;
-use crate::leader::Leader;
-use crate::leader::custody::{Arrival, Origin};
-use crate::leader::tail::{Completion, Inbound};
+use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::services::LeaderServices;
+use crate::leader::tail::{Completion, Inbound, Proposal, Tail};
 use crate::locks::{Access, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
-use crate::store::{Memtable, UnpackedCommands, encode_writes, keys};
-use crate::token::AttemptId;
+use crate::store::{Memtable, UnpackedCommands, keys};
+use crate::token::{AttemptId, FencingToken};
 
 /// The limit on the footprints of one attempt. It bounds the leaders' memory and the log entry that commits them.
 const FOOTPRINT_BYTES_MAX: usize = 16 << 20;
@@ -30,13 +31,13 @@ pub(crate) struct Release {
 }
 
 /// Rebuilds the lock table from the committed footprints.
-pub(crate) fn load_locks(shard: &Shard, context: &mut Context) -> Result<LockTable> {
+pub(crate) fn load_locks(services: &mut LeaderServices, shard: &Shard, context: &mut Context) -> Result<LockTable> {
     let (mut locks, mut cache) = (LockTable::default(), UnpackedCommands::default());
     if shard.ledger.footprint_count > 0 {
         shard.table.read().scan(&keys::get_footprint_prefix(), &[], |_, value| {
-            let encoded = value.read_cached(&context.log, &mut cache)?;
+            let encoded = value.read_cached(&context.disk.log, &mut cache)?;
             let record = FootprintRecord::decode(&encoded)?;
-            context.observe_priority(record.owner.priority);
+            services.contention.observe_priority(record.owner.priority);
             let footprint_bytes = record.footprint.memory_bytes();
             locks.index_partition(record.partition)?;
             locks.grant(record, &encoded, footprint_bytes, &context.memory.locks);
@@ -60,7 +61,41 @@ fn create_size_failure(ending: &Ending, footprint_bytes: usize, partition: Optio
     Ending::Finished(Outcome { error: Some(error), ..Outcome::new(Status::Failed, ending.get_usage()) })
 }
 
-impl Leader {
+impl Participant {
+    pub(crate) fn load(services: &mut LeaderServices, shard: &Shard, context: &mut Context) -> Result<Self> {
+        Ok(Self { locks: load_locks(services, shard, context)?, ..Self::default() })
+    }
+
+    pub(crate) fn count_waiters(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// Whether the stop of `attempt` has met a lock and has not run to an end since.
+    pub(crate) fn has_claims(&self, attempt: AttemptId) -> bool {
+        self.waiters.get_owner(attempt).is_some()
+    }
+
+    pub(crate) fn must_abort(&self, attempt: AttemptId) -> bool {
+        self.waiters.must_abort(attempt)
+    }
+
+    pub(crate) fn needs_tick(&self) -> bool {
+        self.waiters.needs_tick()
+    }
+
+    /// Takes the decision that `token` carries.
+    pub(crate) fn handle_decision(&mut self, token: FencingToken, commits: bool, holder: NodeId, inbox: &mut Inbox) {
+        if !inbox.is_admitted(token.id) {
+            inbox.admit_without_state(token, holder);
+            let (attempt, inbound) = (token.transfer.get_attempt_id(), Some(Inbound::new(&token, holder)));
+            self.releases.push_back(Release {
+                attempt,
+                commit_clock: commits.then_some(token.transfer.clock),
+                inbound,
+            });
+        }
+    }
+
     /// Grants the locks of an atomic stop, and returns the footprint to log, if any. `ending` becomes a failure if the
     /// attempt has outgrown its limit.
     pub(crate) fn grant_locks(
@@ -69,6 +104,7 @@ impl Leader {
         attempt: &mut Attempt,
         footprint: Footprint,
         ending: &mut Ending,
+        tail: &mut Tail,
         context: &Context,
     ) -> Option<Bytes> {
         let Origin::Transfer { token, .. } = arrival.origin else { return None };
@@ -82,8 +118,8 @@ impl Leader {
             *ending = create_size_failure(ending, attempt.footprint_bytes, partition.map(|(partition, _)| partition));
             return None;
         }
-        if !attempt.participants.contains(&self.shard) {
-            attempt.participants.push(self.shard);
+        if !attempt.participants.contains(&tail.shard) {
+            attempt.participants.push(tail.shard);
         }
         let record = FootprintRecord {
             owner: Owner { priority: attempt.priority, id: token.transfer.get_attempt_id() },
@@ -93,52 +129,67 @@ impl Leader {
             footprint,
         };
         let encoded = record.encode(&mut self.write_buffer);
-        self.fetches.invalidate(record.partition);
+        tail.copies.invalidate_version(record.partition);
         self.locks.grant(record, &encoded, footprint_bytes, &context.memory.locks);
         Some(encoded)
     }
 
-    /// Carries out the decisions that have arrived, and answers the imports and reads that waited for them.
-    pub(crate) fn release_locks(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+    /// Carries out the decisions that have arrived.
+    pub(crate) fn release_locks(
+        &mut self,
+        tail: &mut Tail,
+        inbox: &mut Inbox,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
         while context.memory.can_run_stop()
             && let Some(release) = self.releases.pop_front()
         {
-            self.propose_release(release, shard, context)?;
+            self.propose_release(release, tail, inbox, shard, context)?;
         }
-        self.resume_imports(shard, context)?;
-        self.resume_reads(shard, context)
+        Ok(())
     }
 
     /// A long stop on the partition may go on: what it has accessed so far does not conflict with the released locks.
-    fn propose_release(&mut self, release: Release, shard: &Shard, context: &mut Context) -> Result<()> {
+    fn propose_release(
+        &mut self,
+        release: Release,
+        tail: &mut Tail,
+        inbox: &mut Inbox,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
         let Release { attempt, commit_clock, inbound } = release;
-        if let Some(clock) = commit_clock
-            && !self.preserve_locked_records(attempt, clock, shard, context)?
+        if commit_clock.is_some()
+            && tail.get_cuts().has_open_cuts()
+            && let Some(Footprint { writes, adds, .. }) = self.locks.index_modifications(attempt)?
         {
-            self.releases.push_front(release);
-            return Ok(());
+            let keys = writes.iter_from(&[]).map(|(key, _)| key).chain(adds.keys().map(|key| &key[..]));
+            if !tail.preserve_records(keys, commit_clock, shard, context)? {
+                self.releases.push_front(release);
+                return Ok(());
+            }
         }
         let (mut writes, mut stop_indexes) = (Memtable::default(), SmallVec::new());
         if let Some(ReleasedLocks { stop_indexes: indexes, modifications }) = self.locks.release(attempt)? {
             stop_indexes = indexes;
             if let Some(clock) = commit_clock {
-                writes = self.commit_footprint(modifications, clock, shard, context)?;
+                writes = tail.commit_footprint(modifications, clock, shard, context)?;
             }
         } else if inbound.is_none() {
             return Ok(());
         }
-        let batch = self.proposals.open_batch();
-        let held_bytes = size_of::<Completion>() + 2 * writes.memory_bytes();
-        batch.reservations.push(context.memory.uncommitted_stops.reserve(held_bytes));
-        let command = Command::Release {
+        let reservation =
+            Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + 2 * writes.memory_bytes()));
+        let completion = inbound.map_or(Completion::Nothing, Completion::Release);
+        let proposal = Proposal { writes, decision_clock: commit_clock, completion, reservation };
+        tail.propose(proposal, shard, context, |_, writes| Command::Release {
             inbound: inbound.map(|inbound| inbound.id),
             attempt,
             stop_indexes,
-            writes: encode_writes(&writes, &mut self.write_buffer),
-        };
-        batch.add(&command, inbound.map_or(Completion::Nothing, Completion::Release));
-        self.proposals.expose_writes(writes, context);
-        self.notify_dependents(attempt, context);
+            writes,
+        })?;
+        self.notify_dependents(attempt, inbox, tail, context);
         Ok(())
     }
 }

@@ -5,21 +5,23 @@
 //! deadlock. It keeps its claims until it has run to an end, so younger stops cannot starve it. A plain stop
 //! waits only for holders, as the next in age, so plain stops and atomic programs take turns at a contended lock.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_protocol::{JobNumber, LOCK_WAIT_COUNT_MAX, LockWait};
 use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
+use super::Participant;
 use super::participant::{Release, describe_access};
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::leader::Leader;
-use crate::leader::custody::{Arrival, Origin};
+use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::tail::Tail;
 use crate::locks::{Access, Owner};
 use crate::state::JobFlags;
+use crate::stop::AccessTracker;
 use crate::token::{AttemptId, FencingToken, TransferId, measure_state};
 use crate::wire::CustodyMessage;
 
@@ -85,23 +87,24 @@ impl Waiters {
     }
 }
 
-impl Leader {
+impl Participant {
     /// Makes a stop wait whose `conflicts` were blocked. It has released its partition.
     pub(crate) fn block_stop(
         &mut self,
         arrival: Arrival,
-        mut owner: Owner,
+        AccessTracker { mut owner, conflicts, .. }: AccessTracker,
         has_locks: bool,
-        conflicts: BTreeSet<Access>,
+        inbox: &mut Inbox,
+        tail: &Tail,
         context: &mut Context,
     ) {
         let Origin::Transfer { token, .. } = arrival.origin else { unreachable!("stop 0 accesses no records") };
         context.counters.lock_waits += 1;
-        context.last_lock_wait = Some(context.now);
+
         let memory = &context.memory;
         if !owner.id.is_atomic() && !memory.locks.is_below_limit() && self.waiters.get_owner(owner.id).is_none() {
             // The custodian's next probe brings it back. Atomic programs are limited when they start.
-            return self.inbox.remove_admission(token.id);
+            return inbox.remove_admission(token.id);
         }
         if !owner.id.is_atomic() {
             let holder = conflicts.iter().filter_map(|access| self.locks.find_youngest_holder(access)).max();
@@ -125,7 +128,7 @@ impl Leader {
         }
         let state_bytes = measure_state(&arrival.state);
         if !owner.id.is_atomic() {
-            *self.inbox.blocked_bytes.entry(token.transfer.queue).or_default() += state_bytes;
+            inbox.add_blocked_bytes(token.transfer.queue, state_bytes);
         }
         let reservation = memory
             .blocked_states
@@ -133,39 +136,39 @@ impl Leader {
             .or_else(|| (memory.inbox.used() < memory.inbox.limit / 2).then(|| memory.inbox.reserve(state_bytes)));
         let arrival = reservation.map(|reservation| Box::new((arrival.origin, arrival.state, reservation)));
         waiter.phase = Phase::Blocked { blocker: None, arrival };
-        self.examine_waiter(owner.id, context);
+        self.examine_waiter(owner.id, inbox, tail, context);
     }
 
     /// Requests the states for which there is room, except those of woken waiters that a new lock has blocked again.
-    pub(crate) fn request_states(&mut self, context: &mut Context) {
+    pub(crate) fn request_states(&mut self, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
         let is_blocked = |id| {
             self.waiters.waiters.get(&id).is_some_and(|waiter| {
-                !waiter.must_end(&self.job_flags)
+                !waiter.must_end(tail.get_job_flags())
                     && waiter.claims.iter().any(|access| self.locks.is_blocked(access, waiter.owner))
             })
         };
-        for id in self.inbox.request_states(self.shard, is_blocked, context) {
+        for id in inbox.request_states(tail.shard, is_blocked, context) {
             let waiter = self.waiters.waiters.get_mut(&id).expect("a blocked stop is a waiter");
             waiter.phase = Phase::Blocked { blocker: None, arrival: None };
-            self.examine_waiter(id, context);
+            self.examine_waiter(id, inbox, tail, context);
         }
     }
 
     /// Wakes the waiter, or chooses its blocker.
-    fn examine_waiter(&mut self, id: AttemptId, context: &mut Context) {
+    fn examine_waiter(&mut self, id: AttemptId, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
         let Some(waiter) = self.waiters.waiters.get_mut(&id) else { return };
-        let must_end = waiter.must_end(&self.job_flags);
+        let must_end = waiter.must_end(tail.get_job_flags());
         let Phase::Blocked { blocker, arrival } = &mut waiter.phase else { return };
         let (owner, claims, locks) = (waiter.owner, &waiter.claims, &self.locks);
         let claimant = claims.iter().filter_map(|access| locks.find_older_claimant(access, owner)).max();
         let find_holder = |access| locks.iter_conflicting_holders(access).find(|&holder| holder != owner);
         let Some(next_blocker) = claimant.or_else(|| claims.iter().find_map(find_holder)).filter(|_| !must_end) else {
             match arrival.take().map(|arrival| *arrival) {
-                Some((origin, state, _)) => self.inbox.enqueue(Arrival::new(origin, state, context)),
-                None => self.inbox.request_again(waiter.token.id, context),
+                Some((origin, state, _)) => inbox.enqueue(Arrival::new(origin, state, context)),
+                None => inbox.request_again(waiter.token.id, context),
             }
             if !id.is_atomic() {
-                self.inbox.blocked_bytes.remove(&waiter.token.transfer.queue);
+                inbox.reset_blocked_bytes(waiter.token.transfer.queue);
             }
             waiter.phase = Phase::Woken;
             return;
@@ -182,49 +185,67 @@ impl Leader {
         for (attempt, wounds) in queries {
             if self.waiters.recent_queries.get(&attempt).is_none_or(|&has_wounded| wounds && !has_wounded) {
                 self.waiters.recent_queries.insert(attempt, wounds);
-                let query = CustodyMessage::AttemptQuery { attempt, wounds, reply_to: self.shard };
+                let query = CustodyMessage::AttemptQuery { attempt, wounds, reply_to: tail.shard };
                 context.send_to_leader(attempt.home, query);
             }
         }
     }
 
     /// Call when `blocker` has released its locks or claims.
-    pub(crate) fn notify_dependents(&mut self, blocker: AttemptId, context: &mut Context) {
+    pub(crate) fn notify_dependents(
+        &mut self,
+        blocker: AttemptId,
+        inbox: &mut Inbox,
+        tail: &Tail,
+        context: &mut Context,
+    ) {
         for id in self.waiters.dependents.remove(&blocker).unwrap_or_default() {
             if let Some(Waiter { phase: Phase::Blocked { blocker: current, .. }, .. }) =
                 self.waiters.waiters.get_mut(&id)
                 && current.take_if(|current| *current == blocker).is_some()
             {
-                self.examine_waiter(id, context);
+                self.examine_waiter(id, inbox, tail, context);
             }
         }
     }
 
     /// Drops the claims of a stop that has run to an end, and returns whether it had waited.
-    pub(crate) fn remove_waiter(&mut self, id: AttemptId, context: &mut Context) -> bool {
+    pub(crate) fn remove_waiter(
+        &mut self,
+        id: AttemptId,
+        inbox: &mut Inbox,
+        tail: &Tail,
+        context: &mut Context,
+    ) -> bool {
         let Some(Waiter { owner, token, claims, .. }) = self.waiters.waiters.remove(&id) else { return false };
         claims.into_iter().for_each(|access| self.locks.remove_claim(access, owner, token.transfer.queue));
-        self.notify_dependents(id, context);
+        self.notify_dependents(id, inbox, tail, context);
         true
     }
 
     /// The home has committed that `attempt` will abort.
-    pub(crate) fn handle_aborted_attempt(&mut self, attempt: AttemptId, context: &mut Context) {
+    pub(crate) fn handle_aborted_attempt(
+        &mut self,
+        attempt: AttemptId,
+        inbox: &mut Inbox,
+        tail: &Tail,
+        context: &mut Context,
+    ) {
         self.releases.push_back(Release { attempt, commit_clock: None, inbound: None });
         if let Some(waiter) = self.waiters.waiters.get_mut(&attempt) {
             waiter.must_abort = true;
-            self.examine_waiter(attempt, context);
+            self.examine_waiter(attempt, inbox, tail, context);
         }
     }
 
     /// Repeats the queries, and ends the waiters of cancelled jobs.
-    pub(crate) fn tick_waiters(&mut self, context: &mut Context) {
+    pub(crate) fn tick_waiters(&mut self, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
         if context.now >= self.waiters.next_queries {
             self.waiters.next_queries = context.now + QUERY_INTERVAL;
             self.waiters.recent_queries.clear();
-            self.inbox.blocked_bytes.clear();
+            inbox.reset_all_blocked_bytes();
             let ids: Vec<_> = self.waiters.waiters.keys().copied().collect();
-            ids.into_iter().for_each(|id| self.examine_waiter(id, context));
+            ids.into_iter().for_each(|id| self.examine_waiter(id, inbox, tail, context));
         }
     }
 

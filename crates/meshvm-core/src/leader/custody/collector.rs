@@ -8,8 +8,8 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
-use crate::leader::Leader;
-use crate::leader::tail::Completion;
+use crate::leader::services::LeaderServices;
+use crate::leader::tail::{Proposal, Tail};
 use crate::state::link::get_previous_link;
 use crate::state::{Command, Shard};
 use crate::store::{Key, LinkId, Memtable, keys};
@@ -25,14 +25,14 @@ const SWEEP_LINKS_PER_STOP: u64 = 2;
 const BUSY_STOP_COUNT: u64 = 128;
 
 /// A cursor that goes round the shard's links, the oldest first.
-pub(crate) struct Sweep {
+pub(crate) struct LinkCollector {
     next_key: Key,
     next_time: Timestamp,
     interval: Duration,
     stop_count: u64,
 }
 
-impl Sweep {
+impl LinkCollector {
     pub(crate) fn new(shard: &Shard) -> Self {
         Self {
             next_key: Key::new(),
@@ -41,58 +41,74 @@ impl Sweep {
             stop_count: shard.stop_count,
         }
     }
-}
 
-impl Leader {
     /// Collects the links of the programs that the node knows to be finished.
-    pub(crate) fn sweep_links(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
-        let sweep = &mut self.sweep;
-        if context.now < sweep.next_time || shard.ledger.link_counts.is_empty() {
+    pub(crate) fn sweep_links(
+        &mut self,
+        services: &mut LeaderServices,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        if context.now < self.next_time || shard.ledger.link_counts.is_empty() {
             return Ok(());
         }
-        let new_stop_count = shard.stop_count - sweep.stop_count;
+        let new_stop_count = shard.stop_count - self.stop_count;
         let is_idle = new_stop_count == 0 && shard.ledger.count_links() <= SWEEP_LINK_COUNT_MIN;
-        sweep.interval = if is_idle { IDLE_SWEEP_INTERVAL_MAX.min(2 * sweep.interval) } else { SWEEP_INTERVAL };
-        (sweep.next_time, sweep.stop_count) = (context.now + sweep.interval, shard.stop_count);
+        self.interval = if is_idle { IDLE_SWEEP_INTERVAL_MAX.min(2 * self.interval) } else { SWEEP_INTERVAL };
+        (self.next_time, self.stop_count) = (context.now + self.interval, shard.stop_count);
         // Under load, a later sweep finds more garbage for the same work.
         if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
             return Ok(());
         }
         let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
-        let first_key = std::mem::take(&mut sweep.next_key);
+        let first_key = std::mem::take(&mut self.next_key);
         let mut links = Vec::new();
-        self.proposals.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
+        tail.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
             if budget == 0 {
-                sweep.next_key = key.into();
+                self.next_key = key.into();
                 return Ok(ControlFlow::Break(()));
             }
             budget -= 1;
             links.extend(
-                keys::decode_link(key).filter(|link| context.finished_programs.contains(link.home, link.serial)),
+                keys::decode_link(key).filter(|link| services.finished_programs.contains(link.home, link.serial)),
             );
             Ok(ControlFlow::Continue(()))
         })?;
         if !links.is_empty() {
-            self.propose_collection(links, context);
+            self.propose_collection(links, shard, tail, context)?;
         }
         Ok(())
     }
 
     /// Deletes `link` and passes the request on to its predecessor. If that is lost, a sweep finds the rest.
-    pub(crate) fn collect_superseded(&mut self, link: LinkId, shard: &Shard, context: &mut Context) -> Result<()> {
-        let Some(value) = self.proposals.read(shard).get(&keys::encode_link(link))? else { return Ok(()) };
-        if let Some(previous) = get_previous_link(&value.read(&context.log)?) {
+    pub(crate) fn collect_superseded(
+        &mut self,
+        link: LinkId,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let Some(value) = tail.read(shard).get(&keys::encode_link(link))? else { return Ok(()) };
+        if let Some(previous) = get_previous_link(&value.read(&context.disk.log)?) {
             context.send_to_leader(previous.shard, CustodyMessage::DropLink(LinkId { index: previous.index, ..link }));
         }
-        self.propose_collection(vec![link], context);
+        self.propose_collection(vec![link], shard, tail, context)?;
         Ok(())
     }
 
-    fn propose_collection(&mut self, links: Vec<LinkId>, context: &mut Context) {
+    fn propose_collection(
+        &mut self,
+        links: Vec<LinkId>,
+        shard: &Shard,
+        tail: &mut Tail,
+        context: &mut Context,
+    ) -> Result<()> {
         context.counters.links_collected += links.len() as u64;
         let mut deletions = Memtable::default();
         links.iter().for_each(|&link| deletions.delete(keys::encode_link(link)));
-        self.proposals.open_batch().add(&Command::CollectLinks(links), Completion::Nothing);
-        self.proposals.expose_writes(deletions, context);
+        tail.propose(Proposal { writes: deletions, ..Proposal::default() }, shard, context, |_, _| {
+            Command::CollectLinks(links)
+        })
     }
 }

@@ -184,7 +184,7 @@ pub(crate) struct Inbox {
     request_deadlines: VecDeque<(Timestamp, TransferId)>,
     /// By queue, the states of the plain stops that have recently met a lock. They count against the share of the
     /// queue, because further plain states would only meet that lock too, and be dropped.
-    pub blocked_bytes: FxHashMap<QueueKey, usize>,
+    blocked_bytes: FxHashMap<QueueKey, usize>,
 }
 
 impl Inbox {
@@ -194,6 +194,18 @@ impl Inbox {
 
     pub(crate) fn count_runnable(&self) -> usize {
         self.runnable.len()
+    }
+
+    pub(crate) fn add_blocked_bytes(&mut self, key: QueueKey, state_bytes: usize) {
+        *self.blocked_bytes.entry(key).or_default() += state_bytes;
+    }
+
+    pub(crate) fn reset_blocked_bytes(&mut self, key: QueueKey) {
+        self.blocked_bytes.remove(&key);
+    }
+
+    pub(crate) fn reset_all_blocked_bytes(&mut self) {
+        self.blocked_bytes.clear();
     }
 
     fn get_blocked_bytes(&self, key: QueueKey) -> usize {
@@ -255,7 +267,7 @@ impl Inbox {
             _ => {
                 context.counters.states_deferred += u64::from(state.is_some());
                 if !has_capacity || self.queues.get(&key).is_some_and(|queue| queue.waiting.len() > 1) {
-                    context.receipts.entry(holder).or_default().congested_queues.insert(key);
+                    context.report_congestion(holder, key);
                 }
                 // Beyond the limit the token is dropped, and the custodian's next probe brings it back.
                 let pool = &context.memory.waiting_tokens;

@@ -1,14 +1,107 @@
-//! Custody transfer.
+//! Custody transfer. A hop passes `inbox`, `stop_record` and, once it is committed, `outbox`. `rebuild` reads the links of
+//! the custody chain, and `collector` deletes them.
 
 mod collector;
-mod finished_programs;
 mod inbox;
 mod outbox;
 mod rebuild;
 mod stop_record;
 
-pub(crate) use self::collector::Sweep;
-pub(crate) use self::finished_programs::FinishedPrograms;
+use bytes::Bytes;
+use meshvm_protocol::{Epoch, NodeId, ShardId};
+
+pub(crate) use self::collector::LinkCollector;
 pub(crate) use self::inbox::{Arrival, Inbox, Origin};
 pub(crate) use self::outbox::{Outbox, OutboxKey};
-pub(crate) use self::rebuild::Rebuilder;
+use self::rebuild::Rebuilder;
+pub(crate) use self::stop_record::{FinishedStop, propose_result, propose_stop};
+use super::services::LeaderServices;
+use super::tail::{Completion, Tail};
+use crate::context::Context;
+use crate::state::{Command, Shard};
+use crate::token::{FencingToken, Transfer};
+use crate::wire::{Body, PayloadId};
+
+pub(crate) struct Custody {
+    shard: ShardId,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    rebuilder: Rebuilder,
+}
+
+impl Custody {
+    pub(crate) fn revive(shard: &Shard, epoch: Epoch, services: &mut LeaderServices, context: &mut Context) -> Self {
+        Self {
+            shard: shard.id,
+            inbox: Inbox::default(),
+            outbox: Outbox::revive(shard, epoch, services, context),
+            rebuilder: Rebuilder::new(shard.id),
+        }
+    }
+
+    pub(crate) fn handle_state_request(
+        &mut self,
+        key: OutboxKey,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
+        if !self.outbox.resend_state(key, None, services, context) {
+            self.rebuilder.enqueue(key);
+        }
+    }
+
+    /// Takes a link or a launch input that a rebuild has requested.
+    pub(crate) fn handle_payload(
+        &mut self,
+        payload: PayloadId,
+        data: Bytes,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
+        if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {
+            self.outbox.resend_state(key, Some(state), services, context);
+        }
+    }
+
+    /// Returns the transfer, unless it was already acknowledged.
+    pub(crate) fn handle_acknowledgement(&mut self, key: OutboxKey, context: &mut Context) -> Option<Transfer> {
+        self.outbox.acknowledge(key, context).inspect(|transfer| self.rebuilder.cancel(transfer))
+    }
+
+    /// Starts the rebuilds for which there is memory, and logs the acknowledgements that are due.
+    pub(crate) fn finish_step(&mut self, tail: &mut Tail, context: &mut Context) {
+        self.rebuilder.start_queued(&self.outbox, context);
+        if let Some(transfers) = self.outbox.take_acknowledgements(tail.is_next_batch_due(), context.now) {
+            tail.update_ledger(&Command::Acknowledge(transfers), Completion::Nothing);
+        }
+    }
+
+    pub(crate) fn needs_tick(&self) -> bool {
+        self.inbox.needs_tick() || self.outbox.needs_tick() || self.rebuilder.needs_tick()
+    }
+
+    pub(crate) fn tick(&mut self, services: &mut LeaderServices, context: &mut Context) {
+        self.outbox.tick(services, context);
+        self.rebuilder.tick(context);
+    }
+}
+
+/// The data node's fence. Returns whether `tokens`, which share their source and epoch, come from the latest known
+/// leader of that source. If not, the sender is a zombie, and it is told so.
+pub(crate) fn check_epoch(tokens: &[FencingToken], sender: NodeId, context: &mut Context) -> bool {
+    let Some(&FencingToken { id, source_epoch, custodian, .. }) =
+        tokens.first().filter(|token| context.has_shard(token.id.source))
+    else {
+        return false;
+    };
+    let known = context.routes.get(id.source, &context.map);
+    if source_epoch < known.epoch {
+        context.counters.fenced_offers += tokens.len() as u64;
+        context.send(sender, Body::Redirect { shard: id.source, epoch: known.epoch, leader: Some(known.leader) });
+        return false;
+    }
+    if source_epoch > known.epoch {
+        context.routes.learn_leader(id.source, source_epoch, custodian, &context.map);
+    }
+    true
+}

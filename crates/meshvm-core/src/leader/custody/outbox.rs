@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::placement::{FetchPlan, plan_fetch};
+use crate::leader::services::LeaderServices;
+use crate::placement::{FetchPlan, offer_state, plan_fetch, send_state};
 use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 use crate::wire::CustodyMessage;
@@ -48,8 +49,8 @@ impl Ghost {
     }
 }
 
-fn record_delay(transfer: &Transfer, context: &Context) -> Option<Reservation> {
-    Some(context.modules.get_delayed_states(transfer.program.job)?.reserve(transfer.state_bytes as usize))
+fn record_delay(transfer: &Transfer, services: &mut LeaderServices) -> Option<Reservation> {
+    Some(services.runtime.modules.get_delayed_states(transfer.program.job)?.reserve(transfer.state_bytes as usize))
 }
 
 struct Outbound {
@@ -82,7 +83,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     /// Revives the transfers of earlier leaders. Their destinations get tokens, and request the states they lack.
-    pub(crate) fn revive(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
+    pub(crate) fn revive(shard: &Shard, epoch: Epoch, services: &mut LeaderServices, context: &mut Context) -> Self {
         let mut unacknowledged = FxHashMap::default();
         for (&destination, queue) in &shard.ledger.outbox {
             for (&sequence, &transfer) in &queue.unacknowledged {
@@ -100,7 +101,7 @@ impl Outbox {
             unlogged_acknowledgements: Vec::new(),
             log_deadline: context.now,
         };
-        outbox.tick(context);
+        outbox.tick(services, context);
         outbox
     }
 
@@ -138,13 +139,20 @@ impl Outbox {
     }
 
     /// Hands on a transfer that has just been committed.
-    pub(crate) fn offer(&mut self, key: OutboxKey, transfer: Transfer, state: State, context: &mut Context) {
+    pub(crate) fn offer(
+        &mut self,
+        key: OutboxKey,
+        transfer: Transfer,
+        state: State,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
         let (destination, token) = (key.0, self.create_token(key.1, transfer));
-        if let Some(bytes_max) = plan_fetch(destination, &token, context) {
+        if let Some(bytes_max) = plan_fetch(destination, &token, &mut services.runtime, context) {
             self.delegate(key, transfer, context);
-            return context.fetch_plans.push(FetchPlan { destination, token, state, bytes_max });
+            return services.delegate.add_plan(FetchPlan { destination, token, state, bytes_max });
         }
-        let has_sent_state = context.offer(destination, token, &state);
+        let has_sent_state = offer_state(destination, token, &state, &mut services.runtime, context);
         let ghost = Ghost::try_keep(state, !has_sent_state, context);
         let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR } else { PROBE_FACTOR_MAX };
         self.unacknowledged.insert(
@@ -152,7 +160,7 @@ impl Outbox {
             Outbound {
                 transfer,
                 ghost,
-                delay: if has_sent_state { None } else { record_delay(&transfer, context) },
+                delay: if has_sent_state { None } else { record_delay(&transfer, services) },
                 last_offer: context.now,
                 probe_factor,
                 timed_since: has_sent_state.then_some(context.now),
@@ -174,7 +182,13 @@ impl Outbox {
     }
 
     /// Sends the state that the destination has requested. Returns `false` if it must be rebuilt first.
-    pub(crate) fn resend_state(&mut self, key: OutboxKey, rebuilt_state: Option<State>, context: &mut Context) -> bool {
+    pub(crate) fn resend_state(
+        &mut self,
+        key: OutboxKey,
+        rebuilt_state: Option<State>,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) -> bool {
         let Some(outbound) = self.unacknowledged.get_mut(&key) else { return true };
         let state = match (&outbound.ghost, rebuilt_state) {
             (Some(ghost), _) => ghost.state.clone(),
@@ -186,7 +200,7 @@ impl Outbox {
         };
         (outbound.last_offer, outbound.probe_factor, outbound.timed_since) = (context.now, FIRST_PROBE_FACTOR, None);
         let transfer = outbound.transfer;
-        context.send_state(key.0, self.create_token(key.1, transfer), state);
+        send_state(key.0, self.create_token(key.1, transfer), state, &mut services.runtime, context);
         true
     }
 
@@ -225,7 +239,7 @@ impl Outbox {
     }
 
     /// Probes the transfers that have been unacknowledged for too long.
-    pub(crate) fn tick(&mut self, context: &mut Context) {
+    pub(crate) fn tick(&mut self, services: &mut LeaderServices, context: &mut Context) {
         if context.now < self.next_scan {
             return;
         }
@@ -241,7 +255,7 @@ impl Outbox {
             if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {
                 outbound.ghost = Ghost::try_keep(ghost.state, true, context);
             }
-            outbound.delay = outbound.delay.take().or_else(|| record_delay(&outbound.transfer, context));
+            outbound.delay = outbound.delay.take().or_else(|| record_delay(&outbound.transfer, services));
             overdue.push((key, outbound.transfer));
         }
         context.counters.tokens_probed += overdue.len() as u64;

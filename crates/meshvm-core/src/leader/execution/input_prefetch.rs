@@ -11,17 +11,19 @@ use meshvm_protocol::{NodeId, PARTITION_BYTES_MAX, ShardId};
 use meshvm_vm::{InputPart, State, read_summary};
 use rustc_hash::FxHashMap;
 
-use super::executor::STOP_OVERHEAD_GAS;
+use super::Executor;
 use super::remote_input::choose_range;
+use super::runner::STOP_OVERHEAD_GAS;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
-use crate::leader::Leader;
-use crate::leader::custody::OutboxKey;
+use crate::leader::custody::{Outbox, OutboxKey};
+use crate::leader::services::LeaderServices;
+use crate::leader::tail::{StopCompletion, Successor, Tail};
 use crate::state::{Shard, strip_trace};
 use crate::stop::RunningStop;
 use crate::store::{PartitionCopy, TableReader};
-use crate::token::{InputHash, ProgramKey, QueueKey};
+use crate::token::{InputHash, ProgramKey, QueueKey, TransferKind};
 use crate::wire::{Body, CustodyMessage, PayloadId};
 
 const SAMPLE_BYTES_MAX: usize = 64 << 10;
@@ -46,9 +48,15 @@ pub(crate) struct InputPrefetcher {
 }
 
 impl InputPrefetcher {
-    pub(crate) fn enqueue(&mut self, key: OutboxKey) {
-        if self.queue.len() < QUEUE_LENGTH_MAX {
-            self.queue.push_back(key);
+    /// Queues the outbound transfer of `stop` if it must wait for its destination and has left its input at home.
+    pub(crate) fn consider_stop(&mut self, stop: &StopCompletion, sequence: u64, context: &Context) {
+        if matches!(stop.successor, Successor::Local(_))
+            && matches!(stop.outbound.kind, TransferKind::Hop { input } if !input.is_carried())
+            && context.congestion.contains(stop.outbound.queue)
+            && context.get_presumed_leader(stop.destination) != context.node
+            && self.queue.len() < QUEUE_LENGTH_MAX
+        {
+            self.queue.push_back((stop.destination, sequence));
         }
     }
 
@@ -90,28 +98,35 @@ impl InputPrefetcher {
     }
 }
 
-impl Leader {
+impl Executor {
     /// Predicts the part for one waiting transfer, and returns the work done, in gas; 0 if none waits.
-    pub(crate) fn prefetch_next_input(&mut self, context: &mut Context) -> Result<u64> {
+    pub(crate) fn prefetch_next_input(
+        &mut self,
+        outbox: &mut Outbox,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) -> Result<u64> {
         let Some(key) = self.prefetcher.queue.pop_front() else { return Ok(0) };
-        let Some((transfer, state)) = self.outbox.get_ghost(key) else { return Ok(1) };
+        let Some((transfer, state)) = outbox.get_ghost(key) else { return Ok(1) };
         let ProgramKey { job, home, serial } = transfer.program;
         let input_hash = transfer.get_input().get_hash();
-        let Some(job) = context.modules.get(job).filter(|job| job.has_requested_input.get()) else { return Ok(1) };
-        let state = State { image: strip_trace(&state.image), ..state.clone() };
-        let Ok(summary) = read_summary(&state.image) else { return Ok(1) };
-        let Some(records) = self.prefetcher.get_sample(summary.partition, key.0, self.shard, context) else {
+        let Some(job) = services.runtime.modules.get(job).filter(|job| job.has_requested_input.get()) else {
             return Ok(1);
         };
-        let Ok(mut stop) = RunningStop::resume(&job, &state, context) else { return Ok(1) };
-        stop.run_slice(TableReader::from_copy(records), None, context)?;
+        let state = State { image: strip_trace(&state.image), ..state.clone() };
+        let Ok(summary) = read_summary(&state.image) else { return Ok(1) };
+        let Some(records) = self.prefetcher.get_sample(summary.partition, key.0, self.shard_id, context) else {
+            return Ok(1);
+        };
+        let Ok(mut stop) = RunningStop::resume(&job, &state, &mut services.runtime) else { return Ok(1) };
+        stop.run_slice(TableReader::from_copy(records), None, &mut services.runtime, context)?;
         let (missing, gas) = (stop.get_missing_input(), stop.slice_gas_used);
-        stop.discard(context);
+        stop.discard(&mut services.runtime);
         if let Some(range) = missing.and_then(|missing| choose_range(missing, 0, gas, context)) {
             context.counters.input_parts_prefetched += 1;
             self.prefetcher.requests.insert((home, serial), key);
             let payload = PayloadId::InputPart { home, serial, range: Some(range), input_hash };
-            context.request_payload(home, payload, self.shard);
+            context.request_payload(home, payload, self.shard_id);
         }
         Ok(STOP_OVERHEAD_GAS + gas)
     }
@@ -122,30 +137,31 @@ impl Leader {
         serial: u64,
         input_hash: Option<InputHash>,
         part: InputPart,
+        outbox: &mut Outbox,
     ) {
         if let Some(key) = self.prefetcher.requests.remove(&(home, serial))
-            && self.outbox.get_transfer(key).is_some_and(|transfer| transfer.get_input().get_hash() == input_hash)
+            && outbox.get_transfer(key).is_some_and(|transfer| transfer.get_input().get_hash() == input_hash)
         {
-            self.outbox.attach_input_part(key, part);
+            outbox.attach_input_part(key, part);
         }
     }
+}
 
-    /// The sample may show uncommitted writes and ignores locks, because nothing that a program sees depends on it.
-    pub(crate) fn serve_sample(
-        &mut self,
-        partition: &str,
-        sender: NodeId,
-        reply_to: ShardId,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<()> {
-        if partition.len() > PARTITION_BYTES_MAX {
-            return Ok(());
-        }
-        if let Some(records) = self.proposals.copy_partition(partition, SAMPLE_BYTES_MAX, shard, context)? {
-            let sample = CustodyMessage::Sample(QueueKey::hash(partition.as_bytes()), Box::new(records));
-            context.send(sender, Body::Custody(reply_to, sample));
-        }
-        Ok(())
+/// The sample may show uncommitted writes and ignores locks, because nothing that a program sees depends on it.
+pub(crate) fn serve_sample(
+    partition: &str,
+    sender: NodeId,
+    reply_to: ShardId,
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &mut Context,
+) -> Result<()> {
+    if partition.len() > PARTITION_BYTES_MAX {
+        return Ok(());
     }
+    if let Some(records) = tail.copy_partition(partition, SAMPLE_BYTES_MAX, shard, context)? {
+        let sample = CustodyMessage::Sample(QueueKey::hash(partition.as_bytes()), Box::new(records));
+        context.send(sender, Body::Custody(reply_to, sample));
+    }
+    Ok(())
 }

@@ -2,18 +2,14 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::{JobDefinition, JobNumber};
+use meshvm_protocol::JobNumber;
 use rustc_hash::FxHashMap;
 
-use crate::codec::decode;
+use super::Executor;
 use crate::context::Context;
-use crate::error::Result;
-use crate::leader::Leader;
-use crate::leader::custody::Arrival;
+use crate::leader::custody::{Arrival, Inbox};
 use crate::leader::retry::RetryTimer;
-use crate::state::Shard;
-use crate::stop::LoadedJob;
-use crate::store::keys;
+use crate::leader::services::LeaderServices;
 use crate::token::TransferId;
 use crate::wire::PayloadId;
 
@@ -40,53 +36,39 @@ impl ModuleWaits {
     }
 }
 
-impl Leader {
-    pub(crate) fn find_job(
-        &self,
-        number: JobNumber,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<Option<LoadedJob>> {
-        if let Some(job) = context.modules.get(number) {
-            return Ok(Some(job));
-        }
-        let definition = shard.table.read().get_inline(&keys::encode_job_definition(number))?;
-        Ok(definition.and_then(|definition| load_job(number, definition, context)))
-    }
-
+impl Executor {
     /// Sets `arrival` aside until its job's definition has arrived.
-    pub(crate) fn await_module(&mut self, arrival: Arrival, context: &mut Context) {
+    pub(crate) fn await_module(&mut self, arrival: Arrival, inbox: &mut Inbox, context: &mut Context) {
         self.module_waits.0.entry(arrival.get_program().job).or_default().arrivals.push(arrival);
-        self.request_modules(context);
+        self.request_modules(inbox, context);
     }
 
     /// Sends the requests that are due.
-    pub(crate) fn request_modules(&mut self, context: &mut Context) {
+    pub(crate) fn request_modules(&mut self, inbox: &mut Inbox, context: &mut Context) {
         self.module_waits.0.retain(|&job, wait| {
             let Some(request_index) = wait.timer.take_due_request(context.now, RETRY_INTERVAL) else { return true };
             // Any home of the job has the definition, so each request goes to that of another arrival.
             let home = wait.arrivals[request_index % wait.arrivals.len()].get_program().home;
-            context.request_payload(home, PayloadId::JobDefinition(job), self.shard);
+            context.request_payload(home, PayloadId::JobDefinition(job), self.shard_id);
             if wait.timer.is_exhausted(RETRY_COUNT_MAX) {
-                wait.arrivals.retain(|arrival| !self.inbox.evict_arrival(arrival));
+                wait.arrivals.retain(|arrival| !inbox.evict_arrival(arrival));
             }
             !wait.arrivals.is_empty()
         });
     }
 
-    pub(crate) fn handle_job_definition(&mut self, job: JobNumber, definition: &[u8], context: &mut Context) {
-        if (context.modules.get(job).is_some() || load_job(job, definition, context).is_some())
+    pub(crate) fn handle_job_definition(
+        &mut self,
+        job: JobNumber,
+        definition: &[u8],
+        inbox: &mut Inbox,
+        services: &mut LeaderServices,
+    ) {
+        if (services.runtime.modules.get(job).is_some()
+            || services.runtime.modules.load_encoded(job, definition).is_some())
             && let Some(wait) = self.module_waits.0.remove(&job)
         {
-            wait.arrivals.into_iter().for_each(|arrival| self.inbox.enqueue(arrival));
+            wait.arrivals.into_iter().for_each(|arrival| inbox.enqueue(arrival));
         }
     }
-}
-
-/// A definition that the home accepted and this node cannot load stalls the job; it does not fail it.
-fn load_job(number: JobNumber, definition: &[u8], context: &mut Context) -> Option<LoadedJob> {
-    let definition = decode::<JobDefinition>(definition).map_err(|error| error.to_string());
-    let job =
-        definition.and_then(|definition| context.modules.load(number, &definition).map_err(|error| error.to_string()));
-    job.inspect_err(|error| tracing::error!(job = %number, %error, "cannot load the job's module")).ok()
 }

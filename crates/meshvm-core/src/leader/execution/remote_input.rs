@@ -16,13 +16,14 @@ use meshvm_protocol::{INPUT_BYTES_MAX, Placement, ShardId, unpack};
 use meshvm_vm::{InputPart, MissingInput};
 use rustc_hash::FxHashMap;
 
+use super::Executor;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
-use crate::leader::Leader;
-use crate::leader::custody::Arrival;
+use crate::leader::custody::{Arrival, Inbox, Outbox};
 use crate::leader::retry::RetryTimer;
+use crate::leader::services::LeaderServices;
 use crate::state::{HomeJob, Shard};
 use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
 use crate::wire::{Body, InputRange, PayloadId};
@@ -74,15 +75,16 @@ impl RemoteInputs {
         &mut self,
         program: ProgramKey,
         input: &mut Bytes,
+        services: &mut LeaderServices,
         shard: &Shard,
         context: &mut Context,
     ) -> InputReference {
         if input.len() >= estimate_request_cost(self.count_unfinished(program, shard, context.now), context)
-            && context.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
+            && services.runtime.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
             && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
         {
             let job_reservation =
-                context.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
+                services.runtime.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
             let hash = InputHash::compute(input);
             self.resident.insert(program.serial, (mem::take(input), hash, reservation, job_reservation));
             return InputReference::AtHome(hash);
@@ -177,7 +179,7 @@ pub(crate) fn read_input_part(
     Ok(select_part(&input, hash))
 }
 
-impl Leader {
+impl Executor {
     pub(crate) fn get_remote_inputs(&mut self) -> &mut RemoteInputs {
         &mut self.remote_inputs
     }
@@ -197,18 +199,18 @@ impl Leader {
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
         let mut wait = Wait { arrival, range, timer: RetryTimer::default() };
-        wait.send_due_request(self.shard, context);
+        wait.send_due_request(self.shard_id, context);
         self.remote_inputs.waits.insert((home, serial), wait);
     }
 
     pub(crate) fn handle_input_part(
         &mut self,
-        home: ShardId,
-        serial: u64,
-        range: InputRange,
-        input_hash: Option<InputHash>,
+        payload: PayloadId,
         bytes: Bytes,
+        inbox: &mut Inbox,
+        outbox: &mut Outbox,
     ) {
+        let PayloadId::InputPart { home, serial, range, input_hash } = payload else { return };
         if let Entry::Occupied(entry) = self.remote_inputs.waits.entry((home, serial))
             && entry.get().arrival.input.get_hash() == input_hash
             && entry.get().range == range
@@ -218,21 +220,21 @@ impl Leader {
                 Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
                 None => arrival.set_input(bytes),
             }
-            self.inbox.enqueue_first(arrival);
+            inbox.enqueue_first(arrival);
         } else if let Some((start, _)) = range {
-            self.handle_prefetched_part(home, serial, input_hash, InputPart { offset: start as usize, bytes });
+            self.handle_prefetched_part(home, serial, input_hash, InputPart { offset: start as usize, bytes }, outbox);
         }
     }
 
-    pub(crate) fn tick_remote_inputs(&mut self, shard: &Shard, context: &mut Context) {
+    pub(crate) fn tick_remote_inputs(&mut self, inbox: &mut Inbox, shard: &Shard, context: &mut Context) {
         // A late request may have cached the input of a program whose result was already proposed.
         if context.now >= self.remote_inputs.next_sweep {
             self.remote_inputs.next_sweep = context.now + SWEEP_INTERVAL;
             self.remote_inputs.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
         }
         self.remote_inputs.waits.retain(|_, wait| {
-            wait.send_due_request(self.shard, context);
-            !(wait.timer.is_exhausted(RETRY_COUNT_MAX) && self.inbox.evict_arrival(&wait.arrival))
+            wait.send_due_request(self.shard_id, context);
+            !(wait.timer.is_exhausted(RETRY_COUNT_MAX) && inbox.evict_arrival(&wait.arrival))
         });
     }
 }

@@ -153,7 +153,7 @@ fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
         if !shard.ledger.jobs.contains_key(&job) || page.has_changed(job, program_id)? {
             return Ok(page.finish_key(key, 0));
         }
-        let stored = value.read_cached(&page.context.log, &mut cache)?;
+        let stored = value.read_cached(&page.context.disk.log, &mut cache)?;
         let (outcome, trace) = split_trace(&stored);
         let state =
             ProgramState::Finished { packed_outcome: stored.slice_ref(outcome), trace: stored.slice_ref(trace) };

@@ -1,7 +1,8 @@
 //! Exports, backups and restores. `tail` keeps the before-images that they read.
 
+mod cut_requests;
 mod job_pages;
 mod restore;
 
-pub(crate) use self::job_pages::read_job_page;
-pub(crate) use self::restore::refuse_during_restore;
+pub(crate) use self::cut_requests::handle_cut_request;
+pub(crate) use self::restore::{handle_restore_request, refuse_during_restore};

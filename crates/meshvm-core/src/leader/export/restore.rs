@@ -13,12 +13,11 @@ use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::RequestId;
-use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
-use crate::leader::requests::{REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES};
-use crate::leader::tail::Completion;
+use crate::leader::records::open_import;
+use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
 use crate::state::{Command, RestoredProgram, Shard, close_trace};
-use crate::store::{Memtable, TableReader, encode_writes, keys};
+use crate::store::{Memtable, TableReader, keys};
 
 /// Returns the last restore that the shard knows of.
 fn read_restore(reader: &TableReader<'_>) -> Result<Option<(BackupId, RestorePhase)>> {
@@ -39,115 +38,114 @@ pub(crate) fn refuse_during_restore(reader: &TableReader<'_>) -> Result<(), Fail
     Ok(())
 }
 
-impl Leader {
-    pub(crate) fn handle_restore_request(
-        &mut self,
-        request_id: RequestId,
-        backup: BackupId,
-        request: RestoreRequest,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<(), Failure> {
-        let stored = read_restore(&self.proposals.read(shard))?;
-        let phase = stored.filter(|(id, _)| *id == backup).map(|(_, phase)| phase);
-        let last_job = self.proposals.read(shard).get_inline(&keys::encode_job_counter())?.map(decode).transpose()?;
-        let is_metadata = shard.id == ShardId::METADATA;
-        let (mut writes, mut response) = (Memtable::default(), Response::Done);
-        match request {
-            RestoreRequest::GetStatus => {
-                response =
-                    Response::RestoreStatus(RestoreStatus { phase, last_job, incarnation: shard.ledger.incarnation });
-            }
-            RestoreRequest::Advance(next_phase) if Some(next_phase) <= phase => {}
-            RestoreRequest::Advance(next_phase) => {
-                if is_metadata && phase.is_none() {
-                    refuse_during_restore(&self.proposals.read(shard))?;
-                    if last_job.is_some() {
-                        return Err(create_refusal("the cluster has jobs; restore into a new cluster"));
-                    }
-                }
-                self.proposals.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
-                    writes.delete(key.into());
-                    Ok(ControlFlow::Continue(()))
-                })?;
-                writes.put(keys::encode_restore(), encode(&(backup, next_phase))[..].into());
-            }
-            _ if phase > Some(RestorePhase::Loading) => {
-                return Err(create_refusal("another `meshvm restore` has loaded this backup meanwhile"));
-            }
-            RestoreRequest::LoadCatalog(entries) if is_metadata && phase.is_some() => {
-                for CatalogEntry { key, value } in entries {
-                    check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;
-                    if !keys::is_catalog_data(&key) {
-                        return Err(create_invalid_failure(format!("{key:?} is not a catalog key")));
-                    }
-                    writes.put(key[..].into(), value[..].into());
-                }
-            }
-            RestoreRequest::LoadDefinition(job, definition) if is_metadata && phase.is_some() => {
-                let key = keys::encode_job_definition(job);
-                if self.proposals.read(shard).get(&key)?.is_none() {
-                    writes.put(key, encode(&definition)[..].into());
-                }
-            }
-            RestoreRequest::LoadPrograms(programs) if !is_metadata => {
-                return self.load_programs(request_id, &programs, shard, context);
-            }
-            RestoreRequest::OpenImport { nonce } if !is_metadata => {
-                return Ok(self.open_import(request_id, nonce, shard, context)?);
-            }
-            _ => return Err(create_refusal("the shard does not expect this part of a restore")),
+pub(crate) fn handle_restore_request(
+    request_id: RequestId,
+    backup: BackupId,
+    request: RestoreRequest,
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &mut Context,
+) -> Result<(), Failure> {
+    let stored = read_restore(&tail.read(shard))?;
+    let phase = stored.filter(|(id, _)| *id == backup).map(|(_, phase)| phase);
+    let last_job = tail.read(shard).get_inline(&keys::encode_job_counter())?.map(decode).transpose()?;
+    let is_metadata = shard.id == ShardId::METADATA;
+    let (mut writes, mut response) = (Memtable::default(), Response::Done);
+    match request {
+        RestoreRequest::GetStatus => {
+            response =
+                Response::RestoreStatus(RestoreStatus { phase, last_job, incarnation: shard.ledger.incarnation });
         }
-        if is_metadata {
-            check_length("the catalog batch", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
-            self.preserve_catalog(&writes, shard, context)?;
+        RestoreRequest::Advance(next_phase) if Some(next_phase) <= phase => {}
+        RestoreRequest::Advance(next_phase) => {
+            if is_metadata && phase.is_none() {
+                refuse_during_restore(&tail.read(shard))?;
+                if last_job.is_some() {
+                    return Err(create_refusal("the cluster has jobs; restore into a new cluster"));
+                }
+            }
+            tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
+                writes.delete(key.into());
+                Ok(ControlFlow::Continue(()))
+            })?;
+            writes.put(keys::encode_restore(), encode(&(backup, next_phase))[..].into());
         }
-        self.respond_after(writes, request_id, response, 0, context);
-        Ok(())
+        _ if phase > Some(RestorePhase::Loading) => {
+            return Err(create_refusal("another `meshvm restore` has loaded this backup meanwhile"));
+        }
+        RestoreRequest::LoadCatalog(entries) if is_metadata && phase.is_some() => {
+            for CatalogEntry { key, value } in entries {
+                check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;
+                if !keys::is_catalog_data(&key) {
+                    return Err(create_invalid_failure(format!("{key:?} is not a catalog key")));
+                }
+                writes.put(key[..].into(), value[..].into());
+            }
+        }
+        RestoreRequest::LoadDefinition(job, definition) if is_metadata && phase.is_some() => {
+            let key = keys::encode_job_definition(job);
+            if tail.read(shard).get(&key)?.is_none() {
+                writes.put(key, encode(&definition)[..].into());
+            }
+        }
+        RestoreRequest::LoadPrograms(programs) if !is_metadata => {
+            return load_programs(request_id, &programs, tail, shard, context);
+        }
+        RestoreRequest::OpenImport { nonce } if !is_metadata => {
+            return Ok(open_import(request_id, nonce, tail, shard, context)?);
+        }
+        _ => return Err(create_refusal("the shard does not expect this part of a restore")),
     }
+    if is_metadata {
+        check_length("the catalog batch", writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+        tail.preserve_catalog(&writes, shard, context)?;
+    }
+    tail.write_and_respond(writes, request_id, response, shard, context)?;
+    Ok(())
+}
 
-    fn load_programs(
-        &mut self,
-        request_id: RequestId,
-        programs: &[(LaunchedProgram, Option<RestoredResult>)],
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<(), Failure> {
-        let (mut writes, mut new_programs, mut result_bytes) = (Memtable::default(), Vec::new(), 0);
-        for (program @ LaunchedProgram { job, program_id, input_hash }, result) in programs {
-            // Excludes the last result, because a single one may be larger.
-            check_length("the restore batch", result_bytes + 2 * writes.memory_bytes(), REQUEST_BYTES_MAX)?;
-            check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
-            check_shard(program_id, context.map.locate_program(*job, program_id), shard.id)?;
-            let key = keys::encode_input_hash(*job, program_id);
-            if self.proposals.read(shard).overlay([&writes]).get(&key)?.is_some() {
-                continue;
-            }
-            writes.put(key, input_hash[..].into());
-            let result = result.as_ref().map(|RestoredResult { status, packed_outcome, trace }| {
-                let mut stored = [&packed_outcome[..], trace].concat();
-                close_trace(&mut stored, packed_outcome.len());
-                result_bytes += stored.len();
-                (*status, Bytes::from(stored))
-            });
-            new_programs.push((program, result));
+fn load_programs(
+    request_id: RequestId,
+    programs: &[(LaunchedProgram, Option<RestoredResult>)],
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &mut Context,
+) -> Result<(), Failure> {
+    let (mut writes, mut new_programs, mut result_bytes) = (Memtable::default(), Vec::new(), 0);
+    for (program @ LaunchedProgram { job, program_id, input_hash }, result) in programs {
+        // Excludes the last result, because a single one may be larger.
+        check_length("the restore batch", result_bytes + 2 * writes.memory_bytes(), REQUEST_BYTES_MAX)?;
+        check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;
+        check_shard(program_id, context.map.locate_program(*job, program_id), shard.id)?;
+        let key = keys::encode_input_hash(*job, program_id);
+        if tail.read(shard).overlay([&writes]).get(&key)?.is_some() {
+            continue;
         }
-        self.preserve_launches(&writes, context);
-
-        let batch = self.proposals.open_batch();
-        let bytes = REQUEST_OVERHEAD_BYTES + 2 * (result_bytes + writes.memory_bytes());
-        batch.reservations.push(context.memory.uncommitted_requests.reserve(bytes));
-        let programs = new_programs.iter().map(|(program, result)| RestoredProgram {
-            job: program.job,
-            program_id: &program.program_id,
-            result: result.as_ref().map(|(status, stored)| (*status, batch.entry.add_payload(stored))),
+        writes.put(key, input_hash[..].into());
+        let result = result.as_ref().map(|RestoredResult { status, packed_outcome, trace }| {
+            let mut stored = [&packed_outcome[..], trace].concat();
+            close_trace(&mut stored, packed_outcome.len());
+            result_bytes += stored.len();
+            (*status, Bytes::from(stored))
         });
-        let command = Command::RestorePrograms {
-            programs: programs.collect(),
-            writes: encode_writes(&writes, &mut self.write_buffer),
-        };
-        batch.add(&command, Completion::Respond(request_id, Response::Done));
-        self.proposals.expose_writes(writes, context);
-        Ok(())
+        new_programs.push((program, result));
     }
+
+    let bytes = REQUEST_OVERHEAD_BYTES + 2 * (result_bytes + writes.memory_bytes());
+    let reservation = Some(context.memory.uncommitted_requests.reserve(bytes));
+    let completion = Completion::Respond(request_id, Response::Done);
+    tail.propose(
+        Proposal { writes, completion, reservation, decision_clock: None },
+        shard,
+        context,
+        |entry, writes| {
+            let programs = new_programs.iter().map(|(program, result)| RestoredProgram {
+                job: program.job,
+                program_id: &program.program_id,
+                result: result.as_ref().map(|(status, stored)| (*status, entry.add_payload(stored))),
+            });
+            Command::RestorePrograms { programs: programs.collect(), writes }
+        },
+    )?;
+    Ok(())
 }

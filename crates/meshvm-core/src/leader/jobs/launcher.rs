@@ -13,6 +13,8 @@ use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::flow::{Pool, Reservation};
 use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::services::LeaderServices;
+use crate::leader::tail::DecisionCompletion;
 use crate::state::{HomeJob, Shard};
 use crate::store::{UnpackedCommands, keys};
 use crate::token::ProgramKey;
@@ -79,15 +81,22 @@ impl Launcher {
     }
 
     /// The lowest serial starts first, so a repeated attempt goes ahead of new programs.
-    pub(crate) fn enqueue_serial(&mut self, job: JobNumber, serial: u64) {
+    fn enqueue_serial(&mut self, job: JobNumber, serial: u64) {
         let backlog = self.backlogs.entry(job).or_default();
         backlog.serials.insert(serial..serial + 1);
         backlog.count += 1;
         self.queued_count += 1;
     }
 
-    /// Call when an attempt of `job` has ended.
-    pub(crate) fn adjust_window(&mut self, job: JobNumber, was_contended: bool, shard: &Shard) {
+    pub(crate) fn finish_attempt(&mut self, completion: &DecisionCompletion, shard: &Shard) {
+        let program = completion.decision.program;
+        if !completion.is_final {
+            self.enqueue_serial(program.job, program.serial);
+        }
+        self.adjust_window(program.job, completion.has_waited || !completion.is_final, shard);
+    }
+
+    fn adjust_window(&mut self, job: JobNumber, was_contended: bool, shard: &Shard) {
         let window =
             self.windows.entry(job).or_insert(Window { size: INITIAL_WINDOW, increment: INITIAL_WINDOW_INCREMENT });
         if was_contended {
@@ -102,7 +111,13 @@ impl Launcher {
     }
 
     /// Moves launches to `inbox`, with the packed input as their state's input, and returns whether any moved.
-    pub(crate) fn start_programs(&mut self, shard: &Shard, inbox: &mut Inbox, context: &Context) -> Result<bool> {
+    pub(crate) fn start_programs(
+        &mut self,
+        services: &mut LeaderServices,
+        shard: &Shard,
+        inbox: &mut Inbox,
+        context: &Context,
+    ) -> Result<bool> {
         let queued_count = self.queued_count;
         for _ in 0..ATTEMPTS_PER_STEP {
             let mut later_jobs = self.backlogs.range((Bound::Excluded(self.last_job), Bound::Unbounded));
@@ -111,11 +126,12 @@ impl Launcher {
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
             let running_count = progress.launched_count - progress.finished_count() - backlog.count;
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
-            let is_delayed = context
+            let is_delayed = services
+                .runtime
                 .modules
                 .get_delayed_states(job)
                 .is_some_and(|pool| pool.used() >= context.memory.job_delay_limit);
-            let resident_bytes = context.modules.get_resident_inputs(job).map_or(0, Pool::used);
+            let resident_bytes = services.runtime.modules.get_resident_inputs(job).map_or(0, Pool::used);
             let has_capacity = resident_bytes <= context.memory.resident_inputs.limit / 2
                 && !is_delayed
                 && context.memory.can_start_program()
@@ -157,6 +173,6 @@ impl Launcher {
         let input = shard.table.read().get(&keys::encode_launch_input(program.serial))?;
         input
             .ok_or_else(|| FatalError::ViolatedInvariant(format!("{program:?} has no launch input")))?
-            .read_cached(&context.log, &mut self.last_read)
+            .read_cached(&context.disk.log, &mut self.last_read)
     }
 }

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use meshvm_protocol::{INPUT_BYTES_MAX, JobDefinition, JobNumber, Launch, NAME_BYTES_MAX, RequestError};
 
+use super::launcher::Launcher;
 use crate::codec::{decode, encode};
 use crate::context::Context;
 use crate::io::RequestId;
-use crate::leader::Leader;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
-use crate::leader::requests::{REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES};
-use crate::leader::tail::Completion;
+use crate::leader::services::LeaderServices;
+use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
 use crate::state::{Command, LaunchRecord, Shard};
-use crate::store::{Memtable, encode_writes, keys};
+use crate::store::{Memtable, keys};
 
 /// What a launch adds to its log entry besides its id and its input.
 const LAUNCH_OVERHEAD_BYTES: usize = 48;
@@ -25,11 +25,13 @@ pub(crate) struct LaunchBatch {
     pub run_id: Option<u64>,
 }
 
-impl Leader {
+impl Launcher {
     pub(crate) fn handle_launches(
         &mut self,
         request: RequestId,
         LaunchBatch { job, definition, launches, run_id }: LaunchBatch,
+        services: &mut LeaderServices,
+        tail: &mut Tail,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
@@ -37,17 +39,17 @@ impl Leader {
             launches.iter().map(|launch| launch.program_id.len() + launch.packed_input.len()).sum();
         let entry_bytes = input_bytes + launches.len() * LAUNCH_OVERHEAD_BYTES + definition.module.len();
         check_length("the launch batch", entry_bytes, REQUEST_BYTES_MAX)?;
-        if self.job_flags.is_closed(job) {
+        if tail.get_job_flags().is_closed(job) {
             return Err(Failure::Confirmed(RequestError::JobDeleted));
         }
-        let reader = self.proposals.read(shard);
+        let reader = tail.read(shard);
         let mut writes = Memtable::default();
         let (definition_key, encoded_definition) = (keys::encode_job_definition(job), encode(&definition));
         let is_atomic = match reader.get_inline(&definition_key)? {
             Some(stored) if stored == encoded_definition => None,
             Some(_) => return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}")))),
             None => {
-                let loaded = context.modules.load(job, &definition);
+                let loaded = services.runtime.modules.load(job, &definition);
                 writes.put(definition_key, encoded_definition[..].into());
                 Some(loaded.map_err(|error| create_invalid_failure(error.to_string()))?.module.is_atomic())
             }
@@ -80,34 +82,30 @@ impl Leader {
         if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || !shard.ledger.jobs.contains_key(&job)) {
             return Err(Failure::Confirmed(RequestError::JobAbandoned));
         }
-        if !new_launches.is_empty() && self.launcher.queued_count() >= context.config.backlog_max {
-            let reason = format!("shard {} has {} launches that wait to start", shard.id, self.launcher.queued_count());
+        if !new_launches.is_empty() && self.queued_count() >= context.config.backlog_max {
+            let reason = format!("shard {} has {} launches that wait to start", shard.id, self.queued_count());
             return Err(Failure::Immediate(RequestError::Busy {
                 reason,
                 retry_after_ms: BACKLOG_RETRY_DELAY.as_millis() as u32,
             }));
         }
 
-        self.preserve_launches(&writes, context);
-        let batch = self.proposals.open_batch();
         let bytes = REQUEST_OVERHEAD_BYTES + 2 * (input_bytes + writes.memory_bytes());
-        batch.reservations.push(context.memory.uncommitted_requests.reserve(bytes));
-        let records = new_launches
-            .iter()
-            .map(|launch| LaunchRecord {
-                program_id: &launch.program_id,
-                input: batch.entry.add_payload(&launch.packed_input),
-            })
-            .collect();
+        let reservation = Some(context.memory.uncommitted_requests.reserve(bytes));
         let packed_inputs = new_launches.iter().map(|launch| launch.packed_input.clone()).collect();
-        let command = Command::Launch {
-            job,
-            is_atomic,
-            launches: records,
-            writes: encode_writes(&writes, &mut self.write_buffer),
-        };
-        batch.add(&command, Completion::Launch { request, job, packed_inputs, new_count });
-        self.proposals.expose_writes(writes, context);
+        let completion = Completion::Launch { request, job, packed_inputs, new_count };
+        tail.propose(
+            Proposal { writes, completion, reservation, decision_clock: None },
+            shard,
+            context,
+            |entry, writes| {
+                let records = new_launches.iter().map(|launch| LaunchRecord {
+                    program_id: &launch.program_id,
+                    input: entry.add_payload(&launch.packed_input),
+                });
+                Command::Launch { job, is_atomic, launches: records.collect(), writes }
+            },
+        )?;
         Ok(())
     }
 }

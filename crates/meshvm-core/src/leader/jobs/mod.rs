@@ -13,5 +13,6 @@ pub(crate) use self::catalog::{decide_catalog_request, decode_job, read_last_job
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
 pub(crate) use self::launches::LaunchBatch;
-pub(crate) use self::purge::Purges;
+pub(crate) use self::purge::Purger;
 pub(crate) use self::results::ResultReaders;
+pub(crate) use self::trace_requests::answer_trace_request;

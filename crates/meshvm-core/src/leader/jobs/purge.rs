@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::io::RequestId;
-use crate::leader::Leader;
 use crate::leader::failure::Failure;
-use crate::leader::tail::Completion;
+use crate::leader::tail::{Completion, Tail};
 use crate::state::{Command, Shard};
 use crate::store::{Key, Memtable, keys};
 
@@ -24,21 +23,25 @@ const KEY_COUNT_MIN: usize = 8;
 
 /// A purge that this leader has begun.
 #[derive(Default)]
-pub(crate) struct Purge {
+struct Purge {
     /// Saves each request a scan over the tombstones of the previous ones.
     next_key: Key,
     deleted_count: usize,
 }
 
-pub(crate) type Purges = FxHashMap<JobNumber, Purge>;
+#[derive(Default)]
+pub(crate) struct Purger {
+    purges: FxHashMap<JobNumber, Purge>,
+}
 
-impl Leader {
+impl Purger {
     pub(crate) fn purge_job(
         &mut self,
         request: RequestId,
         job: JobNumber,
+        tail: &mut Tail,
         shard: &Shard,
-        context: &Context,
+        context: &mut Context,
     ) -> Result<(), Failure> {
         let progress = shard.ledger.get_progress(job);
         if !shard.ledger.job_flags.is_closed(job) || progress.finished_count() < progress.get_final_result_count() {
@@ -46,11 +49,11 @@ impl Leader {
             return Err(Failure::Confirmed(RequestError::Invalid(message)));
         }
         // Also before this shard has reached the cut, because the catalog may have logged the deletion after it.
-        if self.cuts.includes_jobs() {
+        if tail.get_cuts().includes_jobs() {
             return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
         }
         // First, so that no client reads a list of results that has gaps.
-        self.proposals.open_batch().add(&Command::PurgeJob(job), Completion::Nothing);
+        tail.update_ledger(&Command::PurgeJob(job), Completion::Nothing);
 
         let purge = self.purges.remove(&job).unwrap_or_default();
         let (mut deletions, mut next_key) = (Memtable::default(), None);
@@ -62,7 +65,7 @@ impl Leader {
             keys::encode_job_definition(job),
             keys::encode_launch_count_prefix(job),
         ] {
-            self.proposals.read(shard).scan(&prefix, &purge.next_key, |key, _| {
+            tail.read(shard).scan(&prefix, &purge.next_key, |key, _| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
                     next_key.get_or_insert_with(|| Key::from_slice(key));
                     return Ok(ControlFlow::Break(()));
@@ -78,7 +81,7 @@ impl Leader {
             response =
                 Response::Error(create_busy_error(format!("{deleted_count} keys of the job are deleted so far")));
         }
-        self.respond_after(deletions, request, response, 0, context);
+        tail.write_and_respond(deletions, request, response, shard, context)?;
         Ok(())
     }
 }

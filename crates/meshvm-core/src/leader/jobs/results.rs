@@ -74,7 +74,7 @@ impl Reader {
         shard.table.read().scan(&keys::encode_result_prefix(self.job), &first_key, |key, value| {
             let program_id =
                 keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
-            let packed_outcome = strip_trace(&value.read_cached(&context.log, &mut cache)?);
+            let packed_outcome = strip_trace(&value.read_cached(&context.disk.log, &mut cache)?);
             bytes += key.len() + packed_outcome.len();
             results.push(ProgramResult { program_id: program_id.to_owned(), packed_outcome });
             Ok(if bytes < BATCH_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })

@@ -8,7 +8,6 @@ use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse,
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::leader::Leader;
 use crate::state::link::{get_previous_link, read_trace_change};
 use crate::state::{Shard, split_trace};
 use crate::store::{LinkId, keys};
@@ -16,41 +15,30 @@ use crate::token::{TransferId, TransferKind};
 
 const SCANNED_KEY_COUNT_MAX: u64 = 10_000;
 
-impl Leader {
-    pub(crate) fn answer_trace_request(
-        &self,
-        job: JobNumber,
-        request: TraceRequest,
-        shard: &Shard,
-        context: &Context,
-    ) -> Result<TraceResponse> {
-        let response = match request {
-            TraceRequest::FindUnfinished { program_id, first_serial } => {
-                Some(find_unfinished(job, &program_id, first_serial, shard)?)
-            }
-            TraceRequest::FindResult { program_id, first_index } => {
-                find_result(job, &program_id, first_index, shard, context)?
-            }
-            TraceRequest::FindTransfer { home, serials } => {
-                find_transfer(job, home, &serials, shard).map(TraceResponse::Transfer)
-            }
-            TraceRequest::ReadLink { home, serial, index } => {
-                read_link(LinkId { index, home, serial }, shard, context)?
-            }
-            TraceRequest::DescribeWait { source, sequence } => {
-                let id = TransferId { source, sequence };
-                (!shard.ledger.is_consumed(id)).then(|| TraceResponse::Wait(self.describe_wait(id)))
-            }
-        };
-        Ok(response.unwrap_or(TraceResponse::NotFound))
-    }
-
-    fn describe_wait(&self, id: TransferId) -> StopWait {
-        let wait = self.find_lock_wait(id).map(StopWait::Lock).or_else(|| self.executor.describe_wait(id));
-        let wait = wait.or_else(|| self.module_waits.is_waiting(id).then_some(StopWait::Module));
-        let wait = wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input));
-        wait.unwrap_or_else(|| self.inbox.describe_wait(id))
-    }
+pub(crate) fn answer_trace_request(
+    job: JobNumber,
+    request: TraceRequest,
+    describe_wait: impl FnOnce(TransferId) -> StopWait,
+    shard: &Shard,
+    context: &Context,
+) -> Result<TraceResponse> {
+    let response = match request {
+        TraceRequest::FindUnfinished { program_id, first_serial } => {
+            Some(find_unfinished(job, &program_id, first_serial, shard)?)
+        }
+        TraceRequest::FindResult { program_id, first_index } => {
+            find_result(job, &program_id, first_index, shard, context)?
+        }
+        TraceRequest::FindTransfer { home, serials } => {
+            find_transfer(job, home, &serials, shard).map(TraceResponse::Transfer)
+        }
+        TraceRequest::ReadLink { home, serial, index } => read_link(LinkId { index, home, serial }, shard, context)?,
+        TraceRequest::DescribeWait { source, sequence } => {
+            let id = TransferId { source, sequence };
+            (!shard.ledger.is_consumed(id)).then(|| TraceResponse::Wait(describe_wait(id)))
+        }
+    };
+    Ok(response.unwrap_or(TraceResponse::NotFound))
 }
 
 fn find_unfinished(job: JobNumber, program_id: &str, first_serial: u64, shard: &Shard) -> Result<TraceResponse> {
@@ -90,7 +78,7 @@ fn find_result(
             if index - first_index == SCANNED_KEY_COUNT_MAX {
                 response = Some(TraceResponse::NextIndex(index));
             } else if keys::decode_result(key) == Some(program_id) {
-                let stored = value.read(&context.log)?;
+                let stored = value.read(&context.disk.log)?;
                 let (outcome, trace) = split_trace(&stored);
                 response = Some(TraceResponse::Finished {
                     packed_outcome: stored.slice_ref(outcome),
@@ -125,7 +113,8 @@ fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) 
 }
 
 fn read_link(id: LinkId, shard: &Shard, context: &Context) -> Result<Option<TraceResponse>> {
-    let link = shard.table.read().get(&keys::encode_link(id))?.map(|value| value.read(&context.log)).transpose()?;
+    let link =
+        shard.table.read().get(&keys::encode_link(id))?.map(|value| value.read(&context.disk.log)).transpose()?;
     Ok(link.and_then(|link| {
         let (kept_bytes, suffix) = read_trace_change(&link)?;
         let previous = get_previous_link(&link).map(|location| (location.shard, location.index));

@@ -15,10 +15,11 @@ use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::flow::Reservation;
 use crate::io::{RequestId, Timestamp};
-use crate::leader::Leader;
+use crate::leader::atomic::Participant;
+use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
-use crate::leader::requests::REQUEST_BYTES_MAX;
-use crate::locks::{Access, Owner};
+use crate::leader::tail::{REQUEST_BYTES_MAX, Tail};
+use crate::locks::{Access, LockTable, Owner};
 use crate::state::Shard;
 use crate::store::{Key, Memtable, ValueRef, keys};
 use crate::token::{AttemptId, QueueKey};
@@ -60,6 +61,96 @@ impl Imports {
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
         self.blocked.into_iter().map(|import| import.batch.request)
     }
+
+    pub(crate) fn close_import(
+        &mut self,
+        request: RequestId,
+        import_id: u128,
+        shard: &Shard,
+        tail: &mut Tail,
+        context: &mut Context,
+    ) -> Result<()> {
+        let mut writes = Memtable::default();
+        writes.delete(keys::encode_import(import_id));
+        let mut response = Response::Done;
+        for import in self.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
+            import.deadline = context.now;
+            response = Response::BlockedImportClosed { reason: describe_lock(&import.batch.records[import.blocker.1]) };
+        }
+        tail.write_and_respond(writes, request, response, shard, context)
+    }
+
+    pub(crate) fn handle_import(
+        &mut self,
+        batch: ImportBatch,
+        locks: &mut LockTable,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let next_index = read_next_batch_index(batch.import_id, tail, shard)?;
+        if let Some(next_index) = next_index.filter(|&next_index| batch.batch_index > next_index) {
+            let row_index = read_merged_count(batch.import_id, tail, shard)?;
+            let reason =
+                format!("import batch {} arrived before batch {next_index}, row {row_index}", batch.batch_index);
+            return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        check_records(&batch.records, shard.id, context)?;
+        let conflict = find_youngest_holder(&batch.records, locks)?.filter(|_| Some(batch.batch_index) == next_index);
+        let Some((holder, record_index)) = conflict else { return Ok(propose_import(batch, tail, shard, context)?) };
+
+        context.counters.imports_blocked += 1;
+        self.last_serial += 1;
+        // No program has the metadata shard as its home.
+        let id = AttemptId { home: ShardId::METADATA, serial: self.last_serial, number: 0 };
+        let (owner, mut bytes) = (Owner::follow(holder, id), 0);
+        for record in &batch.records {
+            let access = get_access(record);
+            bytes += measure_record(record) + access.memory_bytes();
+            locks.add_claim(access, owner, get_queue_key(record));
+        }
+        self.blocked.push(BlockedImport {
+            batch,
+            owner,
+            blocker: (holder.id, record_index),
+            deadline: context.now + LOCK_TIMEOUT,
+            _reservation: context.memory.uncommitted_requests.reserve(bytes),
+        });
+        Ok(())
+    }
+
+    /// Applies the batches whose keys are no longer locked, and refuses those that have timed out.
+    pub(crate) fn resume_imports(
+        &mut self,
+        participant: &mut Participant,
+        tail: &mut Tail,
+        inbox: &mut Inbox,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        for mut import in std::mem::take(&mut self.blocked) {
+            let (locks, mut blocker) = (&mut participant.locks, Some(import.blocker));
+            if locks.get_holder(import.blocker.0).is_none() {
+                blocker = find_youngest_holder(&import.batch.records, locks)?.map(|(holder, index)| (holder.id, index));
+            }
+            if let Some(blocker) = blocker.filter(|_| context.now < import.deadline) {
+                import.blocker = blocker;
+                self.blocked.push(import);
+                continue;
+            }
+            let BlockedImport { batch, owner, .. } = import;
+            for record in &batch.records {
+                locks.remove_claim(get_access(record), owner, get_queue_key(record));
+            }
+            if let Some((_, index)) = blocker {
+                context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
+            } else {
+                propose_import(batch, tail, shard, context)?;
+            }
+            participant.notify_dependents(owner.id, inbox, tail, context);
+        }
+        Ok(())
+    }
 }
 
 fn get_access(record: &Record) -> Access {
@@ -88,204 +179,125 @@ fn check_records(records: &[Record], shard: ShardId, context: &Context) -> Resul
     Ok(())
 }
 
-impl Leader {
-    /// The id contains the applied index. A client learns it only once that index has grown, so a delayed copy of the
-    /// request cannot open the same import again.
-    pub(crate) fn open_import(
-        &mut self,
-        request: RequestId,
-        nonce: u64,
-        shard: &Shard,
-        context: &Context,
-    ) -> Result<()> {
-        let (mut open_keys, mut writes) = (Vec::new(), Memtable::default());
-        self.proposals.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
-            open_keys.push(Key::from_slice(key));
-            Ok(ControlFlow::Continue(()))
-        })?;
-        open_keys.into_iter().rev().skip(OPEN_IMPORT_COUNT_MAX - 1).for_each(|key| writes.delete(key));
-        let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
-        writes.put(keys::encode_import(import_id), encode(&0u64)[..].into());
-        self.respond_after(writes, request, Response::ImportOpened { import_id }, 0, context);
-        Ok(())
-    }
+/// The id contains the applied index. A client learns it only once that index has grown, so a delayed copy of the
+/// request cannot open the same import again.
+pub(crate) fn open_import(
+    request: RequestId,
+    nonce: u64,
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &mut Context,
+) -> Result<()> {
+    let (mut open_keys, mut writes) = (Vec::new(), Memtable::default());
+    tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
+        open_keys.push(Key::from_slice(key));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    open_keys.into_iter().rev().skip(OPEN_IMPORT_COUNT_MAX - 1).for_each(|key| writes.delete(key));
+    let import_id = u128::from(shard.applied.index) << 64 | u128::from(nonce);
+    writes.put(keys::encode_import(import_id), encode(&0u64)[..].into());
+    tail.write_and_respond(writes, request, Response::ImportOpened { import_id }, shard, context)?;
+    Ok(())
+}
 
-    pub(crate) fn close_import(&mut self, request: RequestId, import_id: u128, context: &Context) {
-        let mut writes = Memtable::default();
-        writes.delete(keys::encode_import(import_id));
-        let mut response = Response::Done;
-        for import in self.imports.blocked.iter_mut().filter(|import| import.batch.import_id == import_id) {
-            import.deadline = context.now;
-            response = Response::BlockedImportClosed { reason: describe_lock(&import.batch.records[import.blocker.1]) };
+/// Returns `None` unless the import is open.
+fn read_next_batch_index(import_id: u128, tail: &Tail, shard: &Shard) -> Result<Option<u64>> {
+    tail.read(shard).get_inline(&keys::encode_import(import_id))?.map(decode).transpose()
+}
+
+/// Returns the youngest holder of a lock on any of `records`, and the index of that record.
+fn find_youngest_holder(records: &[Record], locks: &mut LockTable) -> Result<Option<(Owner, usize)>> {
+    let mut youngest = None;
+    for (index, record) in records.iter().enumerate() {
+        if locks.index_partition(get_queue_key(record))? {
+            youngest = youngest.max(locks.find_youngest_holder(&get_access(record)).map(|holder| (holder, index)));
         }
-        self.respond_after(writes, request, response, 0, context);
     }
+    Ok(youngest)
+}
 
-    pub(crate) fn handle_import(
-        &mut self,
-        batch: ImportBatch,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<(), Failure> {
-        let next_index = self.read_next_batch_index(batch.import_id, shard)?;
-        if let Some(next_index) = next_index.filter(|&next_index| batch.batch_index > next_index) {
-            let row_index = self.read_merged_count(batch.import_id, shard)?;
-            let reason =
-                format!("import batch {} arrived before batch {next_index}, row {row_index}", batch.batch_index);
-            return Err(Failure::Immediate(create_busy_error(reason)));
-        }
-        check_records(&batch.records, shard.id, context)?;
-        let conflict = self.find_youngest_holder(&batch.records)?.filter(|_| Some(batch.batch_index) == next_index);
-        let Some((holder, record_index)) = conflict else { return Ok(self.propose_import(batch, shard, context)?) };
-
-        context.counters.imports_blocked += 1;
-        self.imports.last_serial += 1;
-        // No program has the metadata shard as its home.
-        let id = AttemptId { home: ShardId::METADATA, serial: self.imports.last_serial, number: 0 };
-        let (owner, mut bytes) = (Owner::follow(holder, id), 0);
-        for record in &batch.records {
-            let access = get_access(record);
-            bytes += measure_record(record) + access.memory_bytes();
-            self.locks.add_claim(access, owner, get_queue_key(record));
-        }
-        self.imports.blocked.push(BlockedImport {
-            batch,
-            owner,
-            blocker: (holder.id, record_index),
-            deadline: context.now + LOCK_TIMEOUT,
-            _reservation: context.memory.uncommitted_requests.reserve(bytes),
-        });
-        Ok(())
-    }
-
-    /// Returns `None` unless the import is open.
-    fn read_next_batch_index(&self, import_id: u128, shard: &Shard) -> Result<Option<u64>> {
-        self.proposals.read(shard).get_inline(&keys::encode_import(import_id))?.map(decode).transpose()
-    }
-
-    /// Returns the youngest holder of a lock on any of `records`, and the index of that record.
-    fn find_youngest_holder(&mut self, records: &[Record]) -> Result<Option<(Owner, usize)>> {
-        let mut youngest = None;
-        for (index, record) in records.iter().enumerate() {
-            if self.locks.index_partition(get_queue_key(record))? {
-                youngest =
-                    youngest.max(self.locks.find_youngest_holder(&get_access(record)).map(|holder| (holder, index)));
+/// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
+fn propose_import(batch: ImportBatch, tail: &mut Tail, shard: &Shard, context: &mut Context) -> Result<()> {
+    let mut writes = Memtable::default();
+    let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {
+        tail.write_and_respond(
+            writes,
+            batch.request,
+            Response::Error(RequestError::ImportClosed(shard.id)),
+            shard,
+            context,
+        )?;
+        return Ok(());
+    };
+    let mut response = Response::Done;
+    if batch.batch_index == next_index {
+        let mut applied_count = batch.records.len();
+        if batch.is_merge {
+            match merge_next_part(&batch, tail, shard)? {
+                Ok(part) => (writes, applied_count) = part,
+                Err(error) => {
+                    tail.write_and_respond(writes, batch.request, Response::Error(error), shard, context)?;
+                    return Ok(());
+                }
+            }
+        } else {
+            for Record { partition, key, value } in &batch.records {
+                writes.put(keys::encode_record(partition, key), value[..].into());
             }
         }
-        Ok(youngest)
-    }
 
-    /// Writes nothing for a batch that was applied before, so a delayed copy cannot undo a later correction.
-    fn propose_import(&mut self, batch: ImportBatch, shard: &Shard, context: &mut Context) -> Result<()> {
-        let mut writes = Memtable::default();
-        let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)? else {
-            self.respond_after(
-                writes,
-                batch.request,
-                Response::Error(RequestError::ImportClosed(shard.id)),
-                0,
-                context,
-            );
+        if !tail.preserve_written_records(&writes, shard, context)? {
+            let image_count = context.counters.before_images_logged;
+            let reason = format!("node {} has copied {image_count} records for exports so far", context.node);
+            context.refuse(batch.request, create_busy_error(reason));
             return Ok(());
-        };
-        let mut response = Response::Done;
-        if batch.batch_index == next_index {
-            let mut applied_count = batch.records.len();
-            if batch.is_merge {
-                match self.merge_next_part(&batch, shard)? {
-                    Ok(part) => (writes, applied_count) = part,
-                    Err(error) => {
-                        self.respond_after(writes, batch.request, Response::Error(error), 0, context);
-                        return Ok(());
-                    }
-                }
-            } else {
-                for Record { partition, key, value } in &batch.records {
-                    writes.put(keys::encode_record(partition, key), value[..].into());
-                }
-            }
-            for record in &batch.records[..applied_count] {
-                self.interrupt_partition(&record.partition);
-            }
-            if !self.preserve_records(&writes, shard, context)? {
-                let image_count = context.counters.before_images_logged;
-                let reason = format!("node {} has copied {image_count} records for exports so far", context.node);
-                context.refuse(batch.request, create_busy_error(reason));
-                return Ok(());
-            }
-            let mut position = encode(&(batch.batch_index + 1));
-            if applied_count < batch.records.len() {
-                position = encode(&(batch.batch_index, applied_count));
-                response = Response::Error(create_busy_error(format!("{applied_count} rows of a batch are merged")));
-            }
-            writes.put(keys::encode_import(batch.import_id), position[..].into());
         }
-        self.respond_after(writes, batch.request, response, 0, context);
-        Ok(())
-    }
-
-    /// Returns how many records of the import's next batch are merged already.
-    fn read_merged_count(&self, import_id: u128, shard: &Shard) -> Result<usize> {
-        let Some(mut position) = self.proposals.read(shard).get_inline(&keys::encode_import(import_id))? else {
-            return Ok(0);
-        };
-        decode_next::<u64>(&mut position)?;
-        if position.is_empty() { Ok(0) } else { decode(position) }
-    }
-
-    /// Returns the writes of the next part of `batch`, and the index of the record after it.
-    fn merge_next_part(&self, batch: &ImportBatch, shard: &Shard) -> Result<Result<(Memtable, usize), RequestError>> {
-        let (reader, mut writes, mut byte_count) = (self.proposals.read(shard), Memtable::default(), 0);
-        let records = batch.records.iter().enumerate().skip(self.read_merged_count(batch.import_id, shard)?);
-        let mut merged = Vec::new();
-        for (index, Record { partition, key, value }) in records {
-            if byte_count >= MERGE_PART_BYTES {
-                return Ok(Ok((writes, index)));
-            }
-            let table_key = keys::encode_record(partition, key);
-            let stored = match writes.get(&table_key) {
-                Some(earlier) => earlier.map(ValueRef::expect_inline),
-                None => reader.get_inline(&table_key)?,
-            };
-            merged.clear();
-            let problem = match meshvm_document::merge_maps(stored.unwrap_or(EMPTY_MAP), value, &mut merged) {
-                Ok(()) if merged.len() <= RECORD_BYTES_MAX => {
-                    byte_count += merged.len();
-                    writes.put(table_key, merged[..].into());
-                    continue;
-                }
-                Ok(()) => format!("the record would have {} bytes, but the limit is {RECORD_BYTES_MAX}", merged.len()),
-                Err(error) => error.to_string(),
-            };
-            let message = format!("cannot merge into key {key:?} of partition {partition:?}: {problem}");
-            return Ok(Err(RequestError::Invalid(message)));
+        let mut position = encode(&(batch.batch_index + 1));
+        if applied_count < batch.records.len() {
+            position = encode(&(batch.batch_index, applied_count));
+            response = Response::Error(create_busy_error(format!("{applied_count} rows of a batch are merged")));
         }
-        Ok(Ok((writes, batch.records.len())))
+        writes.put(keys::encode_import(batch.import_id), position[..].into());
     }
+    tail.write_and_respond(writes, batch.request, response, shard, context)?;
+    Ok(())
+}
 
-    /// Applies the batches whose keys are no longer locked, and refuses those that have timed out.
-    pub(crate) fn resume_imports(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
-        for mut import in std::mem::take(&mut self.imports.blocked) {
-            let mut blocker = Some(import.blocker);
-            if self.locks.get_holder(import.blocker.0).is_none() {
-                blocker = self.find_youngest_holder(&import.batch.records)?.map(|(holder, index)| (holder.id, index));
-            }
-            if let Some(blocker) = blocker.filter(|_| context.now < import.deadline) {
-                import.blocker = blocker;
-                self.imports.blocked.push(import);
+/// Returns how many records of the import's next batch are merged already.
+fn read_merged_count(import_id: u128, tail: &Tail, shard: &Shard) -> Result<usize> {
+    let Some(mut position) = tail.read(shard).get_inline(&keys::encode_import(import_id))? else {
+        return Ok(0);
+    };
+    decode_next::<u64>(&mut position)?;
+    if position.is_empty() { Ok(0) } else { decode(position) }
+}
+
+/// Returns the writes of the next part of `batch`, and the index of the record after it.
+fn merge_next_part(batch: &ImportBatch, tail: &Tail, shard: &Shard) -> Result<Result<(Memtable, usize), RequestError>> {
+    let (reader, mut writes, mut byte_count) = (tail.read(shard), Memtable::default(), 0);
+    let records = batch.records.iter().enumerate().skip(read_merged_count(batch.import_id, tail, shard)?);
+    let mut merged = Vec::new();
+    for (index, Record { partition, key, value }) in records {
+        if byte_count >= MERGE_PART_BYTES {
+            return Ok(Ok((writes, index)));
+        }
+        let table_key = keys::encode_record(partition, key);
+        let stored = match writes.get(&table_key) {
+            Some(earlier) => earlier.map(ValueRef::expect_inline),
+            None => reader.get_inline(&table_key)?,
+        };
+        merged.clear();
+        let problem = match meshvm_document::merge_maps(stored.unwrap_or(EMPTY_MAP), value, &mut merged) {
+            Ok(()) if merged.len() <= RECORD_BYTES_MAX => {
+                byte_count += merged.len();
+                writes.put(table_key, merged[..].into());
                 continue;
             }
-            let BlockedImport { batch, owner, .. } = import;
-            for record in &batch.records {
-                self.locks.remove_claim(get_access(record), owner, get_queue_key(record));
-            }
-            if let Some((_, index)) = blocker {
-                context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
-            } else {
-                self.propose_import(batch, shard, context)?;
-            }
-            self.notify_dependents(owner.id, context);
-        }
-        Ok(())
+            Ok(()) => format!("the record would have {} bytes, but the limit is {RECORD_BYTES_MAX}", merged.len()),
+            Err(error) => error.to_string(),
+        };
+        let message = format!("cannot merge into key {key:?} of partition {partition:?}: {problem}");
+        return Ok(Err(RequestError::Invalid(message)));
     }
+    Ok(Ok((writes, batch.records.len())))
 }

@@ -8,26 +8,21 @@
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutRequest, CutScope, CutSettings, CutStatus,
-    RequestError, Response, ShardId,
+    CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutScope, CutSettings, ShardId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::before_images::{collect_before_images, patch_before_images, read_cut_page};
-use super::proposals::Completion;
-use crate::codec::{decode, decode_next, encode};
+use super::before_images::{collect_before_images, patch_before_images};
+use super::{Proposal, Tail};
+use crate::codec::{decode_next, encode};
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
-use crate::io::{RequestId, Timestamp};
-use crate::leader::Leader;
-use crate::leader::export::{read_job_page, refuse_during_restore};
+use crate::io::Timestamp;
 use crate::leader::failure::{Failure, create_invalid_failure};
-use crate::leader::records::{check_cursor, measure_record};
 use crate::locks::Footprint;
-use crate::state::Shard;
+use crate::state::{Command, Shard};
 use crate::store::{Key, Memtable, keys};
-use crate::token::{AttemptId, TransferKind};
 
 const OPEN_CUT_COUNT_MAX: usize = 16;
 /// A client may advance the clock by at most this, so that it cannot exhaust the clock by mistake.
@@ -115,15 +110,12 @@ impl Cuts {
         self.open_cuts.iter().any(|cut| cut.scope == CutScope::RecordsAndJobs)
     }
 
-    fn has_readable_jobs(&self, id: CutId) -> bool {
-        !self.list_clocks(|cut| cut.id == id && cut.scope == CutScope::RecordsAndJobs).is_empty()
+    pub(crate) fn has_open_cuts(&self) -> bool {
+        !self.open_cuts.is_empty()
     }
 
-    /// Returns the clock of the cut, if it is open.
-    fn renew(&mut self, id: CutId, now: Timestamp) -> Option<u32> {
-        let cut = self.open_cuts.iter_mut().find(|cut| cut.id == id)?;
-        cut.renewed_at = now;
-        Some(cut.settings.clock)
+    pub(crate) fn has_readable_jobs(&self, id: CutId) -> bool {
+        !self.list_clocks(|cut| cut.id == id && cut.scope == CutScope::RecordsAndJobs).is_empty()
     }
 }
 
@@ -132,81 +124,26 @@ pub(crate) fn get_copy_limit(context: &Context) -> usize {
     CUT_COPY_BYTES_MAX.min(context.memory.uncommitted_stops.limit / 2)
 }
 
-/// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
-fn has_delivered_decisions(shard: &Shard, clock: u32) -> Result<bool> {
-    let committed = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Cuts>).transpose()?;
-    let mut transfers = shard.ledger.outbox.values().flat_map(|queue| queue.unacknowledged.values());
-    Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
-        && !transfers
-            .any(|transfer| transfer.kind == TransferKind::Decision { commits: true } && transfer.clock < clock))
-}
-
-impl Leader {
-    pub(crate) fn handle_cut_request(
-        &mut self,
-        request_id: RequestId,
-        id: CutId,
-        request: CutRequest,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<(), Failure> {
-        let clock = self.cuts.renew(id, context.now);
-        let mut status = CutStatus { clock: self.cuts.clock, is_open: clock.is_some(), has_delivered_decisions: false };
-        match (request, clock) {
-            (CutRequest::Renew, _) => {
-                context.respond(request_id, Response::CutStatus(status));
-                return Ok(());
-            }
-            (CutRequest::Read { partition_prefix, start_after, limit }, Some(clock)) if clock <= self.cuts.clock => {
-                start_after.iter().try_for_each(check_cursor)?;
-                let (records, next) =
-                    read_cut_page(&self.proposals.read(shard), clock, &partition_prefix, start_after, limit)?;
-                let bytes = records.iter().map(measure_record).sum();
-                self.respond_after(
-                    Memtable::default(),
-                    request_id,
-                    Response::CutPage { records, next },
-                    bytes,
-                    context,
-                );
-                return Ok(());
-            }
-            (CutRequest::ReadJobs(cursor), Some(clock)) if self.cuts.has_readable_jobs(id) => {
-                let (page, bytes) = read_job_page(clock, cursor, shard, context)?;
-                self.respond_after(Memtable::default(), request_id, Response::JobPage(page), bytes, context);
-                return Ok(());
-            }
-            (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
-                return Err(Failure::Confirmed(RequestError::CutClosed(shard.id)));
-            }
-            (CutRequest::Open(settings, scope), None) if settings.clock > self.cuts.clock => {
-                if shard.id == ShardId::METADATA {
-                    refuse_during_restore(&self.proposals.read(shard))?;
-                }
-                self.open_cut(id, settings, scope, context)?;
-                status.is_open = true;
-            }
-            (CutRequest::Start, Some(clock)) => {
-                self.advance_cut_clock(clock, context);
-                status.has_delivered_decisions = has_delivered_decisions(shard, clock)?;
-            }
-            (CutRequest::ReleaseJobs, _) => {
-                if let Some(cut) = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id) {
-                    cut.scope = CutScope::Records;
-                    self.propose_cuts(context);
-                }
-            }
-            (CutRequest::Close, _) => {
-                self.close_cuts(|cut| cut.id == id, context);
-                status.is_open = false;
-            }
-            (CutRequest::Open(..) | CutRequest::Start, _) => {}
-        }
-        self.respond_after(Memtable::default(), request_id, Response::CutStatus(status), 0, context);
-        Ok(())
+impl Tail {
+    /// Returns the clock of the cut, if it is open.
+    pub(crate) fn renew_cut(&mut self, id: CutId, now: Timestamp) -> Option<u32> {
+        let cut = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id)?;
+        cut.renewed_at = now;
+        Some(cut.settings.clock)
     }
 
-    fn open_cut(
+    pub(crate) fn release_cut_jobs(&mut self, id: CutId, context: &Context) {
+        if let Some(cut) = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id) {
+            cut.scope = CutScope::Records;
+            self.propose_cuts(context);
+        }
+    }
+
+    pub(crate) fn close_cut(&mut self, id: CutId, context: &Context) {
+        self.close_cuts(|cut| cut.id == id, context);
+    }
+
+    pub(crate) fn open_cut(
         &mut self,
         id: CutId,
         settings: CutSettings,
@@ -247,11 +184,10 @@ impl Leader {
         let mut encoded = encode(&self.cuts);
         encoded.extend(self.cuts.open_cuts.iter().flat_map(|cut| encode(&cut.scope)));
         writes.put(keys::encode_cuts(), encoded[..].into());
-        self.proposals.add_writes(writes, Completion::Nothing, context);
+        self.append_command(Proposal { writes, ..Proposal::default() }, context, |_, writes| Command::Write(writes));
     }
 
-    /// Must be called with the clock of a transfer before the command that consumes it. Advancing is always safe: a
-    /// shard that has passed a cut refuses to open it.
+    /// Advancing is always safe: a shard that has passed a cut refuses to open it.
     pub(crate) fn advance_cut_clock(&mut self, clock: u32, context: &Context) {
         if clock > self.cuts.clock {
             self.cuts.clock = clock;
@@ -259,40 +195,41 @@ impl Leader {
         }
     }
 
-    /// Must be called before the command of each plain stop and import. If it returns `false`, it has logged only some
-    /// of the before-images, and the command must be tried again later.
+    /// Logs one command's worth of the before-images that writes to `keys` need, and returns whether those are all.
     #[inline]
-    pub(crate) fn preserve_records(&mut self, writes: &Memtable, shard: &Shard, context: &mut Context) -> Result<bool> {
-        if self.cuts.open_cuts.is_empty() {
-            return Ok(true);
-        }
-        let keys = writes.iter_from(&[]).map(|(key, _)| key);
-        let (images, is_complete) = collect_before_images(
-            &self.proposals.read(shard),
-            keys,
-            &self.cuts.list_started_clocks(),
-            get_copy_limit(context),
-        )?;
-        self.propose_before_images(images, context);
-        Ok(is_complete)
-    }
-
-    /// The same for the commit of `attempt`, whose home decided it at `decision_clock`.
-    pub(crate) fn preserve_locked_records(
+    pub(crate) fn preserve_records<'a>(
         &mut self,
-        attempt: AttemptId,
-        decision_clock: u32,
+        keys: impl Iterator<Item = &'a [u8]>,
+        decision_clock: Option<u32>,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<bool> {
-        if self.cuts.open_cuts.is_empty() {
-            return Ok(true);
-        }
-        let Some(Footprint { writes, adds, .. }) = self.locks.index_modifications(attempt)? else { return Ok(true) };
-        let keys = writes.iter_from(&[]).map(|(key, _)| key).chain(adds.keys().map(|key| &key[..]));
-        let earlier_cuts = self.cuts.split_started_clocks(decision_clock).0;
-        let (images, is_complete) =
-            collect_before_images(&self.proposals.read(shard), keys, &earlier_cuts, get_copy_limit(context))?;
+        Ok(!self.cuts.has_open_cuts()
+            || self.log_record_images(keys, decision_clock, get_copy_limit(context), shard, context)?)
+    }
+
+    /// The same for the writes of a plain stop or an import.
+    #[inline]
+    pub(crate) fn preserve_written_records(
+        &mut self,
+        writes: &Memtable,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<bool> {
+        Ok(!self.cuts.has_open_cuts()
+            || self.preserve_records(writes.iter_from(&[]).map(|(key, _)| key), None, shard, context)?)
+    }
+
+    pub(super) fn log_record_images<'a>(
+        &mut self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        decision_clock: Option<u32>,
+        bytes_max: usize,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<bool> {
+        let clocks = self.cuts.split_started_clocks(decision_clock.unwrap_or(self.cuts.clock)).0;
+        let (images, is_complete) = collect_before_images(&self.proposals.read(shard), keys, &clocks, bytes_max)?;
         self.propose_before_images(images, context);
         Ok(is_complete)
     }
@@ -322,12 +259,17 @@ impl Leader {
     }
 
     /// An image that is committed without the command that follows it equals its record, so it is harmless.
-    pub(crate) fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
+    pub(super) fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
         if !images.is_empty() {
             context.counters.before_images_logged += images.len() as u64;
-            let reservation = context.memory.uncommitted_stops.reserve(2 * images.memory_bytes());
-            self.proposals.add_writes(images, Completion::Nothing, context).reservations.push(reservation);
+            self.append_images(images, context);
         }
+    }
+
+    fn append_images(&mut self, writes: Memtable, context: &Context) {
+        let reservation = Some(context.memory.uncommitted_stops.reserve(2 * writes.memory_bytes()));
+        let proposal = Proposal { writes, reservation, ..Proposal::default() };
+        self.append_command(proposal, context, |_, writes| Command::Write(writes));
     }
 
     fn abort_cuts(&mut self, clocks: &[u32], context: &Context) {
@@ -364,8 +306,7 @@ impl Leader {
             Ok(ControlFlow::Continue(()))
         })?;
         if !deletions.is_empty() {
-            let reservation = context.memory.uncommitted_stops.reserve(2 * deletions.memory_bytes());
-            self.proposals.add_writes(deletions, Completion::Nothing, context).reservations.push(reservation);
+            self.append_images(deletions, context);
         }
         Ok(())
     }

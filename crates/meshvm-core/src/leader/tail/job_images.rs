@@ -7,18 +7,17 @@
 //! | A program id | the same | The program and its `ProgramState` |
 //! | A key of the metadata shard | any change | An `Option` of its value |
 
-use meshvm_protocol::{JobNumber, LaunchedProgram, ProgramState};
+use meshvm_protocol::{JobNumber, LaunchedProgram, ProgramState, ShardId};
 
+use super::Tail;
 use super::cuts::get_copy_limit;
 use crate::codec::encode;
 use crate::context::Context;
 use crate::error::{FatalError, Result, create_busy_error};
-use crate::leader::Leader;
-use crate::leader::custody::{Arrival, Origin};
 use crate::leader::failure::Failure;
 use crate::state::Shard;
 use crate::store::{Memtable, Slice, keys};
-use crate::token::{ProgramKey, TransferKind};
+use crate::token::ProgramKey;
 
 const UNFINISHED: &[u8] = &[1];
 
@@ -38,12 +37,12 @@ pub(crate) fn read_unfinished_state(program: ProgramKey, shard: &Shard, context:
     }
     let input = shard.table.read().get(&keys::encode_launch_input(program.serial))?;
     let input = input.ok_or_else(|| FatalError::ViolatedInvariant(format!("{program:?} has no launch input")))?;
-    Ok(ProgramState::Queued { packed_input: input.read(&context.log)? })
+    Ok(ProgramState::Queued { packed_input: input.read(&context.disk.log)? })
 }
 
-impl Leader {
-    /// Must be called before a command whose `writes` add input hashes.
-    pub(crate) fn preserve_launches(&mut self, writes: &Memtable, context: &mut Context) {
+impl Tail {
+    /// Marks the programs whose input hashes `writes` add.
+    pub(super) fn log_launch_images(&mut self, writes: &Memtable, context: &mut Context) {
         for clock in self.cuts.list_job_clocks() {
             let mut images = Memtable::default();
             for (key, _) in writes.iter_from(&[]).filter(|(key, _)| keys::is_input_hash(key)) {
@@ -53,16 +52,10 @@ impl Leader {
         }
     }
 
-    /// Must be called before `arrival` is run. If the cut starts during a long first stop, the program counts as
+    /// Must be called before `program` starts or ends. If the cut starts during a long first stop, the program counts as
     /// running, which is safe.
-    pub(crate) fn preserve_program(&mut self, arrival: &Arrival, shard: &Shard, context: &mut Context) -> Result<()> {
-        if let Origin::Transfer { token, .. } = &arrival.origin
-            && !matches!(token.transfer.kind, TransferKind::Result(_))
-        {
-            return Ok(());
-        }
+    pub(crate) fn preserve_program(&mut self, program: ProgramKey, shard: &Shard, context: &mut Context) -> Result<()> {
         for clock in self.cuts.list_job_clocks() {
-            let program = arrival.get_program();
             let id_key = keys::encode_program_id(program.serial);
             let Some(stored_id) = shard.table.read().get_inline(&id_key)? else { break };
             let (_, program_id) = keys::decode_program_id_value(stored_id)?;
@@ -79,16 +72,31 @@ impl Leader {
         Ok(())
     }
 
-    /// Must be called before `writes` of the metadata shard. If their images exceed one command, it logs a part, and
-    /// the client must repeat its request.
+    /// Logs one command's worth of the images that `writes` of the metadata shard need. If those are not all, the client
+    /// must repeat its request.
     pub(crate) fn preserve_catalog(
         &mut self,
         writes: &Memtable,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let (mut images, bytes_max) = (Memtable::default(), get_copy_limit(context));
-        for clock in self.cuts.list_job_clocks() {
+        if self.log_catalog_images(writes, get_copy_limit(context), shard, context)? {
+            return Ok(());
+        }
+        let image_count = context.counters.before_images_logged;
+        let reason = format!("node {} has copied {image_count} values for backups so far", context.node);
+        Err(Failure::Immediate(create_busy_error(reason)))
+    }
+
+    pub(super) fn log_catalog_images(
+        &mut self,
+        writes: &Memtable,
+        bytes_max: usize,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<bool> {
+        let mut images = Memtable::default();
+        for clock in self.cuts.list_job_clocks().into_iter().filter(|_| shard.id == ShardId::METADATA) {
             for (key, _) in writes.iter_from(&[]) {
                 let image_key = keys::encode_before_image(clock, key);
                 if self.proposals.read(shard).get(&image_key)?.is_some() {
@@ -96,14 +104,12 @@ impl Leader {
                 }
                 if !images.is_empty() && images.memory_bytes() > bytes_max {
                     self.propose_before_images(images, context);
-                    let image_count = context.counters.before_images_logged;
-                    let reason = format!("node {} has copied {image_count} values for backups so far", context.node);
-                    return Err(Failure::Immediate(create_busy_error(reason)));
+                    return Ok(false);
                 }
                 images.put(image_key, encode(&self.proposals.read(shard).get_inline(key)?.map(Slice))[..].into());
             }
         }
         self.propose_before_images(images, context);
-        Ok(())
+        Ok(true)
     }
 }

@@ -1,12 +1,238 @@
-//! The leader's uncommitted tail.
+//! A leader's uncommitted tail, and the only way to add to it.
+//!
+//! Every write goes through [`Tail::propose`], which runs all hooks in order: it advances the cut clock, logs the
+//! before-images that open cuts lack, outdates the copies of the written partitions, and makes the writes visible to
+//! later commands.
 
 mod before_images;
+mod completion;
+mod copies;
 mod cuts;
 mod job_images;
 mod partition_cache;
 mod proposals;
 
-pub(crate) use self::before_images::{CutValue, scan_cut};
+use std::time::Duration;
+
+use meshvm_protocol::{Epoch, Response, ShardId};
+
+pub(crate) use self::before_images::{CutValue, read_cut_page, scan_cut};
+pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopCompletion, Successor};
+use self::copies::Copies;
 pub(crate) use self::cuts::Cuts;
 pub(crate) use self::job_images::{read_launch, read_unfinished_state};
-pub(crate) use self::proposals::{Completion, Inbound, Proposals, StopCompletion, Successor};
+use self::proposals::Proposals;
+use crate::context::Context;
+use crate::error::Result;
+use crate::flow::Reservation;
+use crate::io::{RequestId, Timestamp};
+use crate::raft::Group;
+use crate::state::{Command, EntryBuilder, JobFlags, Shard};
+use crate::store::{Key, Memtable, PartitionCopy, Slice, TableReader, encode_writes, keys};
+
+/// Keeps every log entry well below the size limit of a message.
+pub(crate) const REQUEST_BYTES_MAX: usize = 24 << 20;
+/// The memory that a pending request takes beyond its data.
+pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 256;
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What accompanies a command into the tail.
+#[derive(Default)]
+pub(crate) struct Proposal {
+    pub writes: Memtable,
+    /// For the commit of an atomic program, the cut clock at which its home decided it.
+    pub decision_clock: Option<u32>,
+    pub completion: Completion,
+    /// Held until the command is committed.
+    pub reservation: Option<Reservation>,
+}
+
+pub(crate) struct Tail {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub copies: Copies,
+    proposals: Proposals,
+    cuts: Cuts,
+    job_flags: JobFlags,
+    next_disk_probe: Timestamp,
+    /// Reused for encoding each command's writes.
+    write_buffer: Vec<u8>,
+}
+
+impl Tail {
+    pub(crate) fn new(shard: &Shard, epoch: Epoch, now: Timestamp) -> Result<Self> {
+        Ok(Self {
+            shard: shard.id,
+            epoch,
+            copies: Copies::default(),
+            proposals: Proposals::default(),
+            cuts: Cuts::load(shard, now)?,
+            job_flags: shard.ledger.job_flags.clone(),
+            next_disk_probe: now,
+            write_buffer: Vec::new(),
+        })
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.proposals.is_empty()
+    }
+
+    pub(crate) fn get_cuts(&self) -> &Cuts {
+        &self.cuts
+    }
+
+    pub(crate) fn get_job_flags(&self) -> &JobFlags {
+        &self.job_flags
+    }
+
+    /// Reads the shard as it will be once every command is applied.
+    pub(crate) fn read<'a>(&'a self, shard: &'a Shard) -> TableReader<'a> {
+        self.proposals.read(shard)
+    }
+
+    /// Like `read`, for a stop that accesses only the partition with `prefix` and may scan `scanned_bytes` of it.
+    pub(crate) fn read_partition<'a>(
+        &'a mut self,
+        prefix: &Key,
+        scanned_bytes: usize,
+        shard: &'a Shard,
+        context: &Context,
+    ) -> Result<TableReader<'a>> {
+        self.proposals.read_partition(prefix, scanned_bytes, shard, context)
+    }
+
+    /// Copies the records of `partition` as `read` shows them, unless they take more than `bytes_max`.
+    pub(crate) fn copy_partition(
+        &mut self,
+        partition: &str,
+        bytes_max: usize,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Option<PartitionCopy>> {
+        let prefix = keys::encode_record(partition, "");
+        let reader = self.read_partition(&prefix, 0, shard, context)?;
+        PartitionCopy::read(&reader, &prefix, bytes_max, &mut PartitionCopy::default())
+    }
+
+    /// Adds the command that `build_command` makes of the encoded writes of `proposal`.
+    ///
+    /// The before-images go into one command. So a caller whose writes can be large logs them in parts first, with
+    /// `preserve_records` or `preserve_catalog`.
+    #[inline]
+    pub(crate) fn propose<'a>(
+        &'a mut self,
+        proposal: Proposal,
+        shard: &Shard,
+        context: &mut Context,
+        build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
+    ) -> Result<()> {
+        if let Some(inbound) = proposal.completion.get_inbound() {
+            self.advance_cut_clock(inbound.clock, context);
+        }
+        if self.cuts.has_open_cuts() {
+            let keys = proposal.writes.iter_from(&[]).map(|(key, _)| key);
+            self.log_record_images(keys, proposal.decision_clock, usize::MAX, shard, context)?;
+            self.log_launch_images(&proposal.writes, context);
+            self.log_catalog_images(&proposal.writes, usize::MAX, shard, context)?;
+        }
+        self.copies.record_writes(&proposal.writes, proposal.decision_clock.is_some());
+        self.append_command(proposal, context, build_command);
+        Ok(())
+    }
+
+    /// Skips the hooks. Only the hooks' own writes may.
+    #[inline]
+    fn append_command<'a>(
+        &'a mut self,
+        Proposal { writes, completion, reservation, .. }: Proposal,
+        context: &Context,
+        build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
+    ) {
+        let batch = self.proposals.open_batch();
+        batch.reservations.extend(reservation);
+        let command = build_command(&mut batch.entry, encode_writes(&writes, &mut self.write_buffer));
+        batch.add(&command, completion);
+        self.proposals.expose_writes(writes, context);
+    }
+
+    pub(crate) fn propose_writes(&mut self, proposal: Proposal, shard: &Shard, context: &mut Context) -> Result<()> {
+        self.propose(proposal, shard, context, |_, writes| Command::Write(writes))
+    }
+
+    /// Sends `response` once `writes` are committed.
+    pub(crate) fn write_and_respond(
+        &mut self,
+        writes: Memtable,
+        id: RequestId,
+        response: Response,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let reservation =
+            Some(context.memory.uncommitted_requests.reserve(REQUEST_OVERHEAD_BYTES + 2 * writes.memory_bytes()));
+        let completion = Completion::Respond(id, response);
+        self.propose_writes(Proposal { writes, completion, reservation, decision_clock: None }, shard, context)
+    }
+
+    /// Sends `response` once the tail is committed up to here.
+    pub(crate) fn respond_after_commit(
+        &mut self,
+        id: RequestId,
+        response: Response,
+        response_bytes: usize,
+        context: &Context,
+    ) {
+        let reservation = Some(context.memory.uncommitted_requests.reserve(REQUEST_OVERHEAD_BYTES + response_bytes));
+        let proposal = Proposal { completion: Completion::Respond(id, response), reservation, ..Proposal::default() };
+        self.append_command(proposal, context, |_, writes| Command::Write(writes));
+    }
+
+    /// Runs `completion` once a quorum has confirmed this leader and its tail.
+    pub(crate) fn confirm_leadership(&mut self, completion: Completion, context: &Context) {
+        self.append_command(Proposal { completion, ..Proposal::default() }, context, |_, writes| {
+            Command::Write(writes)
+        });
+    }
+
+    /// Adds a command that changes only the ledger.
+    pub(crate) fn update_ledger(&mut self, command: &Command<'_>, completion: Completion) {
+        if let Command::CancelJob { job, closes } = *command {
+            self.job_flags.cancel(job, closes);
+        }
+        self.proposals.open_batch().add(command, completion);
+    }
+
+    pub(crate) fn is_next_batch_due(&self) -> bool {
+        self.proposals.is_next_batch_due()
+    }
+
+    /// Appends the batches that are due to the log.
+    pub(crate) fn flush_batches(&mut self, group: &mut Group, context: &mut Context) {
+        while group.can_propose() && self.proposals.is_next_batch_due() {
+            self.proposals.propose_next(self.epoch, |entry| {
+                context.counters.entries_proposed += 1;
+                context.counters.entry_bytes_proposed += entry.len() as u64;
+                group.propose(entry)
+            });
+        }
+    }
+
+    /// Removes the applied entry `index`, and returns the completions and the reservations of its commands.
+    pub(crate) fn take_applied(&mut self, index: u64) -> (Vec<Completion>, Vec<Reservation>) {
+        let batch = self.proposals.take_applied(index);
+        (batch.completions, batch.reservations)
+    }
+
+    pub(crate) fn into_completions(self) -> impl Iterator<Item = Completion> {
+        self.proposals.into_completions()
+    }
+
+    /// A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
+    pub(crate) fn probe_disk(&mut self, context: &Context) {
+        self.copies.expire_versions(context.now);
+        if context.memory.must_await_checkpoint() && self.is_empty() && context.now >= self.next_disk_probe {
+            self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;
+            self.confirm_leadership(Completion::Nothing, context);
+        }
+    }
+}

@@ -4,50 +4,32 @@
 //! The copy may include uncommitted writes. That is safe, because the stop can only be committed after them, by
 //! this leader, in this epoch.
 
-use std::time::Duration;
-
 use meshvm_protocol::{NodeId, PARTITION_BYTES_MAX};
-use rustc_hash::FxHashMap;
 
+use super::custody::{FinishedStop, Inbox, propose_stop};
+use super::tail::{Inbound, Successor, Tail};
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::Timestamp;
-use crate::leader::Leader;
-use crate::leader::tail::{Inbound, Successor};
+use crate::locks::LockTable;
 use crate::state::Shard;
 use crate::store::decode_writes;
-use crate::token::{FencingToken, QueueKey};
-use crate::wire::{Body, CopyVersion, FetchMessage, FetchedStop};
+use crate::token::FencingToken;
+use crate::wire::{Body, FetchMessage, FetchedStop};
 
-/// For this long, a fetch keeps other fetches away from its partition. It never delays a stop that has moved here.
-const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// The copies that are still current, at most one per partition.
-#[derive(Default)]
-pub(crate) struct Fetches {
-    current_copies: FxHashMap<QueueKey, (CopyVersion, Timestamp)>,
-    copy_count: u64,
+pub(super) struct FetchServer<'a> {
+    pub tail: &'a mut Tail,
+    pub inbox: &'a mut Inbox,
+    pub locks: &'a LockTable,
 }
 
-impl Fetches {
-    /// Must be called for every write to the partition.
-    pub(crate) fn invalidate(&mut self, partition: QueueKey) {
-        self.current_copies.remove(&partition);
-    }
-
-    pub(crate) fn expire(&mut self, now: Timestamp) {
-        self.current_copies.retain(|_, (_, deadline)| *deadline > now);
-    }
-}
-
-impl Leader {
+impl FetchServer<'_> {
     /// Whether the transfer is new and its partition has no locks and no other stop.
     fn is_uncontended(&self, token: &FencingToken, shard: &Shard) -> bool {
         !shard.ledger.is_obsolete(token)
             && !self.inbox.is_admitted(token.id)
             && !self.inbox.is_active(token.transfer.queue)
             && !self.locks.is_in_use(token.transfer.queue)
-            && !self.job_flags.is_cancelled(token.transfer.program.job)
+            && !self.tail.get_job_flags().is_cancelled(token.transfer.program.job)
     }
 
     pub(crate) fn serve_fetch(
@@ -62,15 +44,13 @@ impl Leader {
         let queue = token.transfer.queue;
         let mut message = FetchMessage::Conflict;
         if self.is_uncontended(&token, shard)
-            && !self.fetches.current_copies.contains_key(&queue)
+            && self.tail.copies.get_version(queue).is_none()
             && partition.len() <= PARTITION_BYTES_MAX
         {
-            message = match self.proposals.copy_partition(partition, bytes_max, shard, context)? {
+            message = match self.tail.copy_partition(partition, bytes_max, shard, context)? {
                 None => FetchMessage::TooLarge,
                 Some(records) => {
-                    self.fetches.copy_count += 1;
-                    let version = CopyVersion { epoch: self.epoch, number: self.fetches.copy_count };
-                    self.fetches.current_copies.insert(queue, (version, context.now + FETCH_TIMEOUT));
+                    let version = self.tail.copies.create_version(queue, self.tail.epoch, context.now);
                     FetchMessage::Records { version, records: Box::new(records) }
                 }
             };
@@ -89,19 +69,26 @@ impl Leader {
     ) -> Result<bool> {
         let FetchedStop { token, version, stop, writes } = fetched;
         let queue = token.transfer.queue;
-        if self.fetches.current_copies.get(&queue).is_none_or(|(current, _)| *current != version) {
+        if self.tail.copies.get_version(queue) != Some(version) {
             return Ok(false);
         }
-        self.fetches.invalidate(queue);
+        self.tail.copies.invalidate_version(queue);
         let is_acceptable = self.is_uncontended(&token, shard) && context.memory.can_run_stop();
         let Some(writes) = decode_writes(&writes).ok().filter(|_| is_acceptable) else { return Ok(false) };
-        let inbound = Inbound { id: token.id, holder: delegate };
-        self.advance_cut_clock(token.transfer.clock, context);
-        if !self.preserve_records(&writes, shard, context)? {
+        let inbound = Inbound::new(&token, delegate);
+        self.tail.advance_cut_clock(token.transfer.clock, context);
+        if !self.tail.preserve_written_records(&writes, shard, context)? {
             return Ok(false);
         }
         self.inbox.admit_without_state(token, delegate);
-        self.propose_stop(Some(inbound), stop, writes, None, Successor::Delegate(inbound), context);
+        let stop = FinishedStop {
+            inbound: Some(inbound),
+            stop,
+            writes,
+            footprint: None,
+            successor: Successor::Delegate(inbound),
+        };
+        propose_stop(stop, self.tail, shard, context)?;
         Ok(true)
     }
 }

@@ -1,0 +1,80 @@
+//! Answers the requests with which a client opens, reads and closes a consistent cut.
+
+use meshvm_protocol::{CutId, CutRequest, CutStatus, RequestError, Response, ShardId};
+
+use super::job_pages::read_job_page;
+use super::restore::refuse_during_restore;
+use crate::codec::decode;
+use crate::context::Context;
+use crate::error::Result;
+use crate::io::RequestId;
+use crate::leader::failure::Failure;
+use crate::leader::records::{check_cursor, measure_record};
+use crate::leader::tail::{Cuts, Tail, read_cut_page};
+use crate::state::Shard;
+use crate::store::keys;
+use crate::token::TransferKind;
+
+pub(crate) fn handle_cut_request(
+    request_id: RequestId,
+    id: CutId,
+    request: CutRequest,
+    tail: &mut Tail,
+    shard: &Shard,
+    context: &mut Context,
+) -> Result<(), Failure> {
+    let clock = tail.renew_cut(id, context.now);
+    let mut status =
+        CutStatus { clock: tail.get_cuts().clock, is_open: clock.is_some(), has_delivered_decisions: false };
+    match (request, clock) {
+        (CutRequest::Renew, _) => {
+            context.respond(request_id, Response::CutStatus(status));
+            return Ok(());
+        }
+        (CutRequest::Read { partition_prefix, start_after, limit }, Some(clock)) if clock <= tail.get_cuts().clock => {
+            start_after.iter().try_for_each(check_cursor)?;
+            let (records, next) = read_cut_page(&tail.read(shard), clock, &partition_prefix, start_after, limit)?;
+            let bytes = records.iter().map(measure_record).sum();
+            tail.respond_after_commit(request_id, Response::CutPage { records, next }, bytes, context);
+            return Ok(());
+        }
+        (CutRequest::ReadJobs(cursor), Some(clock)) if tail.get_cuts().has_readable_jobs(id) => {
+            let (page, bytes) = read_job_page(clock, cursor, shard, context)?;
+            tail.respond_after_commit(request_id, Response::JobPage(page), bytes, context);
+            return Ok(());
+        }
+        (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
+            return Err(Failure::Confirmed(RequestError::CutClosed(shard.id)));
+        }
+        (CutRequest::Open(settings, scope), None) if settings.clock > tail.get_cuts().clock => {
+            if shard.id == ShardId::METADATA {
+                refuse_during_restore(&tail.read(shard))?;
+            }
+            tail.open_cut(id, settings, scope, context)?;
+            status.is_open = true;
+        }
+        (CutRequest::Start, Some(clock)) => {
+            tail.advance_cut_clock(clock, context);
+            status.has_delivered_decisions = has_delivered_decisions(shard, clock)?;
+        }
+        (CutRequest::ReleaseJobs, _) => {
+            tail.release_cut_jobs(id, context);
+        }
+        (CutRequest::Close, _) => {
+            tail.close_cut(id, context);
+            status.is_open = false;
+        }
+        (CutRequest::Open(..) | CutRequest::Start, _) => {}
+    }
+    tail.respond_after_commit(request_id, Response::CutStatus(status), 0, context);
+    Ok(())
+}
+
+/// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
+fn has_delivered_decisions(shard: &Shard, clock: u32) -> Result<bool> {
+    let committed = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Cuts>).transpose()?;
+    let mut transfers = shard.ledger.outbox.values().flat_map(|queue| queue.unacknowledged.values());
+    Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
+        && !transfers
+            .any(|transfer| transfer.kind == TransferKind::Decision { commits: true } && transfer.clock < clock))
+}

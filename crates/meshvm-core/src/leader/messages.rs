@@ -1,0 +1,140 @@
+//! Dispatches the messages of other shards to the subsystems of a leader.
+
+use meshvm_protocol::{NodeId, ShardId};
+use meshvm_vm::State;
+
+use super::Leader;
+use super::custody::check_epoch;
+use super::delegation::FetchServer;
+use super::execution::serve_sample;
+use super::services::LeaderServices;
+use super::tail::Inbound;
+use crate::context::Context;
+use crate::error::Result;
+use crate::state::Shard;
+use crate::token::{FencingToken, TransferKind, hash_state};
+use crate::wire::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
+
+impl Leader {
+    pub(crate) fn handle_message(
+        &mut self,
+        sender: NodeId,
+        message: CustodyMessage,
+        services: &mut LeaderServices,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        match message {
+            CustodyMessage::Offer(token, state) => {
+                if check_epoch(&[token], sender, context) {
+                    self.handle_offer(token, Some(state), sender, shard, context);
+                }
+            }
+            CustodyMessage::SampleRequest { partition, reply_to } => {
+                serve_sample(&partition, sender, reply_to, &mut self.tail, shard, context)?;
+            }
+            CustodyMessage::Sample(queue, records) => self.executor.prefetcher.store_sample(queue, *records),
+            CustodyMessage::Probe(tokens) => {
+                if check_epoch(&tokens, sender, context) {
+                    tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
+                }
+            }
+            CustodyMessage::FetchRequest { token, partition, bytes_max } => {
+                if check_epoch(&[token], sender, context) {
+                    self.borrow_fetch_server().serve_fetch(token, &partition, bytes_max, sender, shard, context)?;
+                }
+            }
+            CustodyMessage::FetchedStop(fetched) => {
+                let token = fetched.token;
+                if check_epoch(&[token], sender, context)
+                    && !self.borrow_fetch_server().commit_fetched_stop(*fetched, sender, shard, context)?
+                {
+                    context
+                        .send(sender, Body::Fetch { shard: shard.id, id: token.id, message: FetchMessage::Conflict });
+                }
+            }
+            CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
+                self.executor.handle_job_definition(job, &data, &mut self.custody.inbox, services);
+            }
+            CustodyMessage::PayloadResponse { payload: payload @ PayloadId::InputPart { .. }, data } => {
+                self.executor.handle_input_part(payload, data, &mut self.custody.inbox, &mut self.custody.outbox)
+            }
+            CustodyMessage::PayloadResponse { payload, data } => {
+                self.custody.handle_payload(payload, data, services, context);
+            }
+            CustodyMessage::DropLink(link) => {
+                self.collector.collect_superseded(link, &mut self.tail, shard, context)?
+            }
+            CustodyMessage::AttemptQuery { attempt, wounds, reply_to } => {
+                services.contention.record_lock_wait(context.now);
+                self.coordinator.handle_attempt_query(attempt, wounds, reply_to, &mut self.tail, shard, context)?;
+            }
+            CustodyMessage::AttemptAborted(attempt) => {
+                self.participant.handle_aborted_attempt(attempt, &mut self.custody.inbox, &mut self.tail, context)
+            }
+            CustodyMessage::CommitQuery { query, reply_to } => {
+                self.coordinator.handle_commit_query(query, reply_to, &mut self.tail, shard, context)?
+            }
+            CustodyMessage::NotCommitted(query) => self.reads.unblock_reads(query, self.tail.epoch),
+        }
+        Ok(())
+    }
+
+    fn handle_offer(
+        &mut self,
+        token: FencingToken,
+        state: Option<State>,
+        holder: NodeId,
+        shard: &Shard,
+        context: &mut Context,
+    ) {
+        self.tail.advance_cut_clock(token.transfer.clock, context);
+        if shard.ledger.is_obsolete(&token) {
+            context.counters.duplicate_offers += 1;
+            self.custody.acknowledge_inbound(Inbound::new(&token, holder), context);
+        } else if let TransferKind::Decision { commits } = token.transfer.kind {
+            self.participant.handle_decision(token, commits, holder, &mut self.custody.inbox);
+        } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
+            context.counters.fenced_states += 1;
+        } else {
+            let attempt = token.transfer.get_attempt_id();
+            let blocks_others = attempt.is_atomic() || self.participant.has_claims(attempt);
+            self.custody.inbox.admit(token, state, holder, blocks_others, context);
+        }
+    }
+
+    fn borrow_fetch_server(&mut self) -> FetchServer<'_> {
+        FetchServer { tail: &mut self.tail, inbox: &mut self.custody.inbox, locks: &self.participant.locks }
+    }
+
+    pub(crate) fn handle_state_request(
+        &mut self,
+        destination: ShardId,
+        sequence: u64,
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
+        self.custody.handle_state_request((destination, sequence), services, context);
+    }
+
+    pub(crate) fn handle_acknowledgement(
+        &mut self,
+        Acknowledgement { destination, id }: Acknowledgement,
+        context: &mut Context,
+    ) {
+        if let Some(transfer) = self.custody.handle_acknowledgement((destination, id.sequence), context) {
+            self.executor.prefetcher.cancel(transfer.program);
+        }
+    }
+
+    pub(crate) fn handle_route_changes(
+        &mut self,
+        destinations: &[ShardId],
+        services: &mut LeaderServices,
+        context: &mut Context,
+    ) {
+        self.custody.outbox.probe_destinations(destinations, context);
+        self.executor.get_remote_inputs().repeat_requests(destinations, self.tail.shard, context);
+        self.custody.outbox.tick(services, context);
+    }
+}

@@ -1,0 +1,80 @@
+//! What a leader does once a command is committed.
+
+use bytes::Bytes;
+use meshvm_protocol::{JobNumber, NodeId, Response, ShardId};
+use meshvm_vm::State;
+
+use crate::io::RequestId;
+use crate::state::Decision;
+use crate::token::{AttemptId, FencingToken, LinkLocation, Transfer, TransferId};
+use crate::wire::CommitQuery;
+
+/// A transfer that a command consumes, and the node that offered it.
+#[derive(Clone, Copy)]
+pub(crate) struct Inbound {
+    pub id: TransferId,
+    pub holder: NodeId,
+    /// See `Transfer::clock`.
+    pub clock: u32,
+}
+
+impl Inbound {
+    pub(crate) fn new(token: &FencingToken, holder: NodeId) -> Self {
+        Self { id: token.id, holder, clock: token.transfer.clock }
+    }
+}
+
+/// Who has the state that a stop produced.
+pub(crate) enum Successor {
+    Local(State),
+    /// The holder of the stop's inbound transfer.
+    Delegate(Inbound),
+}
+
+pub(crate) struct StopCompletion {
+    pub inbound: Option<Inbound>,
+    pub destination: ShardId,
+    pub outbound: Transfer,
+    pub successor: Successor,
+    pub superseded_link: Option<LinkLocation>,
+}
+
+pub(crate) struct DecisionCompletion {
+    pub inbound: Inbound,
+    pub decision: Decision,
+    pub is_final: bool,
+    pub has_waited: bool,
+}
+
+#[derive(Default)]
+pub(crate) enum Completion {
+    #[default]
+    Nothing,
+    Respond(RequestId, Response),
+    RespondWithProgress(RequestId, JobNumber),
+    Launch {
+        request: RequestId,
+        job: JobNumber,
+        packed_inputs: Vec<Bytes>,
+        new_count: u64,
+    },
+    Stop(StopCompletion),
+    Result(Inbound),
+    Wound(AttemptId),
+    NotCommitted(CommitQuery, ShardId),
+    Decision(DecisionCompletion),
+    Release(Inbound),
+}
+
+impl Completion {
+    /// Returns the transfer that the command consumes.
+    pub(super) fn get_inbound(&self) -> Option<Inbound> {
+        match self {
+            Self::Stop(stop) => stop.inbound,
+            Self::Result(inbound) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
+                Some(*inbound)
+            }
+            _ => None,
+        }
+    }
+}
