@@ -78,17 +78,21 @@ BUGS = {
     "offer-before-commit": Bug(
         (
             Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
-            Edit("leader/mod.rs", "write_buffer: Vec<u8>,", "write_buffer: Vec<u8>, ledger: crate::state::Ledger,"),
-            Edit("leader/tail/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"),
             Edit(
-                "leader/custody/stop_record.rs",
-                "context.counters.link_bytes_proposed +=",
-                """let queue = self.ledger.outbox.entry(destination).or_default();
-                if let Successor::Local(state) = &successor {
-                    self.outbox.offer((destination, queue.next_sequence), outbound, state.clone(), context);
-                }
-                queue.next_sequence += 1;
-                context.counters.link_bytes_proposed +=""",
+                "leader/tail/mod.rs",
+                "write_buffer: Vec<u8>,",
+                "write_buffer: Vec<u8>, pub ledger: crate::state::Ledger,",
+            ),
+            Edit(
+                "leader/tail/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"
+            ),
+            Edit(
+                "leader/execution/runner.rs",
+                "let image_bytes = state.image.len();",
+                """let queue = self.tail.ledger.outbox.entry(stop.destination).or_default();
+                let (key, image_bytes) = ((stop.destination, queue.next_sequence), state.image.len());
+                self.outbox.offer(key, stop.outbound, state.clone(), self.services, context);
+                queue.next_sequence += 1;""",
             ),
         )
     ),
@@ -105,29 +109,25 @@ BUGS = {
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",
-        "let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)? else {",
-        "let Some(next_index) = self.read_next_batch_index(batch.import_id, shard)?.or(Some(0)) else {",
+        "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {",
+        "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)?.or(Some(0)) else {",
     ),
-    "import-within-a-stop": plant("leader/records/imports.rs", "self.interrupt_partition(&record.partition);", ""),
+    "import-within-a-stop": plant("leader/tail/copies.rs", "if !is_release {", "if false {"),
     "voting-before-catching-up": plant("raft/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
         "leader/records/reads.rs",
-        "self.respond_after(Memtable::default(), id, Response::Records { records, has_more }, bytes, context);",
+        "tail.respond_after_commit(id, Response::Records { records, has_more }, bytes, context);",
         "context.respond(id, Response::Records { records, has_more });",
     ),
-    "uncommitted-tail-not-read": plant(
-        "leader/tail/mod.rs", "self.proposals.expose_writes(writes, context);", ""
-    ),
-    "fetched-copy-not-invalidated": plant(
-        "leader/custody/stop_record.rs", "self.fetches.invalidate(arrival.get_queue_key());", ""
-    ),
+    "uncommitted-tail-not-read": plant("leader/tail/mod.rs", "self.proposals.expose_writes(writes, context);", ""),
+    "fetched-copy-not-invalidated": plant("leader/tail/copies.rs", "self.fetched.remove(&QueueKey::hash(name));", ""),
     "links-collected-early": plant(
         "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"
     ),
     "links-never-collected": plant(
         "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, u64::MAX)"
     ),
-    "checkpoint-before-fsync": plant("node/checkpoint.rs", "if position <= context.synced_position", ""),
+    "checkpoint-before-fsync": plant("node/checkpoint.rs", "if position <= context.disk.synced_position", ""),
     "snapshot-acknowledged-before-checkpoint": plant(
         "replica/mod.rs", "if self.durability != Durability::Durable { return;", "if false { return;"
     ),
@@ -195,7 +195,9 @@ BUGS = {
         "!published.has_node(context.node) && !replica.group.is_member(context.node)",
         "!published.target.contains(&context.node)",
     ),
-    "map-not-logged": plant("membership/mod.rs", "LogRecord::Map.append_to(&context.log, encoded.data.clone());", ""),
+    "map-not-logged": plant(
+        "membership/mod.rs", "LogRecord::Map.append_to(&context.disk.log, encoded.data.clone());", ""
+    ),
     "atomic-reads-take-no-lock": plant("stop/locking_host.rs", "self.record_read(Access::Read(table_key));", ""),
     "atomic-scans-allow-phantoms": plant("locks/access.rs", "self.find_scans(key, &mut sets);", ""),
     "atomic-scan-lock-ends-early": plant("locks/access.rs", "|last| key <= last", "|last| key < last"),
@@ -211,17 +213,15 @@ BUGS = {
     ),
     "atomic-wound-answered-before-commit": plant(
         "leader/atomic/coordinator.rs",
-        "self.proposals.add_writes(writes, Completion::Wound(attempt), context);",
-        "self.proposals.add_writes(writes, Completion::Nothing, context); self.complete_wound(attempt, context);",
+        "let completion = Completion::Wound(attempt);",
+        "let completion = Completion::Nothing; self.complete_wound(attempt, context);",
     ),
     "atomic-no-wounds": plant("leader/atomic/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
     "atomic-locks-lost-in-failover": plant("leader/atomic/participant.rs", "shard.ledger.footprint_count > 0", "false"),
     "atomic-plain-stops-ignore-locks": plant(
         "leader/execution/runner.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
     ),
-    "atomic-fetch-ignores-locks": plant(
-        "leader/delegation.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""
-    ),
+    "atomic-fetch-ignores-locks": plant("leader/delegation.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
     "atomic-import-ignores-locks": plant(
         "leader/records/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"
     ),
@@ -233,23 +233,15 @@ BUGS = {
     "cut-no-before-images": plant(
         "leader/tail/before_images.rs", "if reader.get(&image_key)?.is_none() {", "if false {"
     ),
-    "cut-transfers-carry-no-clock": plant("leader/custody/stop_record.rs", "outbound.clock = self.cuts.clock;", ""),
+    "cut-transfers-carry-no-clock": plant("leader/custody/stop_record.rs", "outbound.clock =", "_ ="),
     "cut-omits-late-decisions": plant("leader/tail/cuts.rs", "|&clock| clock <= decision_clock", "|_| true"),
     "cut-omits-late-adds": plant("leader/tail/cuts.rs", "writes.absorb(patches);", ""),
     "cut-read-before-decisions-arrive": plant("leader/export/cut_requests.rs", "transfer.clock < clock", "false"),
-    "cut-ignores-fetched-stops": plant(
-        "leader/execution/fetch.rs", "!self.preserve_records(&writes, shard, context)?", "false"
-    ),
-    "cut-opened-in-the-past": plant("leader/tail/cuts.rs", "if settings.clock > self.cuts.clock", ""),
-    "cut-lost-in-failover": plant("leader/mod.rs", "Cuts::load(shard, context.now)?", "Cuts::default()"),
-    "cut-ignores-imports": plant(
-        "leader/records/imports.rs", "!self.preserve_records(&writes, shard, context)?", "false"
-    ),
-    "backup-has-later-results": plant(
-        "leader/execution/executor.rs", "self.preserve_program(&arrival, shard, context)?;", ""
-    ),
-    "backup-has-later-launches": plant("leader/jobs/launches.rs", "self.preserve_launches(&writes, context);", ""),
-    "backup-permits-purges": plant("leader/jobs/purge.rs", "self.cuts.includes_jobs()", "false"),
+    "cut-opened-in-the-past": plant("leader/export/cut_requests.rs", "if settings.clock > tail.get_cuts().clock", ""),
+    "cut-lost-in-failover": plant("leader/tail/mod.rs", "Cuts::load(shard, now)?", "Cuts::default()"),
+    "backup-has-later-results": plant("leader/tail/mod.rs", "self.log_program_images(program, shard, context)?;", ""),
+    "backup-has-later-launches": plant("leader/tail/mod.rs", "self.log_launch_images(&proposal.writes, context);", ""),
+    "backup-permits-purges": plant("leader/jobs/purge.rs", "tail.get_cuts().includes_jobs()", "false"),
     "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",
@@ -259,25 +251,35 @@ BUGS = {
         }""",
     ),
     "input-part-taken-for-the-whole": Bug(
-        (Edit("leader/execution/remote_input.rs", "&& entry.get().range == range", "&& let range = entry.get().range"),)
+        (
+            Edit(
+                "leader/execution/remote_input.rs",
+                "remote_inputs.waits.insert(payload,",
+                "remote_inputs.waits.insert(PayloadId::LaunchInput { home, serial },",
+            ),
+            Edit(
+                "leader/execution/remote_input.rs",
+                "remote_inputs.waits.remove(&payload)",
+                "remote_inputs.waits.remove(&PayloadId::LaunchInput { home, serial })",
+            ),
+        )
     ),
     "input-part-of-another-home": Bug(
         (
             Edit(
                 "leader/execution/remote_input.rs",
-                "waits.insert((home, serial), wait)",
-                "waits.insert((ShardId(1), serial), wait)",
+                "remote_inputs.waits.insert(payload,",
+                "remote_inputs.waits.insert(PayloadId::LaunchInput { home: meshvm_protocol::ShardId(1), serial },",
             ),
             Edit(
-                "leader/execution/remote_input.rs", "waits.entry((home, serial))", "waits.entry((ShardId(1), serial))"
+                "leader/execution/remote_input.rs",
+                "remote_inputs.waits.remove(&payload)",
+                "remote_inputs.waits.remove(&PayloadId::LaunchInput { home: meshvm_protocol::ShardId(1), serial })",
             ),
-            Edit("leader/execution/remote_input.rs", "&& entry.get().arrival.input.get_hash() == input_hash", ""),
         )
     ),
     "input-wait-ends-without-a-new-offer": plant(
-        "leader/execution/remote_input.rs",
-        "self.inbox.evict_arrival(&wait.arrival)",
-        "matches!(wait.arrival.origin, super::inbox::Origin::Transfer { .. })",
+        "leader/execution/remote_input.rs", "inbox.evict_arrival(arrival);", ""
     ),
     "gateway-takes-a-response-of-its-last-process": plant(
         "routing/gateway.rs", "(key.boot_id == self.boot_id && self.forwarded", "(self.forwarded"
@@ -299,8 +301,8 @@ BUGS = {
     "purge-skips-a-key-per-batch": plant("leader/jobs/purge.rs", "Key::from_slice(key)", "keys::get_successor(key)"),
     "purge-reopens-the-job": plant(
         "leader/jobs/launches.rs",
-        "if self.job_flags.is_closed(job) {",
-        "if self.job_flags.is_closed(job) && shard.ledger.jobs.contains_key(&job) {",
+        "if tail.get_job_flags().is_closed(job) {",
+        "if tail.get_job_flags().is_closed(job) && shard.ledger.jobs.contains_key(&job) {",
     ),
 }
 

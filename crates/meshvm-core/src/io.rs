@@ -26,6 +26,13 @@ impl Sub for Timestamp {
     }
 }
 
+/// The deadline of a subsystem that waits for something without an event of its own, such as free memory.
+pub(crate) const NEXT_TICK: Timestamp = Timestamp(Duration::ZERO);
+
+pub(crate) fn find_earliest<const N: usize>(deadlines: [Option<Timestamp>; N]) -> Option<Timestamp> {
+    deadlines.into_iter().flatten().min()
+}
+
 /// A byte offset in a node's write-ahead log. Positions only grow.
 pub type LogPosition = u64;
 

@@ -3,34 +3,28 @@
 //! The core has no clock, socket, file or thread. A driver (the real node or the simulator) opens a [`Node`] with
 //! [`Startup`], feeds it [`Input`]s and carries out its [`Effects`].
 //!
-//! The main modules, from the outside in:
+//! A module imports only from those before it in this table, which `layering` tests.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `node` | Dispatches inputs to replicas and schedules their work. |
-//! | `context` | What the replicas of a node share, and their outgoing messages. |
-//! | `replica` | Joins the next four for one shard. |
-//! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild. |
-//! | `replication` | Raft groups on the shared log, elections, rejoining after a start, snapshots. |
-//! | `state` | The replicated state machine of a shard, and the commands that change it. |
-//! | `store` | A shard's keys and values: memtables over the driver's checkpointed store. |
-//! | `stop` | Runs one stop and builds its record. |
-//! | `locks` | The locks and provisional writes of atomic programs. |
-//! | `routing` | The leaders of all shards, and the relays on the way to them. |
-//! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves. |
-//!
-//! The others, by topic:
-//!
-//! | Topic | Modules |
-//! |---|---|
-//! | The driver's interface | `io`, `config`, `error`, `metrics` |
-//! | Shared types | `message`, `token`, `codec` |
-//! | Durability | `checkpoint` writes the store, and `startup` reads it and the log |
-//! | Failover | `liveness`, `idle`, `elected_leader`, `failover_priority` |
-//! | Lost entries | `audit` detects them, and `shard_override` restarts the shard |
-//! | Move or fetch | `planner` chooses, and `delegate` carries out a fetch |
-//! | Load | `memory`, `pacing`, `balancer`, `throttle` |
-//! | A node's caches | `modules`, `finished_programs` |
+//! | `error`, `codec`, `io`, `config`, `metrics` | What the driver provides, and what every layer uses |
+//! | `token` | The names of programs and transfers, and the fencing token |
+//! | `store` | A shard's keys and values: memtables over the driver's checkpointed store |
+//! | `state` | The replicated state machine of a shard, and the commands that change it |
+//! | `flow` | Memory pools, per-job quotas, congestion |
+//! | `wire` | The messages between nodes |
+//! | `routing` | The leaders of all shards, and the relays on the way to them |
+//! | `context` | A node's clock, identity, map, disk, memory, outgoing messages and counters |
+//! | `raft` | Groups on the shared log, elections, rejoining, snapshots, liveness; the only user of raft-rs |
+//! | `locks` | The locks and provisional writes of atomic programs |
+//! | `stop` | Runs one stop and builds its record |
+//! | `placement` | Chooses between a move and a fetch, and carries out a fetch |
+//! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild |
+//! | `replica` | Joins the group, the state and the leader of one shard |
+//! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves |
+//! | `recovery` | Detects lost entries, and restarts a shard |
+//! | `node` | Startup, dispatch, the timer queue and checkpoints |
+//! | `layering` | The test of this table |
 
 mod codec;
 mod config;
@@ -38,6 +32,8 @@ mod context;
 mod error;
 mod flow;
 mod io;
+#[cfg(test)]
+mod layering;
 mod leader;
 mod locks;
 mod membership;
@@ -61,5 +57,4 @@ pub use self::io::{Log, LogPosition, LogReader, RequestId, StoreCursor, StoreVie
 pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
 pub use self::wire::{Lane, PeerMessage};
 
-/// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
-pub const DISK_FORMAT_VERSION: u32 = 2;
+pub use self::node::DISK_FORMAT_VERSION;

@@ -65,10 +65,6 @@ impl Context {
         self.disk.advance_clock(now, pause);
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        self.routes.has_watches() || self.has_receipts() || !self.congestion.is_empty()
-    }
-
     pub(crate) fn draw_random(&mut self) -> u64 {
         self.random_count += 1;
         XxHash3_64::oneshot_with_seed(self.boot_id, &self.random_count.to_le_bytes())

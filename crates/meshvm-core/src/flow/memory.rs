@@ -15,6 +15,7 @@ const SCALE_MIN: f64 = 0.2;
 const LINK_MEMTABLE_BYTES: u64 = 120;
 
 /// A byte count with a limit. The limit is soft: one item may exceed it, so an item of any size makes progress.
+#[derive(Default)]
 pub(crate) struct Pool {
     used: Rc<Cell<usize>>,
     pub limit: usize,

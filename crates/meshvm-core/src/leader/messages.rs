@@ -54,13 +54,25 @@ impl Leader {
                 }
             }
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
-                self.executor.handle_job_definition(job, &data, &mut self.custody.inbox, services);
+                self.executor.module_waits.handle_definition(
+                    job,
+                    &data,
+                    &mut services.runtime.modules,
+                    &mut self.custody.inbox,
+                    &mut self.payloads,
+                );
             }
             CustodyMessage::PayloadResponse { payload: payload @ PayloadId::InputPart { .. }, data } => {
-                self.executor.handle_input_part(payload, data, &mut self.custody.inbox, &mut self.custody.outbox)
+                self.executor.handle_input_part(
+                    payload,
+                    data,
+                    &mut self.custody.inbox,
+                    &mut self.custody.outbox,
+                    &mut self.payloads,
+                )
             }
             CustodyMessage::PayloadResponse { payload, data } => {
-                self.custody.handle_payload(payload, data, services, context);
+                self.custody.handle_payload(payload, data, services, &mut self.payloads, context);
             }
             CustodyMessage::DropLink(link) => {
                 self.collector.collect_superseded(link, &mut self.tail, shard, context)?
@@ -70,7 +82,7 @@ impl Leader {
                 self.coordinator.handle_attempt_query(attempt, wounds, reply_to, &mut self.tail, shard, context)?;
             }
             CustodyMessage::AttemptAborted(attempt) => {
-                self.participant.handle_aborted_attempt(attempt, &mut self.custody.inbox, &mut self.tail, context)
+                self.participant.handle_aborted_attempt(attempt, &mut self.custody.inbox, &self.tail, context)
             }
             CustodyMessage::CommitQuery { query, reply_to } => {
                 self.coordinator.handle_commit_query(query, reply_to, &mut self.tail, shard, context)?
@@ -122,7 +134,9 @@ impl Leader {
         Acknowledgement { destination, id }: Acknowledgement,
         context: &mut Context,
     ) {
-        if let Some(transfer) = self.custody.handle_acknowledgement((destination, id.sequence), context) {
+        if let Some(transfer) =
+            self.custody.handle_acknowledgement((destination, id.sequence), &mut self.payloads, context)
+        {
             self.executor.prefetcher.cancel(transfer.program);
         }
     }
@@ -134,7 +148,7 @@ impl Leader {
         context: &mut Context,
     ) {
         self.custody.outbox.probe_destinations(destinations, context);
-        self.executor.get_remote_inputs().repeat_requests(destinations, self.tail.shard, context);
-        self.custody.outbox.tick(services, context);
+        self.payloads.restart_requests(destinations, context);
+        self.custody.outbox.probe_overdue_transfers(services, context);
     }
 }

@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `failure` | The ways to refuse a request |
 //! | `finished_programs`, `services` | What the leaders of one node share |
-//! | `retry` | Repeats requests to other shards |
+//! | `payloads` | Requests modules, inputs and links from other shards, with retries |
 //! | `tail` | Uncommitted commands, and the one write path |
 //! | `custody` | Inbox, outbox, rebuilds and the collection of links |
 //! | `atomic` | Locks at the data, and decisions at the home |
@@ -30,9 +30,9 @@ mod failure;
 mod finished_programs;
 mod jobs;
 mod messages;
+mod payloads;
 mod records;
 mod requests;
-mod retry;
 mod services;
 mod tail;
 
@@ -44,18 +44,20 @@ pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StopRunner};
 pub(crate) use self::jobs::read_last_job;
 use self::jobs::{Launcher, Purger, ResultReaders};
+use self::payloads::PayloadRequests;
 use self::records::{Imports, Reads};
 pub(crate) use self::services::LeaderServices;
 use self::tail::{Completion, Tail};
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::Timestamp;
+use crate::io::{Timestamp, find_earliest};
 use crate::raft::Group;
 use crate::state::{Applied, Shard};
-use crate::wire::{Body, CustodyMessage};
+use crate::wire::{Body, CustodyMessage, PayloadId};
 
 pub(crate) struct Leader {
     start_time: Timestamp,
+    payloads: PayloadRequests,
     tail: Tail,
     custody: Custody,
     collector: LinkCollector,
@@ -81,6 +83,7 @@ impl Leader {
         context.routes.learn_leader(shard.id, epoch, context.node, &context.map);
         Ok(Self {
             start_time: context.now,
+            payloads: PayloadRequests::new(shard.id),
             tail: Tail::new(shard, epoch, context.now)?,
             custody: Custody::revive(shard, epoch, services, context),
             collector: LinkCollector::new(shard),
@@ -136,26 +139,27 @@ impl Leader {
     /// Wakes what waited for released locks, and starts queued launches. Returns whether it started any.
     pub(crate) fn start_programs(
         &mut self,
-        services: &mut LeaderServices,
+        services: &LeaderServices,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<bool> {
         self.participant.release_locks(&mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.executor.restart_outdated_stops(&mut self.custody.inbox, &self.tail);
-        self.reads.resume_reads(&mut self.participant.locks, &mut self.tail, shard, context)?;
+        self.reads.resume_reads(&self.participant.locks, &mut self.tail, shard, context)?;
         self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)
     }
 
     pub(crate) fn borrow_runner<'a>(&'a mut self, services: &'a mut LeaderServices) -> StopRunner<'a> {
-        let Self { executor, custody: Custody { inbox, outbox, .. }, participant, coordinator, tail, .. } = self;
-        StopRunner { executor, inbox, outbox, participant, coordinator, tail, services }
+        let Self { executor, custody: Custody { inbox, outbox, .. }, participant, coordinator, payloads, tail, .. } =
+            self;
+        StopRunner { executor, inbox, outbox, participant, coordinator, payloads, tail, services }
     }
 
     /// Uses the memory that this step has freed, and appends the batches that are due to the log.
     pub(crate) fn finish_step(&mut self, group: &mut Group, context: &mut Context) {
-        self.participant.request_states(&mut self.custody.inbox, &mut self.tail, context);
-        self.custody.finish_step(&mut self.tail, context);
+        self.participant.request_states(&mut self.custody.inbox, &self.tail, context);
+        self.custody.finish_step(&mut self.tail, &mut self.payloads, context);
         self.tail.flush_batches(group, context);
     }
 
@@ -170,7 +174,7 @@ impl Leader {
                 Completion::Respond(request, _)
                 | Completion::RespondWithProgress(request, _)
                 | Completion::Launch { request, .. } => requests.push(request),
-                Completion::Stop(_) | Completion::Result(_) | Completion::Decision(_) => {
+                Completion::Stop(_) | Completion::Result(..) | Completion::Decision(_) => {
                     context.counters.fenced_stops += 1
                 }
                 Completion::Nothing | Completion::Wound(_) | Completion::NotCommitted(..) | Completion::Release(_) => {}
@@ -216,7 +220,7 @@ impl Leader {
                     self.executor.prefetcher.consider_stop(&stop, sequence, context);
                     self.custody.complete_stop(stop, sequence, shard.applied.index, services, context)
                 }
-                (Completion::Result(inbound), outcome) => {
+                (Completion::Result(inbound, _), outcome) => {
                     context.counters.results_committed += u64::from(outcome != Applied::Fenced);
                     self.custody.acknowledge_inbound(inbound, context);
                 }
@@ -236,29 +240,44 @@ impl Leader {
         self.result_readers.answer_due(shard, context)
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        self.custody.needs_tick()
-            || self.count_stored_cuts() > 0
-            || self.executor.needs_tick()
-            || self.reads.needs_tick()
-            || self.imports.needs_tick()
-            || self.participant.needs_tick()
-            || self.launcher.queued_count() > 0
-            || !self.result_readers.is_empty()
+    /// Returns when `handle_timeouts` and a step are due.
+    pub(crate) fn get_deadline(&self, shard: &Shard, context: &Context) -> Option<Timestamp> {
+        find_earliest([
+            self.payloads.get_deadline(),
+            self.tail.get_deadline(context),
+            self.custody.get_deadline(),
+            self.collector.get_deadline(shard),
+            self.participant.get_deadline(),
+            self.executor.get_deadline(),
+            self.launcher.get_deadline(),
+            self.result_readers.get_deadline(),
+            self.reads.get_deadline(),
+            self.imports.get_deadline(),
+        ])
     }
 
-    pub(crate) fn tick(&mut self, services: &mut LeaderServices, shard: &Shard, context: &mut Context) -> Result<()> {
-        self.custody.inbox.expire_requests(context.now);
-        self.executor.request_modules(&mut self.custody.inbox, context);
-        self.executor.resume_postponed_stop(&mut self.custody.inbox, context);
-        self.participant.tick_waiters(&mut self.custody.inbox, &mut self.tail, context);
-        self.tail.tick_cuts(shard, context)?;
-        self.reads.tick_blocked_reads(&mut self.participant.locks, &mut self.tail, context);
-        self.custody.tick(services, context);
-        self.executor.tick_remote_inputs(&mut self.custody.inbox, shard, context);
-        self.executor.prefetcher.expire_samples(context.now);
+    pub(crate) fn handle_timeouts(
+        &mut self,
+        services: &mut LeaderServices,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        for payload in self.payloads.handle_timeouts(context) {
+            let inbox = &mut self.custody.inbox;
+            match payload {
+                PayloadId::JobDefinition(job) => self.executor.module_waits.handle_failed_request(job, inbox),
+                PayloadId::InputPart { .. } => self.executor.get_remote_inputs().handle_failed_request(payload, inbox),
+                PayloadId::Link(..) | PayloadId::LaunchInput { .. } => {
+                    self.custody.handle_failed_request(payload, &mut self.payloads)
+                }
+            }
+        }
+        self.executor.handle_timeouts(&mut self.custody.inbox, shard, context);
+        self.participant.handle_timeouts(&mut self.custody.inbox, &self.tail, context);
+        self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
+        self.custody.handle_timeouts(services, context);
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
-        self.tail.probe_disk(context);
+        self.tail.handle_timeouts(shard, context)?;
         self.result_readers.answer_due(shard, context)
     }
 }

@@ -164,7 +164,7 @@ impl Membership {
     }
 
     /// Counts heartbeat intervals instead of reading the clock, so that a pause of this node adds nothing.
-    fn watch_peers(&mut self, replicas: &Replicas, raft_services: &mut RaftServices, context: &mut Context) {
+    fn watch_peers(&mut self, replicas: &Replicas, raft_services: &RaftServices, context: &mut Context) {
         let mut silences = BTreeMap::new();
         for (&shard, replica) in replicas {
             for node in context.map.get_replica_set(shard).iter_nodes() {

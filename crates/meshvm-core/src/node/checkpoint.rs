@@ -20,6 +20,8 @@ use crate::state::{EntryId, Ledger};
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
 use crate::wire::Mark;
 
+/// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
+pub const DISK_FORMAT_VERSION: u32 = 2;
 /// Followed by the index of a part.
 pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
 /// Fits in one page. A value of megabytes needs a run of free pages, and without one the store's file grows.
@@ -227,7 +229,7 @@ fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
 /// Short-lived values that the log holds from `keep_position` on are left there.
 fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition, context: &mut Context) -> Checkpoint {
     let mut manifest = Manifest {
-        format_version: crate::DISK_FORMAT_VERSION,
+        format_version: DISK_FORMAT_VERSION,
         log_position: context.disk.log.end(),
         next_table: context.disk.tables.next_id,
         map: (context.map.version > 0).then(|| context.map.clone()),

@@ -26,7 +26,7 @@ impl IdleDetector {
     pub(crate) fn is_heartbeat_due(
         &mut self,
         replicas: &BTreeMap<ShardId, Replica>,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> bool {
         let stop_count = replicas.values().map(|replica| replica.shard.stop_count).sum();

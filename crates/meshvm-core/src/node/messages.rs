@@ -83,14 +83,14 @@ impl Node {
                         sender,
                         message,
                         &mut self.services,
-                        &mut self.raft_services,
+                        &self.raft_services,
                         context,
                     )?;
                 }
             }
             Body::PayloadRequest { shard, reply_to, payload } => {
                 if let Some(replica) = replicas.get_mut(&shard) {
-                    replica.serve_payload(sender, reply_to, payload, &mut self.raft_services, context)?;
+                    replica.serve_payload(sender, reply_to, payload, &self.raft_services, context)?;
                 }
             }
             Body::Receipts { acknowledgements, congested_queues } => {
@@ -127,7 +127,7 @@ impl Node {
                     };
                     serials.push((home, replica.shard.ledger.finished_serials.clone()));
                     if replica.leader.is_none() {
-                        context.send(sender, replica.create_redirect(&mut self.raft_services, context));
+                        context.send(sender, replica.create_redirect(&self.raft_services, context));
                     }
                 }
                 context.send(sender, Body::Finished(serials));
@@ -139,11 +139,11 @@ impl Node {
                 context.send(sender, Body::AuditResponse(AuditResponse::new(nonce, &shards, replicas, context)))
             }
             Body::AuditResponse(response) => {
-                self.auditor.handle_response(sender, response, replicas, &mut self.raft_services, context)?
+                self.auditor.handle_response(sender, response, replicas, &self.raft_services, context)?
             }
             Body::FindLeader(shard) => {
                 if let Some(replica) = replicas.get(&shard) {
-                    context.send(sender, replica.create_redirect(&mut self.raft_services, context));
+                    context.send(sender, replica.create_redirect(&self.raft_services, context));
                 }
             }
             Body::Redirect { shard, .. } if !context.has_shard(shard) => {}
@@ -155,7 +155,7 @@ impl Node {
                 context.routes.learn_leader(shard, epoch, leader, &context.map);
                 if let Some(replica) = replicas.get_mut(&shard).filter(|replica| replica.group.is_leader()) {
                     replica.group.observe_epoch(epoch);
-                    replica.check_leadership(&mut self.raft_services, context);
+                    replica.check_leadership(&self.raft_services, context);
                 }
             }
             Body::SnapshotRequest { shard, index, start_after } => {

@@ -8,6 +8,8 @@ mod inspection;
 mod messages;
 mod requests;
 mod startup;
+mod timeouts;
+mod timers;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -15,25 +17,23 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, ShardId};
 
-pub use self::checkpoint::Checkpoint;
 use self::checkpoint::Checkpointer;
+pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
 pub use self::driver_interface::{Effects, Input};
 use self::idle::IdleDetector;
 pub use self::startup::Startup;
+use self::timers::{Timer, TimerQueue};
 use crate::context::Context;
 use crate::error::FatalError;
-use crate::io::Timestamp;
+use crate::io::{Timestamp, find_earliest};
 use crate::leader::{Leader, LeaderServices};
 use crate::membership::Membership;
-use crate::raft::{RaftServices, ShardLoad};
+use crate::raft::RaftServices;
 use crate::recovery::Auditor;
 use crate::replica::Replica;
 use crate::routing::Gateway;
 use crate::store::keys;
-use crate::wire::Body;
 
-/// The resolution of all timeouts while any is pending.
-const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// The work that one step spends on queued stops, in gas.
 const STEP_GAS: u64 = 400_000;
 const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
@@ -53,8 +53,7 @@ pub struct Node {
     context: Context,
     /// What the last step asked the driver for.
     deadline: Timestamp,
-    next_tick: Timestamp,
-    next_heartbeat: Timestamp,
+    timers: TimerQueue,
     /// The last shard that was first to run, so that shards take turns at the step's budget.
     last_first_shard: ShardId,
 }
@@ -66,7 +65,8 @@ impl Node {
         raft_services: RaftServices,
         context: Context,
     ) -> Self {
-        let now = context.now;
+        let (now, mut timers) = (context.now, TimerQueue::default());
+        timers.schedule_timer(Timer::Heartbeat, Some(now));
         Self {
             replicas,
             checkpointer,
@@ -78,8 +78,7 @@ impl Node {
             idle_detector: IdleDetector::default(),
             context,
             deadline: now,
-            next_tick: now,
-            next_heartbeat: now,
+            timers,
             last_first_shard: ShardId::METADATA,
         }
     }
@@ -104,12 +103,9 @@ impl Node {
     /// Does a bounded amount of work, appends to `effects`, and returns the latest time for the next call.
     pub fn step(&mut self, now: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
         self.advance_clock(now);
-        if now >= self.next_tick || now >= self.next_heartbeat {
-            self.tick()?;
-            self.tick_gateway();
-        }
+        self.fire_timers()?;
         for replica in self.replicas.values_mut() {
-            replica.advance(&mut self.services, &mut self.raft_services, &mut self.context)?;
+            replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
         self.handle_local_messages()?;
         let has_more_work = self.run_programs()?;
@@ -117,7 +113,7 @@ impl Node {
             if let Some(leader) = &mut replica.leader {
                 leader.finish_step(&mut replica.group, &mut self.context);
             }
-            replica.advance(&mut self.services, &mut self.raft_services, &mut self.context)?;
+            replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
         let context = &mut self.context;
         self.services.delegate.begin_planned_fetches(context);
@@ -127,18 +123,10 @@ impl Node {
         context.drain_outgoing(&mut effects.messages, &mut effects.responses);
         self.return_responses(effects);
 
-        let context = &self.context;
-        self.deadline = if has_more_work || context.has_local_messages() {
-            now
-        } else if self.raft_services.failover_priority.get_start(context.now).is_some()
-            || context.needs_tick()
-            || self.replicas.values().any(|replica| replica.needs_tick(context))
-        {
-            self.next_tick.min(self.next_heartbeat)
-        } else {
-            self.next_heartbeat
-        };
-        self.deadline = context.router.get_deadline().map_or(self.deadline, |deadline| deadline.min(self.deadline));
+        let work_deadline = (has_more_work || self.context.has_local_messages()).then_some(now);
+        self.schedule_timers();
+        self.deadline = find_earliest([work_deadline, self.timers.get_deadline(), self.context.router.get_deadline()])
+            .unwrap_or(now);
         Ok(self.deadline)
     }
 
@@ -206,48 +194,6 @@ impl Node {
         }
     }
 
-    fn tick(&mut self) -> Result<(), FatalError> {
-        let context = &mut self.context;
-        let now = context.now;
-        self.next_tick = now + TICK_INTERVAL;
-        for replica in self.replicas.values_mut() {
-            replica.tick(&mut self.raft_services, &mut self.services, context)?;
-        }
-        self.auditor.tick(&mut self.replicas, &mut self.raft_services, context);
-        if now >= self.next_heartbeat {
-            self.next_heartbeat = now + context.config.heartbeat_interval;
-            if self.idle_detector.is_heartbeat_due(&self.replicas, &mut self.raft_services, context) {
-                self.replicas
-                    .values_mut()
-                    .for_each(|replica| replica.send_heartbeats(&mut self.raft_services, context));
-            }
-            let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
-                shard: shard.id,
-                stop_count: shard.stop_count,
-                is_led: leader.is_some(),
-            });
-            self.raft_services.balancer.update(loads, context.config.hot_stop_rate, now);
-            context.announce_shedding(self.raft_services.balancer.is_shedding());
-            self.services.delegate.expire(context);
-            self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
-            context.routes.age_hop_latency();
-            context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
-        }
-        for (shard, node) in context.routes.poll_watches(&context.map, now) {
-            context.send(node, Body::FindLeader(shard));
-        }
-        let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
-        let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());
-        let get_leader = |home| context.routes.get(home, &context.map).leader;
-        for homes in self.services.finished_programs.poll(homes, get_leader, context.counters.stops_committed, now) {
-            homes.iter().for_each(|&home| context.watch_leader(home));
-            context.route(homes[0], Body::FindFinished(homes));
-        }
-        context.congestion.expire_queues(now);
-        context.send_receipts();
-        Ok(())
-    }
-
     /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
     fn run_programs(&mut self) -> Result<bool, FatalError> {
         let failover_start = self.get_failover_start().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
@@ -265,7 +211,7 @@ impl Node {
 
         let mut has_started_programs = false;
         for (leader, shard) in &mut leaders {
-            has_started_programs |= leader.start_programs(&mut self.services, shard, context)?;
+            has_started_programs |= leader.start_programs(&self.services, shard, context)?;
         }
         let mut gas = 0;
         loop {
@@ -286,8 +232,7 @@ impl Node {
                 break;
             }
         }
-        let has_runnable_stops =
-            leaders.iter().any(|(leader, _)| leader.has_runnable_stops(&mut self.services, context));
+        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(&self.services, context));
         Ok(has_started_programs || (has_runnable_stops && context.memory.can_run_stop()))
     }
 }

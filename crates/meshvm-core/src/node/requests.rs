@@ -50,13 +50,13 @@ impl Node {
                     ShardRequest::Recover { incarnation, step }
                         if replica.needs_audit() || replica.get_working_leader().is_some() =>
                     {
-                        replica.commit_recovery_step(incarnation, step, &mut self.raft_services, &mut self.context)?
+                        replica.commit_recovery_step(incarnation, step, &self.raft_services, &mut self.context)?
                     }
                     _ => {
                         return replica.handle_request(
                             id,
                             request,
-                            &mut self.raft_services,
+                            &self.raft_services,
                             &mut self.services,
                             &mut self.context,
                         );

@@ -9,8 +9,7 @@ use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{ClusterMap, ShardId};
 
 use super::Node;
-use super::checkpoint::{Checkpointer, MANIFEST_PREFIX, Manifest, SavedReplica};
-use crate::DISK_FORMAT_VERSION;
+use super::checkpoint::{Checkpointer, DISK_FORMAT_VERSION, MANIFEST_PREFIX, Manifest, SavedReplica};
 use crate::codec::{decode, decode_next};
 use crate::config::{Config, Identity};
 use crate::context::Context;

@@ -5,6 +5,7 @@
 //! the committed token names its own bytes. If it fails, the custodian's probe finds the transfer undelivered, and
 //! the custodian rebuilds the state. The data shard commits only one of the two.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use meshvm_protocol::{JobNumber, ShardId};
@@ -12,16 +13,16 @@ use meshvm_vm::{State, read_summary};
 use rustc_hash::FxHashMap;
 
 use super::offers::{offer_state, send_state};
-use super::planner::FetchOutcome;
+use super::planner::{FetchOutcome, Planner};
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
 use crate::state::{split_trace, strip_trace};
-use crate::stop::{PreparedStop, RunningStop, Runtime, Tracer};
+use crate::stop::{RunningStop, Runtime, Tracer};
 use crate::store::{PartitionCopy, TableReader, encode_writes};
 use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
-use crate::wire::{CopyVersion, CustodyMessage, FetchMessage, FetchedStop};
+use crate::wire::{CopyVersion, CustodyMessage, FetchMessage, FetchedStop, PreparedStop};
 
 /// After this, the custodian is on its own, unless the state only waits for room at its destination.
 const HOLDING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,33 +59,40 @@ pub(crate) struct Delegate {
     holdings: FxHashMap<(ShardId, TransferId), Holding>,
     /// From the leaders of this node, until the end of the step.
     plans: Vec<FetchPlan>,
-}
-
-/// Asks the job's planner about a committed transfer. Returns the largest partition to fetch, or `None` to move.
-pub(crate) fn plan_fetch(
-    destination: ShardId,
-    token: &FencingToken,
-    runtime: &mut Runtime,
-    context: &mut Context,
-) -> Option<usize> {
-    let transfer = &token.transfer;
-    let is_remote = context.get_presumed_leader(destination) != context.node;
-    let is_plain_hop = matches!(transfer.kind, TransferKind::Hop { .. }) && !transfer.get_attempt_id().is_atomic();
-    if !is_remote || !is_plain_hop || !context.memory.delegated_states.is_below_limit() {
-        return None;
-    }
-    let is_congested = context.congestion.contains(transfer.queue);
-    runtime.modules.get_planner(transfer.program.job)?.plan_fetch(transfer.state_bytes as usize, is_congested)
-}
-
-fn record_outcome(job: JobNumber, outcome: FetchOutcome, runtime: &mut Runtime, context: &mut Context) {
-    context.counters.fetches_abandoned += u64::from(matches!(outcome, FetchOutcome::Moved));
-    if let Some(planner) = runtime.modules.get_planner(job) {
-        planner.record_outcome(outcome);
-    }
+    /// For the jobs whose module is cached.
+    planners: FxHashMap<JobNumber, Planner>,
 }
 
 impl Delegate {
+    /// Asks the job's planner about a committed transfer. Returns the largest partition to fetch, or `None` to move.
+    pub(crate) fn plan_fetch(
+        &mut self,
+        destination: ShardId,
+        token: &FencingToken,
+        runtime: &Runtime,
+        context: &Context,
+    ) -> Option<usize> {
+        let transfer = &token.transfer;
+        let is_remote = context.get_presumed_leader(destination) != context.node;
+        let is_plain_hop = matches!(transfer.kind, TransferKind::Hop { .. }) && !transfer.get_attempt_id().is_atomic();
+        if !is_remote || !is_plain_hop || !context.memory.delegated_states.is_below_limit() {
+            return None;
+        }
+        let is_congested = context.congestion.contains(transfer.queue);
+        let planner = match self.planners.entry(transfer.program.job) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(Planner::new(runtime.modules.get_placement(transfer.program.job)?)),
+        };
+        planner.plan_fetch(transfer.state_bytes as usize, is_congested)
+    }
+
+    fn record_outcome(&mut self, job: JobNumber, outcome: FetchOutcome, context: &mut Context) {
+        context.counters.fetches_abandoned += u64::from(matches!(outcome, FetchOutcome::Moved));
+        if let Some(planner) = self.planners.get_mut(&job) {
+            planner.record_outcome(outcome);
+        }
+    }
+
     pub(crate) fn add_plan(&mut self, plan: FetchPlan) {
         self.plans.push(plan);
     }
@@ -135,8 +143,8 @@ impl Delegate {
             }
             (Phase::Fetching | Phase::Proposed { .. }, FetchMessage::Conflict | FetchMessage::TooLarge) => true,
             (Phase::Proposed { next_state, partition_bytes }, FetchMessage::Committed { destination, token }) => {
-                record_outcome(job, FetchOutcome::Committed { partition_bytes: *partition_bytes }, runtime, context);
-                let state = next_state.clone();
+                let (state, partition_bytes) = (next_state.clone(), *partition_bytes);
+                self.record_outcome(job, FetchOutcome::Committed { partition_bytes }, context);
                 self.holdings.remove(&(shard, id));
                 if hash_state(&state) == token.transfer.state_hash && context.has_shard(destination) {
                     self.continue_program(destination, token, state, runtime, context);
@@ -146,7 +154,7 @@ impl Delegate {
             _ => false,
         };
         if must_move && let Some(Holding { token, state, .. }) = self.holdings.remove(&(shard, id)) {
-            record_outcome(job, FetchOutcome::Moved, runtime, context);
+            self.record_outcome(job, FetchOutcome::Moved, context);
             self.move_state(shard, token, state, runtime, context);
         }
         Ok(())
@@ -160,7 +168,7 @@ impl Delegate {
         runtime: &mut Runtime,
         context: &mut Context,
     ) {
-        if let Some(bytes_max) = plan_fetch(destination, &token, runtime, context) {
+        if let Some(bytes_max) = self.plan_fetch(destination, &token, runtime, context) {
             return self.begin_fetch(FetchPlan { destination, token, state, bytes_max }, context);
         }
         self.move_state(destination, token, state, runtime, context);
@@ -214,7 +222,8 @@ impl Delegate {
         self.holdings.remove(&(destination, id));
     }
 
-    pub(crate) fn expire(&mut self, context: &Context) {
+    pub(crate) fn expire(&mut self, runtime: &Runtime, context: &Context) {
+        self.planners.retain(|&job, _| runtime.modules.get_placement(job).is_some());
         self.holdings.retain(|_, holding| {
             if matches!(holding.phase, Phase::Offered) && context.congestion.contains(holding.token.transfer.queue) {
                 holding.deadline = context.now + HOLDING_TIMEOUT;

@@ -4,6 +4,5 @@ mod delegate;
 mod offers;
 mod planner;
 
-pub(crate) use self::delegate::{Delegate, FetchPlan, plan_fetch};
+pub(crate) use self::delegate::{Delegate, FetchPlan};
 pub(crate) use self::offers::{offer_state, send_state};
-pub(crate) use self::planner::Planner;

@@ -95,7 +95,7 @@ impl Group {
     }
 
     /// Takes the next step towards the target in the map. The leader must have applied an entry of its epoch.
-    pub(crate) fn advance_move(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+    pub(crate) fn advance_move(&mut self, raft_services: &RaftServices, context: &mut Context) {
         if !self.configurations.pending.is_empty() || !self.can_propose() || self.is_handing_over() {
             return;
         }

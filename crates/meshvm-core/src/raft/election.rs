@@ -50,7 +50,7 @@ impl Election {
         leader: NodeId,
         epoch: Epoch,
         raft_services: &mut RaftServices,
-        context: &mut Context,
+        context: &Context,
     ) {
         if self.failover_epoch.take() == Some(epoch) {
             raft_services.failover_priority.cancel();
@@ -63,7 +63,7 @@ impl Election {
     }
 
     /// Only once, because a shard without a quorum holds pre-votes for ever.
-    fn begin_failover(&mut self, epoch: Epoch, raft_services: &mut RaftServices, context: &mut Context) {
+    fn begin_failover(&mut self, epoch: Epoch, raft_services: &mut RaftServices, context: &Context) {
         if self.failover_epoch.is_none() {
             self.failover_epoch = Some(epoch);
             raft_services.failover_priority.begin(context.now);
@@ -139,7 +139,7 @@ impl Group {
         candidate: NodeId,
         kind: RaftKind,
         raft_services: &mut RaftServices,
-        context: &mut Context,
+        context: &Context,
     ) {
         if kind == RaftKind::PreVote {
             self.election.begin_failover(self.epoch(), raft_services, context);
@@ -197,7 +197,7 @@ impl Group {
     }
 
     /// Starts the timers of a role that raft-rs has entered since the last tick.
-    fn observe_role(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+    fn observe_role(&mut self, raft_services: &RaftServices, context: &mut Context) {
         let role = (self.epoch(), self.raw.raft.state);
         let previous_role = self.election.observed_role.replace(role);
         if previous_role == Some(role) {
@@ -272,7 +272,7 @@ impl Group {
         Some(target[0]).filter(is_eligible)
     }
 
-    fn tick_handover(&mut self, is_drained: bool, raft_services: &mut RaftServices, context: &mut Context) {
+    fn tick_handover(&mut self, is_drained: bool, raft_services: &RaftServices, context: &mut Context) {
         let now = context.now;
         // A successor would have to begin the audit again.
         let Some(preferred) = self.choose_successor(raft_services, context).filter(|_| !self.mark.is_unconfirmed())

@@ -263,7 +263,7 @@ impl Group {
         epoch: Epoch,
         committed: Option<EntryId>,
         raft_services: &mut RaftServices,
-        context: &mut Context,
+        context: &Context,
     ) {
         self.observe_epoch(epoch);
         match committed {
@@ -291,12 +291,7 @@ impl Group {
     }
 
     /// Sends this group's part of the node's heartbeat and, as the leader, retries lagging followers.
-    pub(crate) fn send_heartbeats(
-        &mut self,
-        is_serving: bool,
-        raft_services: &mut RaftServices,
-        context: &mut Context,
-    ) {
+    pub(crate) fn send_heartbeats(&mut self, is_serving: bool, raft_services: &RaftServices, context: &mut Context) {
         if self.rejoin.is_some() {
             return self.send_rejoin_queries(context);
         }
@@ -320,7 +315,7 @@ impl Group {
     }
 
     /// Resumes replication to a follower that has made no progress for a heartbeat interval.
-    fn retry_follower(&mut self, peer_index: usize, raft_services: &mut RaftServices, context: &mut Context) {
+    fn retry_follower(&mut self, peer_index: usize, raft_services: &RaftServices, context: &mut Context) {
         let (epoch, compacted, last_index) = (self.epoch(), self.entries().compacted(), self.get_last_entry().index);
         let peer = &mut self.peers[peer_index];
         let progress = self.raw.raft.mut_prs().get_mut(peer.node.0.into()).expect("peers are members");

@@ -170,7 +170,7 @@ impl Group {
         self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(answer)))]);
     }
 
-    pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
+    pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &Context) {
         let (nonce, committed) = (answer.nonce, answer.committed);
         let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| nonce == rejoin.nonce) else { return };
         rejoin.answers.insert(sender, answer);

@@ -30,7 +30,7 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    pub(crate) fn tick(&mut self, replicas: &mut Replicas, raft_services: &mut RaftServices, context: &mut Context) {
+    pub(crate) fn tick(&mut self, replicas: &mut Replicas, raft_services: &RaftServices, context: &mut Context) {
         // A node without replicas is in no round, but it passes its map on. So this check also runs while the shard serves.
         if let Some(replica) = replicas.get_mut(&ShardId::METADATA).filter(|replica| replica.can_report_regression())
             && let Some(proof) = replica.find_lost_map(context.map.version)
@@ -65,7 +65,7 @@ impl Auditor {
         sender: NodeId,
         AuditResponse { nonce, map_version, evidence }: AuditResponse,
         replicas: &mut Replicas,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == nonce) else { return Ok(()) };

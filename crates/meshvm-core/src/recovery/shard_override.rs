@@ -106,7 +106,7 @@ impl Replica {
         &mut self,
         incarnation: Incarnation,
         step: RecoveryStep,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<Response> {
         if self.shard.ledger.has_committed(incarnation, step) {

@@ -41,7 +41,7 @@ impl Replica {
     }
 
     /// A deposed leader may see evidence of its successor's work, but cannot commit its verdict.
-    pub(crate) fn report_regression(&mut self, proof: &str, raft_services: &mut RaftServices, context: &mut Context) {
+    pub(crate) fn report_regression(&mut self, proof: &str, raft_services: &RaftServices, context: &mut Context) {
         tracing::error!(shard = %self.shard.id, proof, "another node knows of entries that this leader lacks");
         context.counters.regressions_detected += 1;
         self.dismiss_leader(raft_services, context);

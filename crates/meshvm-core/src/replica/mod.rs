@@ -9,7 +9,7 @@ pub(crate) use self::audit_state::Audit;
 use self::elected_leader::ElectedLeader;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
-use crate::io::RequestId;
+use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::{Leader, LeaderServices, read_input_part};
 use crate::raft::{Group, RaftServices, Snapshots};
 use crate::state::{Applied, Shard};
@@ -56,7 +56,7 @@ impl Replica {
     }
 
     /// Ends the leader's work as soon as its epoch has ended. Call after anything that can change the Raft role.
-    pub(crate) fn check_leadership(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+    pub(crate) fn check_leadership(&mut self, raft_services: &RaftServices, context: &mut Context) {
         if self
             .leader
             .as_ref()
@@ -75,7 +75,7 @@ impl Replica {
     }
 
     /// Discards the leader's volatile state. If the replica still leads, `advance` creates it again.
-    pub(crate) fn dismiss_leader(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+    pub(crate) fn dismiss_leader(&mut self, raft_services: &RaftServices, context: &mut Context) {
         if let Some(leader) = self.leader.take() {
             self.shard.table.defer_records();
             leader.resign(self.group.get_leader(raft_services, context), context);
@@ -159,7 +159,7 @@ impl Replica {
         sender: NodeId,
         message: CustodyMessage,
         services: &mut LeaderServices,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         match (&mut self.leader, &mut self.elected_leader) {
@@ -176,7 +176,7 @@ impl Replica {
         sender: NodeId,
         reply_to: ShardId,
         payload: PayloadId,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         let read =
@@ -204,7 +204,7 @@ impl Replica {
         &mut self,
         id: RequestId,
         request: ShardRequest,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         services: &mut LeaderServices,
         context: &mut Context,
     ) -> Result<()> {
@@ -224,12 +224,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn tick(
-        &mut self,
-        raft_services: &mut RaftServices,
-        services: &mut LeaderServices,
-        context: &mut Context,
-    ) -> Result<()> {
+    pub(crate) fn tick_group(&mut self, raft_services: &mut RaftServices, context: &mut Context) -> Result<()> {
         self.snapshots.tick(self.shard.id, raft_services, context);
         if self.durability == Durability::Durable {
             self.group.tick(self.leader.as_ref().is_some_and(Leader::is_drained), raft_services, context);
@@ -241,25 +236,24 @@ impl Replica {
         if self.leader.is_some() {
             self.group.advance_move(raft_services, context);
         }
-        self.leader.as_mut().map_or(Ok(()), |leader| leader.tick(services, &self.shard, context))
+        Ok(())
     }
 
-    pub(crate) fn send_heartbeats(&mut self, raft_services: &mut RaftServices, context: &mut Context) {
+    pub(crate) fn send_heartbeats(&mut self, raft_services: &RaftServices, context: &mut Context) {
         self.group.send_heartbeats(self.leader.is_some(), raft_services, context);
     }
 
-    pub(crate) fn needs_tick(&self, context: &Context) -> bool {
-        self.group.needs_tick(context)
-            || self.snapshots.is_downloading()
-            || self.needs_audit()
-            || self.leader.as_ref().is_some_and(Leader::needs_tick)
+    /// Each heartbeat calls `tick_group` too.
+    pub(crate) fn get_group_deadline(&self, context: &Context) -> Option<Timestamp> {
+        (self.group.needs_tick(context) || self.snapshots.is_downloading() || self.elected_leader.is_some())
+            .then_some(NEXT_TICK)
     }
 
     /// Flushes the Raft group and applies the entries that are committed and durable.
     pub(crate) fn advance(
         &mut self,
         services: &mut LeaderServices,
-        raft_services: &mut RaftServices,
+        raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
         let applicable_index = self.group.flush(context)?;

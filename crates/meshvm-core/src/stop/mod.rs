@@ -16,9 +16,8 @@ use self::host::StopHost;
 pub(crate) use self::host::scan_partition;
 pub(crate) use self::locking_host::AccessTracker;
 use self::locking_host::LockingHost;
-pub(crate) use self::modules::LoadedJob;
-use self::modules::ModuleCache;
-pub(crate) use self::prepared::{Ending, PreparedStop};
+pub(crate) use self::modules::{LoadedJob, ModuleCache};
+pub(crate) use self::prepared::Ending;
 pub(crate) use self::trace::Tracer;
 use crate::context::Context;
 use crate::error::Result;
@@ -62,6 +61,9 @@ impl RunningStop {
         // The VM refuses data access before the first hop, so the partition is not used.
         let mut stop = Self::new("", 0, runtime);
         stop.machine.start(&job.module, job.budget, input).map_err(|error| error.to_string())?;
+        // The gas of the module's top-level code is charged, but that code does not run.
+        stop.gas_used = stop.machine.get_usage().gas_used;
+        stop.initial_gas = stop.gas_used;
         Ok(stop)
     }
 

@@ -12,13 +12,13 @@ use rustc_hash::FxHashMap;
 
 use crate::codec::{decode, encode};
 use crate::error::FatalError;
-use crate::flow::Pool;
-use crate::placement::Planner;
 use crate::state::Shard;
 use crate::store::keys;
 
 const JOB_COUNT_MAX: usize = 1024;
 const ENCODED_BYTES_MAX: usize = 4 << 20;
+/// This many bytes of the heap that a module shares among its programs count as one encoded byte.
+const SHARED_BYTES_DIVISOR: usize = 12;
 /// A node sends a small definition ahead of its first states of a job, which saves their receivers a round trip.
 const FORWARD_COUNT: u8 = 2;
 const FORWARDED_BYTES_MAX: usize = 16 << 10;
@@ -37,11 +37,7 @@ pub(crate) struct LoadedJob {
 
 struct CachedJob {
     job: LoadedJob,
-    planner: Planner,
-    /// The job's outbound states that wait for a congested or silent destination.
-    delayed_states: Pool,
-    /// The inputs that the job's running programs have left on this node.
-    resident_inputs: Pool,
+
     /// The encoded definition, while it is still to be forwarded this many times.
     forwarding: Option<(Bytes, u8)>,
     encoded_bytes: usize,
@@ -81,16 +77,8 @@ impl ModuleCache {
         job.inspect_err(|error| tracing::error!(job = %number, %error, "cannot load the job's module")).ok()
     }
 
-    pub(crate) fn get_delayed_states(&self, number: JobNumber) -> Option<&Pool> {
-        self.jobs.get(&number).map(|cached| &cached.delayed_states)
-    }
-
-    pub(crate) fn get_resident_inputs(&self, number: JobNumber) -> Option<&Pool> {
-        self.jobs.get(&number).map(|cached| &cached.resident_inputs)
-    }
-
-    pub(crate) fn get_planner(&mut self, number: JobNumber) -> Option<&mut Planner> {
-        self.jobs.get_mut(&number).map(|cached| &mut cached.planner)
+    pub(crate) fn get_placement(&self, number: JobNumber) -> Option<Placement> {
+        self.jobs.get(&number).map(|cached| cached.job.placement)
     }
 
     /// Returns the encoded definition if it should precede the job's next state.
@@ -121,16 +109,15 @@ impl ModuleCache {
         {
             self.remove(least_recent);
         }
-        let encoded_bytes = definition.module.len();
+        let encoded_bytes = definition.module.len() + job.module.get_shared_bytes() / SHARED_BYTES_DIVISOR;
         self.encoded_bytes += encoded_bytes;
         self.jobs.insert(
             number,
             CachedJob {
                 job: job.clone(),
-                planner: Planner::new(definition.placement),
-                delayed_states: Pool::new(0),
-                resident_inputs: Pool::new(0),
-                forwarding: (encoded_bytes <= FORWARDED_BYTES_MAX).then(|| (encode(definition).into(), FORWARD_COUNT)),
+
+                forwarding: (definition.module.len() <= FORWARDED_BYTES_MAX)
+                    .then(|| (encode(definition).into(), FORWARD_COUNT)),
                 encoded_bytes,
                 last_use: self.use_count,
             },

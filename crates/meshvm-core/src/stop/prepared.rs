@@ -1,15 +1,12 @@
 //! Turns the end of a stop into its link and its outbound transfer.
 
-use bytes::Bytes;
-use meshvm_protocol::{AttemptSummary, Outcome, ProgramResult, ShardId, StopExit, Usage};
+use meshvm_protocol::{AttemptSummary, Outcome, ProgramResult, StopExit, Usage};
 use meshvm_vm::{State, Summary, read_summary};
-use serde::{Deserialize, Serialize};
 
 use super::{Attempt, Tracer};
 use crate::state::link::{Predecessor, build_link};
-use crate::token::{
-    InputReference, LinkLocation, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state,
-};
+use crate::token::{InputReference, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
+use crate::wire::PreparedStop;
 
 /// A chain that a checkpoint replaces is collected at once if its links may be this large, or if the program has
 /// made this many stops. Other links wait for the program's result, which costs no message per link.
@@ -34,16 +31,6 @@ impl Ending {
             Self::Finished(outcome) => outcome.usage,
         }
     }
-}
-
-/// A stop's record, without its writes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PreparedStop {
-    pub destination: ShardId,
-    pub outbound: Transfer,
-    pub link: Bytes,
-    /// If the link is a checkpoint and the chain before it is worth collecting at once, the end of that chain.
-    pub superseded_link: Option<LinkLocation>,
 }
 
 impl PreparedStop {

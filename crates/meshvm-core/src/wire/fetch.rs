@@ -4,9 +4,8 @@ use bytes::Bytes;
 use meshvm_protocol::{Epoch, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::stop::PreparedStop;
 use crate::store::PartitionCopy;
-use crate::token::FencingToken;
+use crate::token::{FencingToken, LinkLocation, Transfer};
 
 /// Names one copy of a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,4 +37,14 @@ pub(crate) enum FetchMessage {
         destination: ShardId,
         token: FencingToken,
     },
+}
+
+/// A stop's record, without its writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PreparedStop {
+    pub destination: ShardId,
+    pub outbound: Transfer,
+    pub link: Bytes,
+    /// If the link is a checkpoint and the chain before it is worth collecting at once, the end of that chain.
+    pub superseded_link: Option<LinkLocation>,
 }

@@ -8,7 +8,7 @@ mod message;
 mod raft;
 
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
-pub(crate) use self::fetch::{CopyVersion, FetchMessage, FetchedStop};
+pub(crate) use self::fetch::{CopyVersion, FetchMessage, FetchedStop, PreparedStop};
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
 pub(crate) use self::membership::{MembershipMessage, Report};
 pub(crate) use self::message::{

@@ -86,7 +86,7 @@ impl Coordinator {
         services: &mut LeaderServices,
         tail: &Tail,
         shard: &Shard,
-        context: &mut Context,
+        context: &Context,
     ) -> Result<Attempt> {
         Ok(match self.read_attempt_record(program.serial, tail, shard)? {
             Some(AttemptRecord { last_aborted_number, priority, total_gas }) => {
@@ -106,7 +106,7 @@ impl Coordinator {
 
     /// Does not answer for a finished program, whose decision is on its way.
     pub(crate) fn handle_commit_query(
-        &mut self,
+        &self,
         query: CommitQuery,
         reply_to: ShardId,
         tail: &mut Tail,

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::Participant;
 use crate::context::Context;
 use crate::error::Result;
+use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, Tail};
@@ -31,7 +32,7 @@ pub(crate) struct Release {
 }
 
 /// Rebuilds the lock table from the committed footprints.
-pub(crate) fn load_locks(services: &mut LeaderServices, shard: &Shard, context: &mut Context) -> Result<LockTable> {
+pub(crate) fn load_locks(services: &mut LeaderServices, shard: &Shard, context: &Context) -> Result<LockTable> {
     let (mut locks, mut cache) = (LockTable::default(), UnpackedCommands::default());
     if shard.ledger.footprint_count > 0 {
         shard.table.read().scan(&keys::get_footprint_prefix(), &[], |_, value| {
@@ -62,7 +63,7 @@ fn create_size_failure(ending: &Ending, footprint_bytes: usize, partition: Optio
 }
 
 impl Participant {
-    pub(crate) fn load(services: &mut LeaderServices, shard: &Shard, context: &mut Context) -> Result<Self> {
+    pub(crate) fn load(services: &mut LeaderServices, shard: &Shard, context: &Context) -> Result<Self> {
         Ok(Self { locks: load_locks(services, shard, context)?, ..Self::default() })
     }
 
@@ -79,8 +80,8 @@ impl Participant {
         self.waiters.must_abort(attempt)
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        self.waiters.needs_tick()
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        self.waiters.get_deadline()
     }
 
     /// Takes the decision that `token` carries.
@@ -104,7 +105,7 @@ impl Participant {
         attempt: &mut Attempt,
         footprint: Footprint,
         ending: &mut Ending,
-        tail: &mut Tail,
+        tail: &Tail,
         context: &Context,
     ) -> Option<Bytes> {
         let Origin::Transfer { token, .. } = arrival.origin else { return None };
@@ -129,7 +130,6 @@ impl Participant {
             footprint,
         };
         let encoded = record.encode(&mut self.write_buffer);
-        tail.copies.invalidate_version(record.partition);
         self.locks.grant(record, &encoded, footprint_bytes, &context.memory.locks);
         Some(encoded)
     }

@@ -73,8 +73,8 @@ impl Waiters {
         self.waiters.len()
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.waiters.is_empty() || !self.recent_queries.is_empty()
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        (!self.waiters.is_empty() || !self.recent_queries.is_empty()).then_some(self.next_queries)
     }
 
     /// The owner as which the stop has waited, if it has.
@@ -239,7 +239,7 @@ impl Participant {
     }
 
     /// Repeats the queries, and ends the waiters of cancelled jobs.
-    pub(crate) fn tick_waiters(&mut self, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
+    pub(crate) fn handle_timeouts(&mut self, inbox: &mut Inbox, tail: &Tail, context: &mut Context) {
         if context.now >= self.waiters.next_queries {
             self.waiters.next_queries = context.now + QUERY_INTERVAL;
             self.waiters.recent_queries.clear();

@@ -42,10 +42,14 @@ impl LinkCollector {
         }
     }
 
+    pub(crate) fn get_deadline(&self, shard: &Shard) -> Option<Timestamp> {
+        (!shard.ledger.link_counts.is_empty()).then_some(self.next_time)
+    }
+
     /// Collects the links of the programs that the node knows to be finished.
     pub(crate) fn sweep_links(
         &mut self,
-        services: &mut LeaderServices,
+        services: &LeaderServices,
         tail: &mut Tail,
         shard: &Shard,
         context: &mut Context,
@@ -83,7 +87,7 @@ impl LinkCollector {
 
     /// Deletes `link` and passes the request on to its predecessor. If that is lost, a sweep finds the rest.
     pub(crate) fn collect_superseded(
-        &mut self,
+        &self,
         link: LinkId,
         tail: &mut Tail,
         shard: &Shard,
@@ -98,7 +102,7 @@ impl LinkCollector {
     }
 
     fn propose_collection(
-        &mut self,
+        &self,
         links: Vec<LinkId>,
         shard: &Shard,
         tail: &mut Tail,

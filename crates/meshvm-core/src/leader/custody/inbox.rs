@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::flow::Reservation;
-use crate::io::Timestamp;
+use crate::io::{NEXT_TICK, Timestamp};
 use crate::token::{AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, measure_state};
 use crate::wire::Body;
 
@@ -216,8 +216,12 @@ impl Inbox {
         self.admissions.values().filter(|admission| !matches!(admission.progress, Progress::Admitted)).count()
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.request_deadlines.is_empty() || !self.starved.is_empty()
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        if self.starved.is_empty() {
+            self.request_deadlines.front().map(|&(deadline, _)| deadline)
+        } else {
+            Some(NEXT_TICK)
+        }
     }
 
     pub(crate) fn list_holders(&self) -> BTreeSet<NodeId> {
@@ -394,12 +398,13 @@ impl Inbox {
         }
     }
 
-    /// Leaves `arrival` to its custodian's next probe, so that the caller can give its memory to programs that can run.
-    /// Returns `false` for a launch, which nobody would offer again.
-    pub(crate) fn evict_arrival(&mut self, arrival: &Arrival) -> bool {
-        let Origin::Transfer { token, .. } = arrival.origin else { return false };
-        self.remove_admission(token.id);
-        true
+    /// Frees the memory of `arrival`, and leaves it to its custodian's next probe. Nobody would offer a launch again, so
+    /// that is queued instead.
+    pub(crate) fn evict_arrival(&mut self, arrival: Arrival) {
+        match arrival.origin {
+            Origin::Transfer { token, .. } => self.remove_admission(token.id),
+            Origin::Launch(_) => self.enqueue(arrival),
+        }
     }
 
     /// Requests the states of waiting tokens, one per queue in turn, while there is room. Returns the stops that were

@@ -15,9 +15,11 @@ pub(crate) use self::inbox::{Arrival, Inbox, Origin};
 pub(crate) use self::outbox::{Outbox, OutboxKey};
 use self::rebuild::Rebuilder;
 pub(crate) use self::stop_record::{FinishedStop, propose_result, propose_stop};
+use super::payloads::PayloadRequests;
 use super::services::LeaderServices;
 use super::tail::{Completion, Tail};
 use crate::context::Context;
+use crate::io::{Timestamp, find_earliest};
 use crate::state::{Command, Shard};
 use crate::token::{FencingToken, Transfer};
 use crate::wire::{Body, PayloadId};
@@ -56,33 +58,43 @@ impl Custody {
         payload: PayloadId,
         data: Bytes,
         services: &mut LeaderServices,
+        payloads: &mut PayloadRequests,
         context: &mut Context,
     ) {
-        if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, context) {
+        if let Some((key, state)) = self.rebuilder.handle_payload(payload, data, payloads, context) {
             self.outbox.resend_state(key, Some(state), services, context);
         }
     }
 
     /// Returns the transfer, unless it was already acknowledged.
-    pub(crate) fn handle_acknowledgement(&mut self, key: OutboxKey, context: &mut Context) -> Option<Transfer> {
-        self.outbox.acknowledge(key, context).inspect(|transfer| self.rebuilder.cancel(transfer))
+    pub(crate) fn handle_acknowledgement(
+        &mut self,
+        key: OutboxKey,
+        payloads: &mut PayloadRequests,
+        context: &mut Context,
+    ) -> Option<Transfer> {
+        self.outbox.acknowledge(key, context).inspect(|transfer| self.rebuilder.cancel(transfer, payloads))
     }
 
     /// Starts the rebuilds for which there is memory, and logs the acknowledgements that are due.
-    pub(crate) fn finish_step(&mut self, tail: &mut Tail, context: &mut Context) {
-        self.rebuilder.start_queued(&self.outbox, context);
+    pub(crate) fn finish_step(&mut self, tail: &mut Tail, payloads: &mut PayloadRequests, context: &mut Context) {
+        self.rebuilder.start_queued(&self.outbox, payloads, context);
         if let Some(transfers) = self.outbox.take_acknowledgements(tail.is_next_batch_due(), context.now) {
             tail.update_ledger(&Command::Acknowledge(transfers), Completion::Nothing);
         }
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        self.inbox.needs_tick() || self.outbox.needs_tick() || self.rebuilder.needs_tick()
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        find_earliest([self.inbox.get_deadline(), self.outbox.get_deadline(), self.rebuilder.get_deadline()])
     }
 
-    pub(crate) fn tick(&mut self, services: &mut LeaderServices, context: &mut Context) {
-        self.outbox.tick(services, context);
-        self.rebuilder.tick(context);
+    pub(crate) fn handle_timeouts(&mut self, services: &mut LeaderServices, context: &mut Context) {
+        self.inbox.expire_requests(context.now);
+        self.outbox.probe_overdue_transfers(services, context);
+    }
+
+    pub(crate) fn handle_failed_request(&mut self, payload: PayloadId, payloads: &mut PayloadRequests) {
+        self.rebuilder.handle_failed_request(payload, payloads);
     }
 }
 

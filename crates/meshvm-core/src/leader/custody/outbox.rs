@@ -12,9 +12,9 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::flow::Reservation;
-use crate::io::Timestamp;
+use crate::io::{Timestamp, find_earliest};
 use crate::leader::services::LeaderServices;
-use crate::placement::{FetchPlan, offer_state, plan_fetch, send_state};
+use crate::placement::{FetchPlan, offer_state, send_state};
 use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 use crate::wire::CustodyMessage;
@@ -49,8 +49,8 @@ impl Ghost {
     }
 }
 
-fn record_delay(transfer: &Transfer, services: &mut LeaderServices) -> Option<Reservation> {
-    Some(services.runtime.modules.get_delayed_states(transfer.program.job)?.reserve(transfer.state_bytes as usize))
+fn record_delay(transfer: &Transfer, services: &mut LeaderServices) -> Reservation {
+    services.quotas.get_usage(transfer.program.job).delayed_states.reserve(transfer.state_bytes as usize)
 }
 
 struct Outbound {
@@ -101,7 +101,7 @@ impl Outbox {
             unlogged_acknowledgements: Vec::new(),
             log_deadline: context.now,
         };
-        outbox.tick(services, context);
+        outbox.probe_overdue_transfers(services, context);
         outbox
     }
 
@@ -109,8 +109,11 @@ impl Outbox {
         self.unacknowledged.len()
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.unacknowledged.is_empty() || !self.unlogged_acknowledgements.is_empty()
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        find_earliest([
+            (!self.unacknowledged.is_empty()).then_some(self.next_scan),
+            (!self.unlogged_acknowledgements.is_empty()).then_some(self.log_deadline),
+        ])
     }
 
     pub(crate) fn get_transfer(&self, key: OutboxKey) -> Option<Transfer> {
@@ -148,7 +151,7 @@ impl Outbox {
         context: &mut Context,
     ) {
         let (destination, token) = (key.0, self.create_token(key.1, transfer));
-        if let Some(bytes_max) = plan_fetch(destination, &token, &mut services.runtime, context) {
+        if let Some(bytes_max) = services.delegate.plan_fetch(destination, &token, &services.runtime, context) {
             self.delegate(key, transfer, context);
             return services.delegate.add_plan(FetchPlan { destination, token, state, bytes_max });
         }
@@ -160,7 +163,7 @@ impl Outbox {
             Outbound {
                 transfer,
                 ghost,
-                delay: if has_sent_state { None } else { record_delay(&transfer, services) },
+                delay: (!has_sent_state).then(|| record_delay(&transfer, services)),
                 last_offer: context.now,
                 probe_factor,
                 timed_since: has_sent_state.then_some(context.now),
@@ -227,7 +230,7 @@ impl Outbox {
     }
 
     /// Probes every transfer to `destinations` at once, because their new leaders have none of them.
-    pub(crate) fn probe_destinations(&mut self, destinations: &[ShardId], context: &mut Context) {
+    pub(crate) fn probe_destinations(&mut self, destinations: &[ShardId], context: &Context) {
         let mut has_transfers = false;
         for (_, outbound) in self.unacknowledged.iter_mut().filter(|(key, _)| destinations.contains(&key.0)) {
             (outbound.probe_factor, outbound.timed_since) = (0, None);
@@ -239,7 +242,7 @@ impl Outbox {
     }
 
     /// Probes the transfers that have been unacknowledged for too long.
-    pub(crate) fn tick(&mut self, services: &mut LeaderServices, context: &mut Context) {
+    pub(crate) fn probe_overdue_transfers(&mut self, services: &mut LeaderServices, context: &mut Context) {
         if context.now < self.next_scan {
             return;
         }
@@ -255,7 +258,7 @@ impl Outbox {
             if let Some(ghost) = outbound.ghost.take_if(|ghost| !ghost.is_waiting) {
                 outbound.ghost = Ghost::try_keep(ghost.state, true, context);
             }
-            outbound.delay = outbound.delay.take().or_else(|| record_delay(&outbound.transfer, services));
+            outbound.delay.get_or_insert_with(|| record_delay(&outbound.transfer, services));
             overdue.push((key, outbound.transfer));
         }
         context.counters.tokens_probed += overdue.len() as u64;

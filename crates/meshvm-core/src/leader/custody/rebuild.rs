@@ -4,7 +4,6 @@
 //! shard is unavailable; in both cases the next probe decides what happens.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{INPUT_BYTES_MAX, ShardId, unpack};
@@ -14,13 +13,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::outbox::{Outbox, OutboxKey};
 use crate::context::Context;
 use crate::flow::Reservation;
-use crate::leader::retry::RetryTimer;
+use crate::io::{NEXT_TICK, Timestamp};
+use crate::leader::payloads::PayloadRequests;
 use crate::state::link::{apply_link, get_previous_link};
 use crate::store::LinkId;
 use crate::token::{InputHash, InputReference, LinkLocation, Transfer, hash_state};
 use crate::wire::PayloadId;
-
-const RETRY_COUNT_MAX: u32 = 12;
 
 struct Rebuild {
     key: OutboxKey,
@@ -30,7 +28,6 @@ struct Rebuild {
     /// `None` once the checkpoint is fetched.
     next_link: Option<LinkLocation>,
     input: Option<Bytes>,
-    timer: RetryTimer,
     _reservation: Reservation,
 }
 
@@ -44,6 +41,14 @@ impl Rebuild {
     fn get_missing_input(&self) -> Option<(ShardId, PayloadId)> {
         let (home, serial) = (self.transfer.program.home, self.transfer.program.serial);
         self.input.is_none().then_some((home, PayloadId::LaunchInput { home, serial }))
+    }
+
+    fn iter_missing(&self) -> impl Iterator<Item = (ShardId, PayloadId)> {
+        self.get_next_link().into_iter().chain(self.get_missing_input())
+    }
+
+    fn request_missing(&self, payloads: &mut PayloadRequests, context: &mut Context) {
+        self.iter_missing().for_each(|(shard, payload)| payloads.request_payload(shard, payload, context));
     }
 
     fn assemble(self) -> Option<State> {
@@ -72,8 +77,8 @@ impl Rebuilder {
         Self { shard, running: FxHashMap::default(), queue: VecDeque::new(), queued_keys: FxHashSet::default() }
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.running.is_empty() || !self.queue.is_empty()
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        (!self.queue.is_empty()).then_some(NEXT_TICK)
     }
 
     pub(crate) fn enqueue(&mut self, key: OutboxKey) {
@@ -82,14 +87,14 @@ impl Rebuilder {
         }
     }
 
-    pub(crate) fn cancel(&mut self, transfer: &Transfer) {
+    pub(crate) fn cancel(&mut self, transfer: &Transfer, payloads: &mut PayloadRequests) {
         let program = (transfer.program.home, transfer.program.serial);
         if self.running.get(&program).is_some_and(|rebuild| rebuild.transfer.link_index <= transfer.link_index) {
-            self.running.remove(&program);
+            self.remove_rebuild(program, payloads);
         }
     }
 
-    pub(crate) fn start_queued(&mut self, outbox: &Outbox, context: &mut Context) {
+    pub(crate) fn start_queued(&mut self, outbox: &Outbox, payloads: &mut PayloadRequests, context: &mut Context) {
         while context.memory.rebuilds.is_below_limit()
             && let Some(key) = self.queue.pop_front()
         {
@@ -106,10 +111,10 @@ impl Rebuilder {
                 links: Vec::new(),
                 next_link: Some(LinkLocation { shard: self.shard, index: transfer.link_index }),
                 input: (!transfer.get_input().is_carried()).then(Bytes::new),
-                timer: RetryTimer::start(context.now, get_retry_timeout(context)),
                 _reservation: context.memory.rebuilds.reserve(bytes),
             };
-            request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
+            self.remove_rebuild(program, payloads);
+            rebuild.request_missing(payloads, context);
             self.running.insert(program, rebuild);
         }
     }
@@ -119,21 +124,20 @@ impl Rebuilder {
         &mut self,
         payload: PayloadId,
         data: Bytes,
+        payloads: &mut PayloadRequests,
         context: &mut Context,
     ) -> Option<(OutboxKey, State)> {
-        let (PayloadId::Link(_, LinkId { home, serial, .. }) | PayloadId::LaunchInput { home, serial }) = payload
-        else {
-            return None;
-        };
+        let (home, serial) = get_program(payload)?;
         let rebuild = self.running.get_mut(&(home, serial))?;
         let is_expected = |request: Option<(ShardId, PayloadId)>| request.is_some_and(|(_, id)| id == payload);
         if is_expected(rebuild.get_next_link()) {
             rebuild.next_link = get_previous_link(&data);
             rebuild.links.push(data);
-            rebuild.timer = RetryTimer::start(context.now, get_retry_timeout(context));
-            request_payloads([rebuild.get_next_link()], self.shard, context);
+            payloads.end_request(payload);
+            rebuild.request_missing(payloads, context);
         } else if is_expected(rebuild.get_missing_input()) {
-            rebuild.input = unpack(&data, INPUT_BYTES_MAX).ok();
+            rebuild.input = Some(unpack(&data, INPUT_BYTES_MAX).ok()?);
+            payloads.end_request(payload);
         }
         if rebuild.next_link.is_some() || rebuild.input.is_none() {
             return None;
@@ -149,27 +153,28 @@ impl Rebuilder {
         Some((key, state))
     }
 
-    pub(crate) fn tick(&mut self, context: &mut Context) {
-        self.running.retain(|_, rebuild| {
-            if rebuild.timer.take_due_request(context.now, get_retry_timeout(context)).is_some() {
-                request_payloads([rebuild.get_next_link(), rebuild.get_missing_input()], self.shard, context);
-            }
-            !rebuild.timer.is_exhausted(RETRY_COUNT_MAX)
-        });
+    pub(super) fn handle_failed_request(&mut self, payload: PayloadId, payloads: &mut PayloadRequests) {
+        if let Some(program) = get_program(payload)
+            && self.running.get(&program).is_some_and(|rebuild| rebuild.iter_missing().any(|(_, id)| id == payload))
+        {
+            self.remove_rebuild(program, payloads);
+        }
+    }
+
+    fn remove_rebuild(&mut self, program: (ShardId, u64), payloads: &mut PayloadRequests) {
+        if let Some(rebuild) = self.running.remove(&program) {
+            rebuild.iter_missing().for_each(|(_, payload)| payloads.end_request(payload));
+        }
     }
 }
 
-fn get_retry_timeout(context: &Context) -> Duration {
-    2 * context.routes.get_timeout()
-}
-
-fn request_payloads<const N: usize>(
-    requests: [Option<(ShardId, PayloadId)>; N],
-    reply_to: ShardId,
-    context: &mut Context,
-) {
-    for (shard, payload) in requests.into_iter().flatten() {
-        context.request_payload(shard, payload, reply_to);
+/// Returns the home and the serial.
+fn get_program(payload: PayloadId) -> Option<(ShardId, u64)> {
+    match payload {
+        PayloadId::Link(_, LinkId { home, serial, .. }) | PayloadId::LaunchInput { home, serial } => {
+            Some((home, serial))
+        }
+        _ => None,
     }
 }
 
@@ -200,9 +205,9 @@ mod tests {
             clock: 0,
         };
         let assemble_state = |input: &'static str| {
-            let (links, input, timer) = (vec![link.clone()], Some(input.into()), RetryTimer::default());
+            let (links, input) = (vec![link.clone()], Some(input.into()));
             let _reservation = Pool::new(0).reserve(0);
-            Rebuild { key: (ShardId(2), 0), transfer, links, next_link: None, input, timer, _reservation }.assemble()
+            Rebuild { key: (ShardId(2), 0), transfer, links, next_link: None, input, _reservation }.assemble()
         };
         assert_eq!((assemble_state("input"), assemble_state("inpuT")), (Some(state), None));
     }

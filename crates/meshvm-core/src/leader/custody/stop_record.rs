@@ -9,10 +9,9 @@ use crate::error::Result;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, StopCompletion, Successor, Tail};
 use crate::state::{Command, Shard, StopRecord};
-use crate::stop::PreparedStop;
 use crate::store::{LinkId, Memtable};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
-use crate::wire::{Acknowledgement, Body, CustodyMessage, FetchMessage};
+use crate::wire::{Acknowledgement, Body, CustodyMessage, FetchMessage, PreparedStop};
 
 /// A stop that has run to its end, here or at a delegate.
 pub(crate) struct FinishedStop {
@@ -61,7 +60,7 @@ pub(crate) fn propose_result(
     context: &mut Context,
 ) -> Result<()> {
     let reservation = Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + packed_outcome.len()));
-    let proposal = Proposal { completion: Completion::Result(inbound), reservation, ..Proposal::default() };
+    let proposal = Proposal { completion: Completion::Result(inbound, program), reservation, ..Proposal::default() };
     tail.propose(proposal, shard, context, |entry, _| Command::Result {
         inbound: inbound.id,
         program,

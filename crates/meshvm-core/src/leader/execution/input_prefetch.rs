@@ -70,7 +70,11 @@ impl InputPrefetcher {
         self.requests.remove(&(program.home, program.serial));
     }
 
-    pub(crate) fn expire_samples(&mut self, now: Timestamp) {
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        self.samples.values().map(|sample| sample.renewal + SAMPLE_LIFETIME).min()
+    }
+
+    pub(super) fn expire_samples(&mut self, now: Timestamp) {
         self.samples.retain(|_, sample| now < sample.renewal + SAMPLE_LIFETIME);
     }
 
@@ -102,7 +106,7 @@ impl Executor {
     /// Predicts the part for one waiting transfer, and returns the work done, in gas; 0 if none waits.
     pub(crate) fn prefetch_next_input(
         &mut self,
-        outbox: &mut Outbox,
+        outbox: &Outbox,
         services: &mut LeaderServices,
         context: &mut Context,
     ) -> Result<u64> {

@@ -18,7 +18,8 @@ use super::custody::{Arrival, Inbox};
 use super::tail::Tail;
 use crate::context::Context;
 use crate::flow::{Pacer, Reservation};
-use crate::io::Timestamp;
+use crate::io::{NEXT_TICK, Timestamp, find_earliest};
+use crate::state::Shard;
 use crate::stop::{AccessTracker, Attempt, LoadedJob, RunningStop};
 use crate::token::TransferId;
 
@@ -39,7 +40,7 @@ pub(crate) struct Executor {
     suspended: VecDeque<Execution>,
     /// Long stops that were abandoned because too many others were suspended. They hold no partition.
     postponed: VecDeque<Arrival>,
-    module_waits: ModuleWaits,
+    pub module_waits: ModuleWaits,
     remote_inputs: RemoteInputs,
     pub prefetcher: InputPrefetcher,
 }
@@ -64,11 +65,19 @@ impl Executor {
         wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input))
     }
 
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.suspended.is_empty()
-            || !self.postponed.is_empty()
-            || self.module_waits.needs_tick()
-            || self.remote_inputs.needs_tick()
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        let has_long_stops = !self.suspended.is_empty() || !self.postponed.is_empty();
+        find_earliest([
+            has_long_stops.then_some(NEXT_TICK),
+            self.remote_inputs.get_deadline(),
+            self.prefetcher.get_deadline(),
+        ])
+    }
+
+    pub(crate) fn handle_timeouts(&mut self, inbox: &mut Inbox, shard: &Shard, context: &Context) {
+        self.resume_postponed_stop(inbox, context);
+        self.remote_inputs.sweep_cache(shard, context.now);
+        self.prefetcher.expire_samples(context.now);
     }
 
     /// Queues the long stops again whose partition an import has changed.

@@ -12,7 +12,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{INPUT_BYTES_MAX, Placement, ShardId, unpack};
+use meshvm_protocol::{INPUT_BYTES_MAX, Placement, unpack};
 use meshvm_vm::{InputPart, MissingInput};
 use rustc_hash::FxHashMap;
 
@@ -22,11 +22,11 @@ use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Inbox, Outbox};
-use crate::leader::retry::RetryTimer;
+use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::state::{HomeJob, Shard};
 use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
-use crate::wire::{Body, InputRange, PayloadId};
+use crate::wire::{InputRange, PayloadId};
 
 /// Above this many programs in flight per pair of nodes, requests share their system calls.
 const UNBATCHED_PROGRAM_COUNT: f64 = 0.5;
@@ -40,34 +40,41 @@ const PART_ALIGNMENT: usize = 128;
 const PART_COUNT_MAX: usize = 7;
 /// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
 const BYTES_PER_GAS: usize = 3;
-const RETRY_COUNT_MAX: u32 = 6;
 const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
-
-struct Wait {
-    arrival: Arrival,
-    range: InputRange,
-    timer: RetryTimer,
-}
 
 #[derive(Default)]
 pub(crate) struct RemoteInputs {
     /// At the home, by serial: the unpacked inputs, counted against the node and against their job.
     resident: FxHashMap<u64, (Bytes, InputHash, Reservation, Option<Reservation>)>,
-    /// At a stop, by home and serial.
-    waits: FxHashMap<(ShardId, u64), Wait>,
+    /// At a stop, by the part that is on request.
+    waits: FxHashMap<PayloadId, Arrival>,
     next_sweep: Timestamp,
     /// The unfinished programs of all jobs with this home, and when to count them again.
     unfinished_count: (u64, Timestamp),
 }
 
 impl RemoteInputs {
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.waits.is_empty()
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        (!self.resident.is_empty()).then_some(self.next_sweep)
+    }
+
+    /// A late request may have cached the input of a program whose result was already proposed.
+    pub(super) fn sweep_cache(&mut self, shard: &Shard, now: Timestamp) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            self.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
+        }
+    }
+
+    pub(crate) fn handle_failed_request(&mut self, payload: PayloadId, inbox: &mut Inbox) {
+        if let Some(arrival) = self.waits.remove(&payload) {
+            inbox.evict_arrival(arrival);
+        }
     }
 
     pub(crate) fn is_waiting(&self, id: TransferId) -> bool {
-        self.waits.values().any(|wait| wait.arrival.is_transfer(id))
+        self.waits.values().any(|arrival| arrival.is_transfer(id))
     }
 
     /// Takes `input` out of the state that a plain program's stop 0 has produced, if it should stay at the home.
@@ -77,14 +84,13 @@ impl RemoteInputs {
         input: &mut Bytes,
         services: &mut LeaderServices,
         shard: &Shard,
-        context: &mut Context,
+        context: &Context,
     ) -> InputReference {
         if input.len() >= estimate_request_cost(self.count_unfinished(program, shard, context.now), context)
             && services.runtime.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
             && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
         {
-            let job_reservation =
-                services.runtime.modules.get_resident_inputs(program.job).map(|pool| pool.reserve(input.len()));
+            let job_reservation = Some(services.quotas.get_usage(program.job).resident_inputs.reserve(input.len()));
             let hash = InputHash::compute(input);
             self.resident.insert(program.serial, (mem::take(input), hash, reservation, job_reservation));
             return InputReference::AtHome(hash);
@@ -99,14 +105,6 @@ impl RemoteInputs {
             self.unfinished_count = (shard.ledger.jobs.values().map(count).sum(), now + COUNT_INTERVAL);
         }
         self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job]))
-    }
-
-    /// Repeats the requests to `homes`, whose leaders have changed.
-    pub(crate) fn repeat_requests(&mut self, homes: &[ShardId], reply_to: ShardId, context: &mut Context) {
-        for (_, wait) in self.waits.iter_mut().filter(|((home, _), _)| homes.contains(home)) {
-            wait.timer = RetryTimer::default();
-            wait.send_due_request(reply_to, context);
-        }
     }
 
     pub(crate) fn release(&mut self, serial: u64) {
@@ -191,6 +189,7 @@ impl Executor {
         missing: MissingInput,
         gas: u64,
         is_contended: bool,
+        payloads: &mut PayloadRequests,
         context: &mut Context,
     ) {
         // On a partition with locks, each further round trip could lose the stop its turn, or prolong that turn.
@@ -198,9 +197,9 @@ impl Executor {
         context.counters.inputs_requested += u64::from(range.is_none());
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
-        let mut wait = Wait { arrival, range, timer: RetryTimer::default() };
-        wait.send_due_request(self.shard_id, context);
-        self.remote_inputs.waits.insert((home, serial), wait);
+        let payload = PayloadId::InputPart { home, serial, range, input_hash: arrival.input.get_hash() };
+        payloads.request_payload(home, payload, context);
+        self.remote_inputs.waits.insert(payload, arrival);
     }
 
     pub(crate) fn handle_input_part(
@@ -209,13 +208,11 @@ impl Executor {
         bytes: Bytes,
         inbox: &mut Inbox,
         outbox: &mut Outbox,
+        payloads: &mut PayloadRequests,
     ) {
         let PayloadId::InputPart { home, serial, range, input_hash } = payload else { return };
-        if let Entry::Occupied(entry) = self.remote_inputs.waits.entry((home, serial))
-            && entry.get().arrival.input.get_hash() == input_hash
-            && entry.get().range == range
-        {
-            let mut arrival = entry.remove().arrival;
+        payloads.end_request(payload);
+        if let Some(mut arrival) = self.remote_inputs.waits.remove(&payload) {
             match range {
                 Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
                 None => arrival.set_input(bytes),
@@ -223,35 +220,6 @@ impl Executor {
             inbox.enqueue_first(arrival);
         } else if let Some((start, _)) = range {
             self.handle_prefetched_part(home, serial, input_hash, InputPart { offset: start as usize, bytes }, outbox);
-        }
-    }
-
-    pub(crate) fn tick_remote_inputs(&mut self, inbox: &mut Inbox, shard: &Shard, context: &mut Context) {
-        // A late request may have cached the input of a program whose result was already proposed.
-        if context.now >= self.remote_inputs.next_sweep {
-            self.remote_inputs.next_sweep = context.now + SWEEP_INTERVAL;
-            self.remote_inputs.resident.retain(|serial, _| !shard.ledger.finished_serials.contains(serial));
-        }
-        self.remote_inputs.waits.retain(|_, wait| {
-            wait.send_due_request(self.shard_id, context);
-            !(wait.timer.is_exhausted(RETRY_COUNT_MAX) && inbox.evict_arrival(&wait.arrival))
-        });
-    }
-}
-
-impl Wait {
-    fn send_due_request(&mut self, reply_to: ShardId, context: &mut Context) {
-        let Some(request_index) = self.timer.take_due_request(context.now, context.routes.get_timeout()) else {
-            return;
-        };
-        let ProgramKey { home, serial, .. } = self.arrival.get_program();
-        let payload =
-            PayloadId::InputPart { home, serial, range: self.range, input_hash: self.arrival.input.get_hash() };
-        // Every other request asks one of the replicas, in case only the link to their leader is down.
-        let replicas = context.map.get_replicas(home);
-        match replicas.get(request_index / 2).filter(|_| request_index % 2 == 1) {
-            Some(&replica) => context.send(replica, Body::PayloadRequest { shard: home, reply_to, payload }),
-            None => context.request_payload(home, payload, reply_to),
         }
     }
 }

@@ -11,13 +11,15 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::leader::atomic::{AttemptResult, Coordinator, Participant};
 use crate::leader::custody::{Arrival, FinishedStop, Inbox, Origin, Outbox, propose_result, propose_stop};
+use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Inbound, Successor, Tail};
 use crate::locks::{Footprint, Owner};
 use crate::state::{Shard, split_trace, strip_trace};
-use crate::stop::{AccessTracker, Attempt, Ending, PreparedStop, RunningStop, Tracer};
+use crate::stop::{AccessTracker, Attempt, Ending, RunningStop, Tracer};
 use crate::store::Memtable;
 use crate::token::TransferKind;
+use crate::wire::PreparedStop;
 
 /// The work of a stop outside the interpreter, in gas.
 pub(crate) const STOP_OVERHEAD_GAS: u64 = 4000;
@@ -35,6 +37,7 @@ pub(crate) struct StopRunner<'a> {
     pub outbox: &'a mut Outbox,
     pub participant: &'a mut Participant,
     pub coordinator: &'a mut Coordinator,
+    pub payloads: &'a mut PayloadRequests,
     pub tail: &'a mut Tail,
     pub services: &'a mut LeaderServices,
 }
@@ -45,10 +48,7 @@ impl StopRunner<'_> {
         let Some(arrival) = self.inbox.take_next() else {
             return self.executor.prefetch_next_input(self.outbox, self.services, context);
         };
-        if !matches!(arrival.origin, Origin::Transfer { token, .. } if !matches!(token.transfer.kind, TransferKind::Result(_)))
-        {
-            self.tail.preserve_program(arrival.get_program(), shard, context)?;
-        }
+
         let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
         if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind
@@ -96,19 +96,14 @@ impl StopRunner<'_> {
                 }
             }
         } else {
-            self.executor.await_module(arrival, self.inbox, context);
+            self.executor.module_waits.add_arrival(arrival, self.payloads, context);
         }
         self.inbox.release(queue);
         Ok(STOP_OVERHEAD_GAS)
     }
 
     /// Returns the state without its trailers and, for an atomic program, the attempt.
-    fn open_state(
-        &mut self,
-        arrival: &Arrival,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<(State, Option<Attempt>)> {
+    fn open_state(&mut self, arrival: &Arrival, shard: &Shard, context: &Context) -> Result<(State, Option<Attempt>)> {
         let image = strip_trace(&arrival.state.image);
         let (image, attempt) = match arrival.origin {
             Origin::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
@@ -165,7 +160,7 @@ impl StopRunner<'_> {
             let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
             stop.discard(&mut self.services.runtime);
             self.inbox.release(arrival.get_queue_key());
-            self.executor.request_input(arrival, missing, stop_gas, is_contended, context);
+            self.executor.request_input(arrival, missing, stop_gas, is_contended, self.payloads, context);
             return Ok(STOP_OVERHEAD_GAS + gas);
         }
         if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {

@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::error::{FatalError, Result};
-use crate::flow::{Pool, Reservation};
+use crate::flow::Reservation;
+use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::DecisionCompletion;
@@ -66,7 +67,11 @@ impl Launcher {
         Self { queued_count: backlogs.values().map(|backlog| backlog.count).sum(), backlogs, ..Self::default() }
     }
 
-    pub(crate) fn queued_count(&self) -> u64 {
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        (self.queued_count > 0).then_some(NEXT_TICK)
+    }
+
+    pub(super) fn queued_count(&self) -> u64 {
         self.queued_count
     }
 
@@ -113,7 +118,7 @@ impl Launcher {
     /// Moves launches to `inbox`, with the packed input as their state's input, and returns whether any moved.
     pub(crate) fn start_programs(
         &mut self,
-        services: &mut LeaderServices,
+        services: &LeaderServices,
         shard: &Shard,
         inbox: &mut Inbox,
         context: &Context,
@@ -126,14 +131,7 @@ impl Launcher {
             let HomeJob { progress, is_atomic, .. } = &shard.ledger.jobs[&job];
             let running_count = progress.launched_count - progress.finished_count() - backlog.count;
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
-            let is_delayed = services
-                .runtime
-                .modules
-                .get_delayed_states(job)
-                .is_some_and(|pool| pool.used() >= context.memory.job_delay_limit);
-            let resident_bytes = services.runtime.modules.get_resident_inputs(job).map_or(0, Pool::used);
-            let has_capacity = resident_bytes <= context.memory.resident_inputs.limit / 2
-                && !is_delayed
+            let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
                 && context.memory.can_start_program()
                 && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic

@@ -27,7 +27,7 @@ pub(crate) struct LaunchBatch {
 
 impl Launcher {
     pub(crate) fn handle_launches(
-        &mut self,
+        &self,
         request: RequestId,
         LaunchBatch { job, definition, launches, run_id }: LaunchBatch,
         services: &mut LeaderServices,

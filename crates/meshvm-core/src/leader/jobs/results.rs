@@ -24,8 +24,8 @@ struct Reader {
 pub(crate) struct ResultReaders(Vec<Reader>);
 
 impl ResultReaders {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        self.0.first().map(|reader| reader.deadline)
     }
 
     pub(crate) fn add(

@@ -54,8 +54,8 @@ pub(crate) struct Imports {
 }
 
 impl Imports {
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.blocked.is_empty()
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        self.blocked.iter().map(|import| import.deadline).min()
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {

@@ -51,8 +51,8 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub(crate) fn needs_tick(&self) -> bool {
-        !self.reads.is_empty()
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        self.reads.first().map(|read| self.next_queries.max(read.arrival_time + COMMIT_QUERY_INTERVAL))
     }
 
     /// Nobody can have seen the attempt's writes before the reads that preceded `query` began, so they may omit them.
@@ -73,7 +73,7 @@ impl Reads {
         locks: &mut LockTable,
         tail: &mut Tail,
         shard: &Shard,
-        context: &mut Context,
+        context: &Context,
     ) -> Result<(), Failure> {
         check_query(&query)?;
         if let Some(query) = self.defer_read(id, query, locks, context)? {
@@ -124,10 +124,10 @@ impl Reads {
     /// Answers the blocked reads whose attempts have released their locks.
     pub(crate) fn resume_reads(
         &mut self,
-        locks: &mut LockTable,
+        locks: &LockTable,
         tail: &mut Tail,
         shard: &Shard,
-        context: &mut Context,
+        context: &Context,
     ) -> Result<()> {
         let is_unblocked = |read: &mut BlockedRead| {
             while read.attempts.pop_if(|id| locks.get_holder(*id).is_none()).is_some() {}
@@ -137,7 +137,7 @@ impl Reads {
         reads.into_iter().try_for_each(|read| answer_read(read.request, &read.query, tail, shard, context))
     }
 
-    pub(crate) fn tick_blocked_reads(&mut self, locks: &mut LockTable, tail: &Tail, context: &mut Context) {
+    pub(crate) fn handle_timeouts(&mut self, locks: &LockTable, tail: &Tail, context: &mut Context) {
         let now = context.now;
         for read in self.reads.extract_if(.., |read| now - read.arrival_time >= READ_TIMEOUT) {
             let reason = "an atomic program has locked records of this read, and its home shard has not answered";
@@ -175,13 +175,7 @@ pub(crate) fn measure_record(record: &Record) -> usize {
 }
 
 /// Answers with a page of records.
-fn answer_read(
-    id: RequestId,
-    query: &RecordQuery,
-    tail: &mut Tail,
-    shard: &Shard,
-    context: &mut Context,
-) -> Result<()> {
+fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shard, context: &Context) -> Result<()> {
     let (mut records, mut bytes, mut has_more) = (Vec::new(), 0, false);
     let mut add_record = |partition: &str, key: &str, value: &[u8]| {
         has_more = bytes >= BATCH_BYTES || query.limit.is_some_and(|limit| records.len() as u64 >= limit);

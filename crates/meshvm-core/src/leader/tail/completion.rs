@@ -6,7 +6,7 @@ use meshvm_vm::State;
 
 use crate::io::RequestId;
 use crate::state::Decision;
-use crate::token::{AttemptId, FencingToken, LinkLocation, Transfer, TransferId};
+use crate::token::{AttemptId, FencingToken, LinkLocation, ProgramKey, Transfer, TransferId};
 use crate::wire::CommitQuery;
 
 /// A transfer that a command consumes, and the node that offered it.
@@ -59,7 +59,7 @@ pub(crate) enum Completion {
         new_count: u64,
     },
     Stop(StopCompletion),
-    Result(Inbound),
+    Result(Inbound, ProgramKey),
     Wound(AttemptId),
     NotCommitted(CommitQuery, ShardId),
     Decision(DecisionCompletion),
@@ -67,11 +67,21 @@ pub(crate) enum Completion {
 }
 
 impl Completion {
+    /// Returns the program that the command starts or ends at its home.
+    pub(super) fn get_home_program(&self) -> Option<ProgramKey> {
+        match self {
+            Self::Stop(StopCompletion { inbound: None, outbound, .. }) => Some(outbound.program),
+            Self::Result(_, program) => Some(*program),
+            Self::Decision(completion) => Some(completion.decision.program),
+            _ => None,
+        }
+    }
+
     /// Returns the transfer that the command consumes.
     pub(super) fn get_inbound(&self) -> Option<Inbound> {
         match self {
             Self::Stop(stop) => stop.inbound,
-            Self::Result(inbound) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
+            Self::Result(inbound, _) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
                 Some(*inbound)
             }
             _ => None,

@@ -64,6 +64,10 @@ impl Copies {
         }
     }
 
+    pub(super) fn has_versions(&self) -> bool {
+        !self.fetched.is_empty()
+    }
+
     pub(super) fn expire_versions(&mut self, now: Timestamp) {
         self.fetched.retain(|_, (_, deadline)| *deadline > now);
     }

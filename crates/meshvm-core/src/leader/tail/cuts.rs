@@ -281,7 +281,7 @@ impl Tail {
     }
 
     /// Enforces the timeouts, and deletes before-images of closed cuts.
-    pub(crate) fn tick_cuts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
+    pub(crate) fn expire_cuts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
         let now = context.now;
         self.close_cuts(|cut| now - cut.renewed_at >= cut.settings.timeout, context);
         let overdue_cuts = self.cuts.open_cuts.iter().filter(|cut| now - cut.opened_at >= cut.settings.start_timeout);

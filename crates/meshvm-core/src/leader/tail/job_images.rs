@@ -52,9 +52,13 @@ impl Tail {
         }
     }
 
-    /// Must be called before `program` starts or ends. If the cut starts during a long first stop, the program counts as
-    /// running, which is safe.
-    pub(crate) fn preserve_program(&mut self, program: ProgramKey, shard: &Shard, context: &mut Context) -> Result<()> {
+    /// Precedes the command that starts or ends `program`.
+    pub(super) fn log_program_images(
+        &mut self,
+        program: ProgramKey,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
         for clock in self.cuts.list_job_clocks() {
             let id_key = keys::encode_program_id(program.serial);
             let Some(stored_id) = shard.table.read().get_inline(&id_key)? else { break };

@@ -25,7 +25,7 @@ use self::proposals::Proposals;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
-use crate::io::{RequestId, Timestamp};
+use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::raft::Group;
 use crate::state::{Command, EntryBuilder, JobFlags, Shard};
 use crate::store::{Key, Memtable, PartitionCopy, Slice, TableReader, encode_writes, keys};
@@ -132,6 +132,9 @@ impl Tail {
         if self.cuts.has_open_cuts() {
             let keys = proposal.writes.iter_from(&[]).map(|(key, _)| key);
             self.log_record_images(keys, proposal.decision_clock, usize::MAX, shard, context)?;
+            if let Some(program) = proposal.completion.get_home_program() {
+                self.log_program_images(program, shard, context)?;
+            }
             self.log_launch_images(&proposal.writes, context);
             self.log_catalog_images(&proposal.writes, usize::MAX, shard, context)?;
         }
@@ -227,12 +230,20 @@ impl Tail {
         self.proposals.into_completions()
     }
 
-    /// A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
-    pub(crate) fn probe_disk(&mut self, context: &Context) {
+    pub(crate) fn get_deadline(&self, context: &Context) -> Option<Timestamp> {
+        if self.cuts.count_stored() > 0 || self.copies.has_versions() {
+            return Some(NEXT_TICK);
+        }
+        context.memory.must_await_checkpoint().then_some(self.next_disk_probe)
+    }
+
+    pub(crate) fn handle_timeouts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
         self.copies.expire_versions(context.now);
+        // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
         if context.memory.must_await_checkpoint() && self.is_empty() && context.now >= self.next_disk_probe {
             self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;
             self.confirm_leadership(Completion::Nothing, context);
         }
+        self.expire_cuts(shard, context)
     }
 }
