@@ -95,6 +95,7 @@ impl Collector {
     /// Replaces the collected part of `heap` with the copies.
     pub(crate) fn commit(&self, heap: &mut Heap) {
         heap.members.invalidate();
+        heap.character_indexes.invalidate();
         heap.words.truncate(self.start);
         heap.words.extend_from_slice(&self.survivors);
     }

@@ -34,6 +34,7 @@ pub(crate) struct Heap {
     /// One bit per word below `nursery_start`, set if the word may refer to the nursery.
     pub remembered: Vec<u64>,
     pub patches: crate::patches::Patches,
+    pub character_indexes: crate::objects::CharacterIndexes,
     pub input: Input,
     /// The hash of the name of the current partition.
     pub partition_hash: u64,

@@ -126,14 +126,7 @@ fn iterate_indexes(indexes: IntRange) -> impl Iterator<Item = usize> {
 
 /// `text[start:end]` for positions in characters, with `start <= end`.
 fn slice_characters(heap: &Heap, text: Value, start: usize, end: usize) -> Result<Value> {
-    if heap.has_single_byte_items(text)? {
-        return heap.slice_text(text, start..end);
-    }
-    heap.charge(end)?;
-    let content = heap.get_str(text)?;
-    let find_offset = |text: &str, position| text.char_indices().nth(position).map_or(text.len(), |(offset, _)| offset);
-    let start_offset = find_offset(content, start);
-    heap.slice_text(text, start_offset..start_offset + find_offset(&content[start_offset..], end - start))
+    heap.slice_text(text, heap.convert_to_offset(text, start)?..heap.convert_to_offset(text, end)?)
 }
 
 pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> Result<Value> {

@@ -45,3 +45,18 @@ def test_digits_and_patterns() -> list[str]:
     text = "".join(["".join(list_characters(start)) for start in BLOCK_STARTS])
     matches = [re.findall(pattern, text) for pattern in (r"\w+", r"\s", r"(?i)[a-z]", r"(?i)[à-ž]", r"(?i)[α-ω]")]
     return [compute_checksum(value) for value in [*matches, [int(digit) for digit in re.findall(r"\d", text)]]]
+
+
+def test_positions_in_long_texts() -> list[object]:
+    texts = ["".join(f"{index}é€😀;"[index % 3 :] for index in range(count)) for count in range(20, 130, 9)]
+    texts += ["é" * 128, "a" * 255 + "é"]
+    return [
+        (len(text), text[position % len(text)], text[position : position + 3], text.find(";", position, -position))
+        for position in range(0, 700, 7)
+        for text in texts
+    ]
+
+
+def test_line_ends_and_whitespace() -> list[object]:
+    texts = [f"{chr(code)}a{chr(code)}\n{chr(code)}" for code in [*range(0x100), *range(0x2000, 0x2060), 0x1680, 0x3000]]
+    return [(text.splitlines(), text.strip(), text.encode().splitlines(True), text.encode().rstrip()) for text in texts]

@@ -202,6 +202,7 @@ impl Interpreter {
         heap.gas_remaining.set(gas_remaining);
         heap.patterns.begin_stop();
         heap.members.invalidate();
+        heap.character_indexes.invalidate();
         heap.remembered.clear();
         heap.remembered.resize(heap.nursery_start.div_ceil(64), 0);
         self.collection_threshold = heap.words.len() + COLLECTION_INTERVAL_MIN;

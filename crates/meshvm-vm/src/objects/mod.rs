@@ -1,6 +1,7 @@
 //! The layouts and the basic operations of the built-in types, as methods of [`Heap`](crate::heap::Heap).
 
 mod big_int;
+mod characters;
 mod comparison;
 mod concatenation;
 mod dict;
@@ -14,6 +15,7 @@ mod text;
 mod types;
 
 pub(crate) use big_int::{check_bit_count, convert_int_to_float, get_int_hash_key};
+pub(crate) use characters::{CharacterIndexes, count_characters, is_character_start};
 pub(crate) use comparison::increase_depth;
 pub(crate) use dict::get_used_entry_words;
 pub(crate) use exception::ExceptionClass;

@@ -39,7 +39,7 @@ impl Heap {
         }
         let bytes = self.get_bytes(value)?;
         self.charge_bytes(bytes.len())?;
-        std::str::from_utf8(bytes).map_err(|_| new_corruption_error())
+        simdutf8::basic::from_utf8(bytes).map_err(|_| new_corruption_error())
     }
 
     /// The part of a str or bytes between two byte offsets, without a copy.
@@ -60,13 +60,5 @@ impl Heap {
         }
         self.charge_bytes(value.to_span().length)?;
         Ok(self.get_bytes(value)?.is_ascii())
-    }
-
-    /// `len(value)` of a str or bytes.
-    pub(crate) fn get_text_length(&self, value: Value) -> Result<usize> {
-        if self.has_single_byte_items(value)? {
-            return self.get_byte_count(value);
-        }
-        Ok(self.get_str(value)?.chars().count())
     }
 }

@@ -261,3 +261,12 @@ fn big_ints_are_metered_and_bounded() {
     assert_starts_with(&evaluate("hop('a'); put('k', [2**63])"), "OverflowError: a stored or returned int");
     assert_starts_with(&evaluate("range(2**63)"), "UnsupportedError");
 }
+
+#[test]
+fn walking_through_a_str_that_is_not_ascii_takes_linear_gas() {
+    let mut runner =
+        new_runner("text = 'é;' * request; return len([text[text.index(';', i)] for i in range(len(text))])");
+    let (small, large) = (runner.run("2000"), runner.run("20000"));
+    assert_eq!(format_result(&large), "40000");
+    assert!(large.usage.gas_used < 11 * small.usage.gas_used, "{:?} and {:?}", small.usage, large.usage);
+}

@@ -44,3 +44,12 @@ fn top_level_still_costs_gas_prints_and_hops() {
     assert_eq!(new_table_runner("TABLE = [1]\nprint('top')", "pass").run("null").output, "top\n");
     assert_eq!(new_table_runner("TABLE = [1]\nhop('b')", "pass").run("null").usage.hop_count, 71);
 }
+
+#[test]
+fn classes_are_not_carried() {
+    let top_level = "from collections import Counter\nfrom dataclasses import dataclass\nfrom enum import Enum\n\
+                     class Zone(Enum):\n    NORTH = 1\n@dataclass\nclass Parcel:\n    zone: Zone\nTABLE = {Zone.NORTH: 2}";
+    let mut runner = new_table_runner(top_level, "total += TABLE[Parcel(Zone(1)).zone] * Counter('aa')['a']");
+    assert_eq!(format_result(&runner.run("null")), "[280,1]");
+    assert!(runner.states.iter().all(|state| state.image.len() < 1000));
+}

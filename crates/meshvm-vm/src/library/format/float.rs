@@ -42,6 +42,16 @@ pub(crate) fn format_magnitude(value: f64, notation: Notation, is_alternate: boo
                 write_scientific(digits, exponent, is_alternate)
             }
         }
+        Notation::Fixed(precision) if let Some(scaled) = scale_exactly(magnitude, precision) => {
+            let mut buffer = itoa::Buffer::new();
+            let (digits, mut text) = (buffer.format(scaled), String::with_capacity(32));
+            text.extend(std::iter::repeat_n('0', (precision + 1).saturating_sub(digits.len())));
+            text.push_str(digits);
+            if precision > 0 || is_alternate {
+                text.insert(text.len() - precision, '.');
+            }
+            text
+        }
         Notation::Fixed(precision) => {
             let exact_count = precision.min(EXACT_DIGIT_COUNT_MAX);
             let point = if is_alternate && precision == 0 { "." } else { "" };
@@ -65,6 +75,15 @@ pub(crate) fn format_magnitude(value: f64, notation: Notation, is_alternate: boo
             }
         }
     }
+}
+
+/// `magnitude * 10**precision`, rounded once with ties to even, if 128 bits suffice to compute it and 64 to hold it.
+pub(crate) fn scale_exactly(magnitude: f64, precision: usize) -> Option<u64> {
+    let shift = 1075_u64.checked_sub(magnitude.to_bits() >> 52)?.min(120);
+    let mantissa = magnitude.to_bits() & ((1 << 52) - 1) | 1 << 52;
+    let product = u128::from(mantissa) * u128::from(10_u64.checked_pow(precision.try_into().ok()?)?);
+    let bias = if shift == 0 { 0 } else { (1 << (shift - 1)) - 1 + (product >> shift & 1) };
+    ((product + bias) >> shift).try_into().ok()
 }
 
 /// Returns the shortest digits that identify `magnitude`, and the decimal exponent of the first.

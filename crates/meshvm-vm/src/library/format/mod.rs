@@ -84,7 +84,7 @@ fn apply_specification(heap: &Heap, value: Value, text: &str) -> Result<String> 
         }
         _ if value.is_int() => {
             let (int, code) = (heap.get_big_int(value)?, specification.presentation.unwrap_or('d'));
-            let is_float = "eEfFgG%".contains(code);
+            let is_float = specification::is_float_code(code);
             reserve_number(
                 heap,
                 &specification,

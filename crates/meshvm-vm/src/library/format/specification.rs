@@ -33,7 +33,7 @@ impl Specification {
     /// `type_name` is the type of the formatted value, for error messages.
     pub(crate) fn parse(text: &str, type_name: &str) -> Result<Self> {
         let mut rest = text;
-        let has_fill = text.chars().nth(1).is_some_and(|second| "<>^=".contains(second));
+        let has_fill = text.chars().nth(1).is_some_and(|second| matches!(second, '<' | '>' | '^' | '='));
         let fill = take_if(&mut rest, |_| has_fill);
         let alignment = take_one_of(&mut rest, "<>^=").map(|symbol| match symbol {
             '<' => Alignment::Left,
@@ -107,9 +107,9 @@ impl Specification {
 
     pub(crate) fn format_int(&self, value: &BigInt, type_name: &str) -> Result<String> {
         let code = self.presentation.unwrap_or('d');
-        if "eEfFgG%".contains(code) {
+        if is_float_code(code) {
             return self.format_float(crate::objects::convert_int_to_float(value)?);
-        } else if !"bcdnoxX".contains(code) {
+        } else if !matches!(code, 'b' | 'c' | 'd' | 'n' | 'o' | 'x' | 'X') {
             return Err(self.refuse_code(type_name));
         } else if self.precision.is_some() {
             return Err(exception!(ValueError, "Precision not allowed in integer format specifier"));
@@ -142,7 +142,7 @@ impl Specification {
             value.is_negative(),
             if self.is_alternate { prefix } else { "" },
             &digits,
-            "",
+            digits.len(),
             group_length,
         )
     }
@@ -171,24 +171,24 @@ impl Specification {
         if self.presentation == Some('%') {
             text.push('%');
         }
-        let (digits, suffix) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
-        self.assemble_number(is_negative, "", digits, suffix, 3)
+        self.assemble_number(is_negative, "", &text, text.bytes().take_while(u8::is_ascii_digit).count(), 3)
     }
 
     fn assemble_number(
         &self,
         is_negative: bool,
         prefix: &str,
-        digits: &str,
-        suffix: &str,
+        number: &str,
+        digit_count: usize,
         group_length: usize,
     ) -> String {
+        let (digits, suffix) = number.split_at(digit_count);
         let mut head: String =
             if is_negative { Some('-') } else { self.sign.filter(|sign| *sign != '-') }.into_iter().collect();
         head.push_str(prefix);
         let alignment = self.get_number_alignment();
         let Some(separator) = self.grouping.filter(|_| !digits.is_empty()) else {
-            return self.pad(&head, &[digits, suffix].concat(), alignment);
+            return self.pad(&head, number, alignment);
         };
         // Zero padding is grouped like the digits, and never starts with a separator.
         let mut digit_count = digits.len();
@@ -238,6 +238,10 @@ impl Specification {
     }
 }
 
+pub(super) fn is_float_code(code: char) -> bool {
+    matches!(code, 'e' | 'E' | 'f' | 'F' | 'g' | 'G' | '%')
+}
+
 /// Converts the argument of the presentation type `c`.
 pub(crate) fn convert_character_argument(code: i64) -> Result<char> {
     crate::library::text::convert_code_point(code)?
@@ -250,8 +254,12 @@ pub(crate) fn take_if(text: &mut &str, predicate: impl FnOnce(char) -> bool) -> 
     Some(character)
 }
 
+/// `characters` are ASCII.
+#[inline(always)]
 pub(crate) fn take_one_of(text: &mut &str, characters: &str) -> Option<char> {
-    take_if(text, |character| characters.contains(character))
+    let first = text.bytes().next().filter(|first| characters.bytes().any(|byte| byte == *first))?;
+    *text = &text[1..];
+    Some(first.into())
 }
 
 /// Takes a decimal number, such as a width, from the start of `text`.

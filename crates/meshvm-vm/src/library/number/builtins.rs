@@ -150,6 +150,12 @@ fn round_float(value: f64, digit_count: i64) -> Result<f64> {
         return Ok(value);
     }
     let magnitude = value.abs();
+    if let Ok(precision @ ..16) = usize::try_from(digit_count)
+        && let Some(scaled @ ..=0x20_0000_0000_0000) = float::scale_exactly(magnitude, precision)
+    {
+        // Both operands are exact, so the quotient is correctly rounded.
+        return Ok((scaled as f64 / 10_u64.pow(precision as u32) as f64).copysign(value));
+    }
     let text = if let Ok(precision) = usize::try_from(digit_count) {
         format!("{magnitude:.precision$}")
     } else {

@@ -112,7 +112,7 @@ fn build_group_dict(heap: &mut Heap, &[found, default, ..]: &Arguments) -> Resul
 fn get_span(heap: &Heap, found: Value, group: Value) -> Result<[Value; 2]> {
     let Some(range) = find_range(heap, found, group)? else { return Ok([Value::from_doubled_int(-2); 2]) };
     let subject = get_subject(heap, found)?;
-    let convert = |offset| heap.get_text_length(heap.slice_text(subject, 0..offset)?).map(Value::from_usize);
+    let convert = |offset| heap.convert_to_position(subject, offset).map(Value::from_usize);
     Ok([convert(range.start)?, convert(range.end)?])
 }
 

@@ -9,7 +9,6 @@ use super::pattern::{CompiledPattern, compile_cached, convert_to_pattern, load_p
 use super::template::Template;
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::{Heap, new_memory_error};
-use crate::library::text::find_character_offset;
 use crate::native::{Arguments, Native};
 use crate::value::{Kind, Value};
 
@@ -109,7 +108,7 @@ impl Matches {
             if is_ascii || bound == Value::UNBOUND {
                 return Ok(index);
             }
-            heap.charge(index).map(|()| find_character_offset(text, index))
+            heap.convert_to_offset(subject, index)
         };
         let (start, end) = (resolve(start, 0)?, resolve(end, i64::MAX)?);
         if start > end {

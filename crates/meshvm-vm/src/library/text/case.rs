@@ -47,8 +47,9 @@ pub(crate) const STR_NATIVES: &[Native] = &[
     }),
 ];
 
-/// The gas per byte of a pass that searches the Unicode tables.
-const UNICODE_BYTE_GAS: usize = 16;
+/// The gas per byte of a pass that tests Unicode properties.
+const UNICODE_BYTE_GAS: usize = 4;
+const CASE_SEARCH_GAS: usize = 64;
 
 enum Case {
     Lower,
@@ -72,11 +73,22 @@ fn convert_case(heap: &mut Heap, &[text, ..]: &Arguments, select_case: impl Fn(O
         return new_text_like(heap, text, &converted);
     }
     let text = heap.get_str(text)?;
-    heap.charge(2 * UNICODE_BYTE_GAS * text.len())?;
+    heap.charge(16 + 2 * text.len())?;
     let mut output = String::with_capacity(text.len());
     for (offset, character) in text.char_indices() {
         heap.check_size(output.len())?;
-        match select_case(previous.replace(character)) {
+        let case = select_case(previous.replace(character));
+        if let (Case::Lower | Case::Folded, Some([mapped, _])) | (Case::Upper | Case::Title, Some([_, mapped])) =
+            (&case, unicode::get_simple_cases(character))
+        {
+            output.push(mapped);
+            continue;
+        } else if !unicode::CASE_VARIANT.contains(character) {
+            output.push(character);
+            continue;
+        }
+        heap.charge(CASE_SEARCH_GAS)?;
+        match case {
             Case::Upper => unicode::push_uppercase(character, &mut output),
             Case::Title => unicode::push_titlecase(character, &mut output),
             Case::Folded => unicode::push_casefold(character, &mut output),

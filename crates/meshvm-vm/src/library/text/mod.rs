@@ -15,6 +15,7 @@ use either::Either;
 
 use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
+pub(super) use crate::objects::{count_characters, is_character_start};
 use crate::value::{Kind, Span, Value};
 
 /// Declares each `"name"("parameters") => function` as a method of both `str` and `bytes`.
@@ -39,20 +40,6 @@ pub(super) fn convert_code_point(code: i64) -> Result<Option<char>> {
 /// Maps each byte to the character with the same number.
 pub(super) fn decode_latin1(bytes: &[u8]) -> String {
     bytes.iter().copied().map(char::from).collect()
-}
-
-/// The number of characters that start in `utf8`.
-pub(super) fn count_characters(utf8: &[u8]) -> usize {
-    utf8.iter().filter(|byte| is_character_start(**byte)).count()
-}
-
-/// The byte offset of the character `index` of `utf8`, or its length.
-pub(super) fn find_character_offset(utf8: &[u8], index: usize) -> usize {
-    (0..utf8.len()).filter(|offset| is_character_start(utf8[*offset])).nth(index).unwrap_or(utf8.len())
-}
-
-pub(super) fn is_character_start(byte: u8) -> bool {
-    byte & 0xc0 != 0x80
 }
 
 /// The byte range and the value of each item of a str or bytes. The caller pays for the iteration.

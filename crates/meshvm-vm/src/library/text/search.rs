@@ -4,10 +4,7 @@ use std::ops::Range;
 
 use memchr::memmem;
 
-use super::{
-    count_characters, define_text_methods, find_character_offset, get_byte, get_limit, get_operand, iterate_items,
-    new_text_like,
-};
+use super::{count_characters, define_text_methods, get_byte, get_limit, get_operand, iterate_items, new_text_like};
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
@@ -69,11 +66,8 @@ fn resolve_bounds(heap: &Heap, text: Value, start: Value, end: Value) -> Result<
         _ => Err(exception!(TypeError, "slice indices must be integers or None or have an __index__ method")),
     };
     let (start, end) = (resolve(start, 0)?, resolve(end, length)?.min(length));
-    if start > end || length == bytes.len() {
-        return Ok((start <= end).then_some(start..end));
-    }
-    heap.charge(bytes.len())?;
-    Ok(Some(find_character_offset(bytes, start)..find_character_offset(bytes, end)))
+    let end_offset = if end == length { bytes.len() } else { heap.convert_to_offset(text, end)? };
+    Ok((start <= end).then_some(heap.convert_to_offset(text, start)?.min(end_offset)..end_offset))
 }
 
 /// The content of `sub`, which for bytes may be one int.
@@ -95,8 +89,7 @@ fn find(heap: &mut Heap, &[text, sub, start, end, ..]: &Arguments, side: Side) -
     if let Some(bounds) = bounds
         && let Some(offset) = search_bytes(heap, &bytes[bounds.clone()], needle, side)?
     {
-        let prefix = heap.slice_text(text, 0..bounds.start + offset)?;
-        return Ok(Value::from_usize(heap.get_text_length(prefix)?));
+        return Ok(Value::from_usize(heap.convert_to_position(text, bounds.start + offset)?));
     }
     heap.new_int(-1)
 }
@@ -175,7 +168,7 @@ fn replace(heap: &mut Heap, &[text, old, new, count, ..]: &Arguments) -> Result<
     let (bytes, old, new) = (heap.get_bytes(text)?, get_operand(heap, text, old)?, get_operand(heap, text, new)?);
     let limit = get_limit(heap, count)?;
     heap.charge(16 + old.len() + bytes.len() / 2)?;
-    let (mut output, mut copied_end) = (Vec::new(), 0);
+    let (mut output, mut copied_end) = (smallvec::SmallVec::<[u8; 128]>::new(), 0);
     let mut substitute = |offset: usize| -> Result<()> {
         heap.charge(6)?;
         heap.reserve_buffer(output.len(), offset - copied_end + new.len())?;
@@ -187,6 +180,8 @@ fn replace(heap: &mut Heap, &[text, old, new, count, ..]: &Arguments) -> Result<
     if old.is_empty() {
         let offsets = iterate_items(heap, text)?.map(|(range, _)| range.start).chain([bytes.len()]);
         offsets.take(limit).try_for_each(&mut substitute)?;
+    } else if let [byte] = old {
+        memchr::memchr_iter(*byte, bytes).take(limit).try_for_each(&mut substitute)?;
     } else {
         memmem::find_iter(bytes, old).take(limit).try_for_each(&mut substitute)?;
     }

@@ -86,22 +86,25 @@ fn split_on_whitespace(heap: &Heap, text: Value, limit: usize, side: Side) -> Re
 fn split_lines(heap: &mut Heap, &[text, keep_ends, ..]: &Arguments) -> Result<Value> {
     let (length, keeps_ends) = (heap.get_bytes(text)?.len(), heap.get_int_or(keep_ends, 0)? != 0);
     heap.charge(length)?;
-    let is_line_end = |item: char| match item {
-        '\n' | '\r' => true,
-        '\x0b' | '\x0c' | '\x1c'..='\x1e' | '\u{85}' | '\u{2028}' | '\u{2029}' => text.has_tag(Kind::Str),
-        _ => false,
-    };
-    let (mut parts, mut start) = (Parts::new(), 0);
-    let mut line_ends = iterate_items(heap, text)?.filter(|(_, item)| is_line_end(*item)).peekable();
-    while let Some((mut line_end, item)) = line_ends.next() {
-        if line_ends.next_if(|(next, next_item)| (item, *next_item, next.start) == ('\r', '\n', line_end.end)).is_some()
-        {
-            line_end.end += 1;
+    let (bytes, is_str) = (heap.get_bytes(text)?, text.has_tag(Kind::Str));
+    let (mut parts, mut start, mut offset) = (Parts::new(), 0, 0);
+    while let Some(distance) = bytes[offset..].iter().position(|byte| matches!(byte, ..0x1f | 0xc2 | 0xe2)) {
+        offset += distance;
+        let end_length = match bytes[offset..] {
+            [b'\r', b'\n', ..] => 2,
+            [b'\n' | b'\r', ..] => 1,
+            [0x0b | 0x0c | 0x1c..=0x1e, ..] if is_str => 1,
+            // U+0085, U+2028 and U+2029.
+            [0xc2, 0x85, ..] if is_str => 2,
+            [0xe2, 0x80, 0xa8 | 0xa9, ..] if is_str => 3,
+            _ => 0,
+        };
+        if end_length > 0 {
+            push_part(heap, &mut parts, text, start..if keeps_ends { offset + end_length } else { offset })?;
+            start = offset + end_length;
         }
-        push_part(heap, &mut parts, text, start..if keeps_ends { line_end.end } else { line_end.start })?;
-        start = line_end.end;
+        offset += end_length.max(1);
     }
-    drop(line_ends);
     if start < length {
         push_part(heap, &mut parts, text, start..length)?;
     }
@@ -109,20 +112,15 @@ fn split_lines(heap: &mut Heap, &[text, keep_ends, ..]: &Arguments) -> Result<Va
 }
 
 fn strip(heap: &mut Heap, &[mut text, characters, ..]: &Arguments, sides: &[Side]) -> Result<Value> {
-    let characters = if characters.is_missing_or_none() {
-        None
-    } else {
-        Some((get_operand(heap, text, characters)?.len(), iterate_items(heap, characters)?))
-    };
+    if characters.is_missing_or_none() {
+        return strip_whitespace(heap, text, sides);
+    }
+    let (member_bytes, members) = (get_operand(heap, text, characters)?.len(), iterate_items(heap, characters)?);
     for side in sides {
         let mut kept = 0..0;
         for (range, item) in iterate_from(heap, text, *side)? {
-            heap.charge(2 + characters.as_ref().map_or(0, |(length, _)| *length))?;
-            let is_stripped = match characters.clone() {
-                Some((_, mut members)) => members.any(|(_, member)| member == item),
-                None => is_whitespace_in(text, item),
-            };
-            if !is_stripped {
+            heap.charge(2 + member_bytes)?;
+            if !members.clone().any(|(_, member)| member == item) {
                 kept = if *side == Side::Start { range.start..text.to_span().length } else { 0..range.end };
                 break;
             }
@@ -130,6 +128,28 @@ fn strip(heap: &mut Heap, &[mut text, characters, ..]: &Arguments, sides: &[Side
         text = heap.slice_text(text, kept)?;
     }
     Ok(text)
+}
+
+/// Decodes only the characters at the ends of `text`.
+fn strip_whitespace(heap: &Heap, text: Value, sides: &[Side]) -> Result<Value> {
+    let bytes = heap.get_bytes(text)?;
+    let is_whitespace = |item: &[u8]| match item {
+        [byte] => byte.is_ascii() && is_whitespace_in(text, (*byte).into()),
+        [0xc2 | 0xe1..=0xe3, ..] => {
+            str::from_utf8(item).is_ok_and(|item| item.chars().all(|item| is_whitespace_in(text, item)))
+        }
+        _ => false,
+    };
+    let count_bytes = |items: &mut dyn Iterator<Item = &[u8]>| {
+        items.take_while(|item| is_whitespace(item)).map(<[u8]>::len).sum::<usize>()
+    };
+    let iterate_from = |start: usize| {
+        bytes[start..].chunk_by(|previous, next| !previous.is_ascii() && !super::is_character_start(*next))
+    };
+    let start = if sides.contains(&Side::Start) { count_bytes(&mut iterate_from(0)) } else { 0 };
+    let trailing_count = if sides.contains(&Side::End) { count_bytes(&mut iterate_from(start).rev()) } else { 0 };
+    heap.charge(4 + 2 * (start + trailing_count))?;
+    heap.slice_text(text, start..bytes.len() - trailing_count)
 }
 
 fn join(heap: &mut Heap, &[separator, iterable, ..]: &Arguments) -> Result<Value> {

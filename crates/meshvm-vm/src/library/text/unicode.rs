@@ -7,7 +7,8 @@ use regex_syntax::hir::{Class, ClassUnicode, HirKind};
 
 /// A set of characters.
 pub(crate) struct Property {
-    ascii_mask: u128,
+    /// One bit per character of the Basic Multilingual Plane.
+    bits: Box<[u64; 1024]>,
     class: ClassUnicode,
 }
 
@@ -15,14 +16,17 @@ impl Property {
     fn new(members: &str) -> Self {
         let parsed = regex_syntax::parse(&format!(r"[[{members}]&&\p{{Age=14.0}}]")).expect("a valid class");
         let HirKind::Class(Class::Unicode(class)) = parsed.into_kind() else { unreachable!("{members} is a class") };
-        let ascii_members = class.iter().flat_map(|range| u32::from(range.start())..=u32::from(range.end()).min(0x7f));
-        Property { ascii_mask: ascii_members.fold(0, |mask, code| mask | 1 << code), class }
+        let mut bits = Box::new([0; 1024]);
+        for code in class.iter().flat_map(|range| range.start() as usize..=(range.end() as usize).min(0xffff)) {
+            bits[code / 64] |= 1 << (code % 64);
+        }
+        Property { bits, class }
     }
 
     #[inline]
     pub(crate) fn contains(&self, character: char) -> bool {
-        if character.is_ascii() {
-            return self.ascii_mask >> character as u32 & 1 == 1;
+        if let Some(bits) = self.bits.get(character as usize / 64) {
+            return bits >> (character as u32 % 64) & 1 == 1;
         }
         self.find_range_start(character).is_some()
     }
@@ -97,6 +101,25 @@ fn push_mapping(character: char, mapping: impl Iterator<Item = char> + Clone, ou
     } else {
         output.push(character);
     }
+}
+
+/// The lowercase and the uppercase of each character up to Armenian, if both are one character and suffice for all its
+/// other cases.
+static SIMPLE_CASES: LazyLock<Vec<Option<[char; 2]>>> = LazyLock::new(|| {
+    let find_cases = |character: char| {
+        let mut cases = String::new();
+        push_lowercase("", 0, character, &mut cases);
+        [push_casefold, push_uppercase, push_titlecase].into_iter().for_each(|push| push(character, &mut cases));
+        let [lower, folded, upper, title] = cases.chars().collect::<Vec<_>>()[..] else { return None };
+        (lower == folded && upper == title && character != 'Σ').then_some([lower, upper])
+    };
+    ('\0'..'\u{590}').map(find_cases).collect()
+});
+
+/// Saves the searches of the `push_` functions for the most common alphabets.
+#[inline]
+pub(crate) fn get_simple_cases(character: char) -> Option<[char; 2]> {
+    *SIMPLE_CASES.get(character as usize)?
 }
 
 pub(crate) fn push_uppercase(character: char, output: &mut String) {
