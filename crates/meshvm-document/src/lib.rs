@@ -26,7 +26,10 @@ mod writer;
 pub use error::DocumentError;
 pub use from_json::{encode_json, encode_json_fields, encode_json_scalar_fields};
 pub use merge::merge_maps;
-pub use reader::{Item, MapEntries, Reader, find_field, read_int, read_item, read_map, read_str};
+pub use reader::{
+    Item, ItemCounts, MapEntries, Reader, are_bytes_equal, find_field, locate_field, read_int, read_item, read_map,
+    read_str,
+};
 pub use to_json::{write_json, write_json_string};
 pub use validate::validate;
 pub use writer::{write_array_header, write_bool, write_float, write_int, write_map_header, write_nil, write_str};

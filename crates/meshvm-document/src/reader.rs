@@ -37,6 +37,31 @@ impl Item<'_> {
     }
 }
 
+/// What one value consists of, itself included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ItemCounts {
+    pub item_count: usize,
+    pub container_count: usize,
+}
+
+/// The length of a value by its first byte, or zero if that does not determine it.
+static FIXED_LENGTHS: [u8; 256] = {
+    let (mut lengths, mut marker) = ([0; 256], 0);
+    while marker < 256 {
+        lengths[marker] = match marker as u8 {
+            0x00..=0x7f | 0xe0..=0xff | 0xc0 | 0xc2 | 0xc3 => 1,
+            marker @ 0xa0..=0xbf => marker - 0x9f,
+            0xcc | 0xd0 => 2,
+            0xcd | 0xd1 => 3,
+            0xce | 0xd2 => 5,
+            0xcb | 0xcf | 0xd3 => 9,
+            _ => 0,
+        };
+        marker += 1;
+    }
+    lengths
+};
+
 /// A cursor over the items of a document.
 #[derive(Clone, Debug)]
 pub struct Reader<'a> {
@@ -48,6 +73,12 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn new(document: &'a [u8]) -> Self {
         Reader { document, remaining: document }
+    }
+
+    /// A reader whose next item is at `offset`, or at the end if `document` is shorter.
+    #[inline]
+    pub fn at_offset(document: &'a [u8], offset: usize) -> Self {
+        Reader { document, remaining: document.get(offset..).unwrap_or_default() }
     }
 
     /// The number of bytes consumed.
@@ -116,15 +147,25 @@ impl<'a> Reader<'a> {
     /// Skips one value with all its elements and returns its document.
     pub fn read_value(&mut self) -> Result<&'a [u8], DocumentError> {
         let start = self.offset();
-        let mut pending_count = 1_usize;
-        while pending_count > 0 {
-            pending_count = match self.read_item()? {
-                Item::Array(element_count) => pending_count.saturating_add(element_count),
-                Item::Map(entry_count) => pending_count.saturating_add(2 * entry_count),
-                _ => pending_count,
-            } - 1;
-        }
+        self.skip_value()?;
         Ok(&self.document[start..self.offset()])
+    }
+
+    /// Skips one value with all its elements and counts them.
+    pub fn skip_value(&mut self) -> Result<ItemCounts, DocumentError> {
+        let (mut reader, mut counts, mut expected_item_count) = (self.clone(), ItemCounts::default(), 1_usize);
+        while counts.item_count < expected_item_count {
+            counts.item_count += 1;
+            if let [marker @ (0x00..=0x7f | 0xa0..=0xbf), ..] = reader.remaining {
+                reader.take_slice(FIXED_LENGTHS[usize::from(*marker)].into())?;
+            } else if let item @ (Item::Array(count) | Item::Map(count)) = reader.read_item()? {
+                counts.container_count += 1;
+                expected_item_count =
+                    expected_item_count.saturating_add(count << u8::from(matches!(item, Item::Map(_))));
+            }
+        }
+        *self = reader;
+        Ok(counts)
     }
 
     /// Fails if any byte is unread.
@@ -220,4 +261,49 @@ pub fn find_field<'a>(document: &'a [u8], key: &str) -> Result<Option<&'a [u8]>,
         }
     }
     Ok(None)
+}
+
+/// A faster [`find_field`] for a map that has been validated, which skips the other entries unread. Returns the offset
+/// of the value of `key`, or the length of `document` if there is none. `None` if a key has 32 bytes or more.
+#[inline(always)]
+pub fn locate_field(document: &[u8], key: &[u8]) -> Option<usize> {
+    let mut offset = match *document.first()? {
+        0x80..=0x8f => 1,
+        0xde => 3,
+        _ => return None,
+    };
+    while let Some(marker) = document.get(offset) {
+        let key_length = usize::from(marker ^ 0xa0);
+        let value_offset = offset + 1 + key_length;
+        let value_marker = *document.get(value_offset).filter(|_| key_length < 32)?;
+        if key_length == key.len() && are_bytes_equal(&document[offset + 1..value_offset], key) {
+            return Some(value_offset);
+        }
+        offset = match FIXED_LENGTHS[usize::from(value_marker)] {
+            0 => find_value_end(document, value_offset)?,
+            length => value_offset + usize::from(length),
+        };
+    }
+    (offset == document.len()).then_some(offset)
+}
+
+#[cold]
+fn find_value_end(document: &[u8], offset: usize) -> Option<usize> {
+    Some(offset + Reader::at_offset(document, offset).read_value().ok()?.len())
+}
+
+/// `left == right`, without a call of `memcmp` for the short strs that keys and statuses are.
+#[inline(always)]
+pub fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
+    fn are_ends_equal<const N: usize>(left: &[u8], right: &[u8]) -> bool {
+        left.first_chunk::<N>() == right.first_chunk() && left.last_chunk::<N>() == right.last_chunk()
+    }
+    match left.len() {
+        length if length != right.len() => false,
+        8..=16 => are_ends_equal::<8>(left, right),
+        4..8 => are_ends_equal::<4>(left, right),
+        2..4 => are_ends_equal::<2>(left, right),
+        0..2 => left.first() == right.first(),
+        _ => left == right,
+    }
 }

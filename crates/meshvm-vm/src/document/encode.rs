@@ -2,7 +2,6 @@
 
 use meshvm_document::{NESTING_DEPTH_MAX, write_array_header, write_bool, write_float, write_int, write_map_header};
 
-use super::token::skip_value;
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception, new_corruption_error};
 use crate::heap::Heap;
@@ -108,9 +107,9 @@ impl Encoder<'_> {
         let bytes = self.heap.get_bytes(encoding)?;
         self.heap.charge_bytes(bytes.len())?;
         if depth > 0 {
-            let extent = skip_value(bytes, 0).ok_or_else(new_corruption_error)?;
-            self.heap.charge(extent.token_count)?;
-            if depth + extent.container_count > NESTING_DEPTH_MAX {
+            let counts = meshvm_document::Reader::new(bytes).skip_value().map_err(|_| new_corruption_error())?;
+            self.heap.charge(counts.item_count)?;
+            if depth + counts.container_count > NESTING_DEPTH_MAX {
                 return Ok(false);
             }
         }

@@ -2,4 +2,3 @@
 
 mod decode;
 mod encode;
-mod token;

@@ -8,7 +8,7 @@ use crate::heap::Heap;
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
 use crate::module::specialize::{IF_EQUAL, IF_GREATER, IF_LESS, Opcode};
-use crate::objects::are_bytes_equal;
+use crate::objects::{FIELD_SEARCH_GAS, are_bytes_equal};
 use crate::subscript::resolve_index;
 use crate::value::{Kind, Value, copy_values};
 
@@ -289,6 +289,14 @@ impl Interpreter {
                             registers[usize::from(operation.destination.wrapping_add(index as u8))] = *item;
                         }
                         address += 1;
+                    }
+                    Opcode::GetItem
+                        if left!().has_tag(Kind::Dict)
+                            && let Some(field) = heap.find_field(left!(), right!())
+                            && slice_gas >= FIELD_SEARCH_GAS as i64 =>
+                    {
+                        slice_gas -= FIELD_SEARCH_GAS as i64;
+                        assign!(field.to_option());
                     }
                     Opcode::GetItem if left!().has_tag(Kind::Dict) => {
                         assign!(call_heap!(heap.get_dict_item(left!(), right!())));

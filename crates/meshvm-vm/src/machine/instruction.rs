@@ -276,7 +276,8 @@ fn delegate_slice(
         .into_tail_call()
 }
 
-fn build_collection(heap: &mut Heap, collection: Collection, items: &[Value]) -> Result<Value> {
+#[inline(never)]
+pub(super) fn build_collection(heap: &mut Heap, collection: Collection, items: &[Value]) -> Result<Value> {
     match collection {
         Collection::List => heap.new_list(items),
         Collection::Tuple => heap.new_tuple(items),
@@ -284,10 +285,7 @@ fn build_collection(heap: &mut Heap, collection: Collection, items: &[Value]) ->
             let set = heap.new_table(Kind::Set, items.len())?;
             items.iter().try_for_each(|item| heap.add_set_item(set, *item)).map(|()| set)
         }
-        Collection::Dict => {
-            let dict = heap.new_table(Kind::Dict, items.len() / 2)?;
-            items.chunks_exact(2).try_for_each(|entry| heap.set_dict_item(dict, entry[0], entry[1])).map(|()| dict)
-        }
+        Collection::Dict => heap.new_dict(items),
     }
 }
 

@@ -15,7 +15,7 @@ const COUNT_BITS: u32 = 24;
 const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
 const MODIFICATION_COUNT_MASK: usize = (1 << 14) - 1;
 const BUCKET_BYTES: usize = 4;
-const FIELD_SEARCH_GAS: usize = 6;
+pub(crate) const FIELD_SEARCH_GAS: usize = 6;
 
 /// The fields of a decoded dict.
 #[derive(Clone, Copy)]
@@ -216,9 +216,47 @@ impl Heap {
     /// `dict.get(key)`, also for a set.
     #[inline]
     pub(crate) fn get_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
-        let Some(field) = self.find_encoded_field(dict, key) else { return self.get_nested_dict_item(dict, key, 0) };
-        self.charge(FIELD_SEARCH_GAS + self.get_dict_length(dict)? / 2)?;
+        let Some(field) = self.find_field(dict, key) else { return self.get_nested_dict_item(dict, key, 0) };
+        self.charge(FIELD_SEARCH_GAS)?;
         Ok(field.to_option())
+    }
+
+    /// `dict.get(key)` for the common cases of a str key, at the cost of `FIELD_SEARCH_GAS`, which the caller charges.
+    /// Returns unbound for a missing key, and `None` in any other case.
+    #[inline(never)]
+    pub(crate) fn find_field(&self, dict: Value, key: Value) -> Option<Value> {
+        let fields @ [_, storage, _] = self.try_read_fields(dict).filter(|_| key.has_tag(Kind::Str))?;
+        if storage.has_tag(Kind::Document) {
+            return self.find_encoded_field(storage.to_span(), key.to_span());
+        }
+        self.words.get(self.locate_identical_key(fields, key)?).copied()
+    }
+
+    /// The heap offset of the value of `key`, if the dict with `fields` is small and has that very object as a key, as
+    /// it does if both come from a literal.
+    #[inline(always)]
+    fn locate_identical_key(&self, [_, storage, _]: [Value; 3], key: Value) -> Option<usize> {
+        let entries = storage.to_block();
+        (storage.has_tag(Kind::Storage) && entries.length <= 2 * LINEAR_SEARCH_CAPACITY_MAX).then_some(())?;
+        let index = self.words.get(entries.to_range())?.as_chunks().0.iter().position(|[other, _]| *other == key)?;
+        Some(entries.offset + 2 * index + 1)
+    }
+
+    /// A dict of alternating keys and values.
+    pub(crate) fn new_dict(&mut self, entries: &[Value]) -> Result<Value> {
+        let pairs = entries.as_chunks().0;
+        let is_new_key = |(index, &[key, _]): (usize, &[Value; 2])| {
+            let may_equal = |[other, _]: &[Value; 2]| self.is_text_equal(*other, key).unwrap_or(true);
+            key.has_tag(Kind::Str) && !pairs[..index].iter().any(may_equal)
+        };
+        if pairs.len() <= LINEAR_SEARCH_CAPACITY_MAX && pairs.iter().enumerate().all(is_new_key) {
+            self.charge(entries.len())?;
+            let counts = Value::from_usize(pairs.len() << COUNT_BITS | pairs.len());
+            let storage = self.new_object(Kind::Storage, pairs.as_flattened())?;
+            return self.new_object(Kind::Dict, &[counts, storage, Value::ZERO]);
+        }
+        let dict = self.new_table(Kind::Dict, pairs.len())?;
+        pairs.iter().try_for_each(|&[key, value]| self.set_dict_item(dict, key, value)).map(|()| dict)
     }
 
     #[inline(never)]
@@ -228,6 +266,11 @@ impl Heap {
     }
 
     pub(crate) fn set_dict_item(&mut self, dict: Value, key: Value, value: Value) -> Result<()> {
+        if key.has_tag(Kind::Str)
+            && let Some(offset) = self.locate_identical_key(self.read_fields(dict)?, key)
+        {
+            return self.charge(FIELD_SEARCH_GAS).and_then(|()| self.store(offset, value));
+        }
         let mut table = self.get_table(dict)?;
         if let Some(offset) = self.find_entry(table, key, 0)? {
             return self.store(offset + 1, value);

@@ -35,6 +35,23 @@ impl Origin {
     }
 }
 
+/// Like `copy_from_slice`, without a call of `memcpy` for a few bytes.
+#[inline(always)]
+fn copy_bytes(destination: &mut [u8], source: &[u8]) {
+    fn copy_ends<const N: usize>(destination: &mut [u8], source: &[u8]) {
+        destination[..N].copy_from_slice(&source[..N]);
+        destination[source.len() - N..source.len()].copy_from_slice(&source[source.len() - N..]);
+    }
+    match source.len() {
+        0 => {}
+        1 => copy_ends::<1>(destination, source),
+        2..4 => copy_ends::<2>(destination, source),
+        4..8 => copy_ends::<4>(destination, source),
+        8..=16 => copy_ends::<8>(destination, source),
+        _ => destination.copy_from_slice(source),
+    }
+}
+
 impl Heap {
     pub(crate) fn set_partition(&mut self, partition: &str) {
         self.partition_hash = XxHash3_64::oneshot(partition.as_bytes());
@@ -52,11 +69,22 @@ impl Heap {
     #[inline(always)]
     pub(crate) fn new_record(&mut self, key: &[u8], document: &[u8]) -> Result<[Value; 2]> {
         let document_start = KEY_LENGTH_BYTES + key.len();
-        let source = self.allocate_span(document_start + document.len())?;
-        let bytes = &mut self.get_heap_bytes_mut()[source.offset..][..source.length];
-        bytes[..KEY_LENGTH_BYTES].copy_from_slice(&(key.len() as u16).to_le_bytes());
-        bytes[KEY_LENGTH_BYTES..document_start].copy_from_slice(key);
-        bytes[document_start..].copy_from_slice(document);
+        // Padding at the start aligns the end, so that the document is appended in whole words, which need no zeroing.
+        let (head, words) = document.as_rchunks::<WORD_BYTES>();
+        let prefix_length = document_start + head.len();
+        let prefix_end =
+            self.reserve(prefix_length.div_ceil(WORD_BYTES) + words.len())? + prefix_length.div_ceil(WORD_BYTES);
+        while self.words.len() < prefix_end {
+            self.words.push(Value::ZERO);
+        }
+        self.words.extend(words.iter().map(|word| bytemuck::cast::<_, Value>(*word)));
+        let offset = prefix_end * WORD_BYTES - prefix_length;
+        let prefix = &mut self.get_heap_bytes_mut()[offset..][..prefix_length];
+        prefix[..KEY_LENGTH_BYTES].copy_from_slice(&(key.len() as u16).to_le_bytes());
+        copy_bytes(&mut prefix[KEY_LENGTH_BYTES..document_start], key);
+        copy_bytes(&mut prefix[document_start..], head);
+        let source =
+            Span { offset, length: document_start + document.len(), is_in_input: false, is_known_ascii: false };
         let key = Span { offset: source.offset + KEY_LENGTH_BYTES, length: key.len(), ..source };
         let document = Span { offset: source.offset + document_start, length: document.len(), ..source };
         let value = self.decode_with_origin(document, Some(Value::from_span(Kind::RecordSource, source)))?;

@@ -6,22 +6,6 @@ use crate::fault::{Result, exception, new_corruption_error};
 use crate::heap::Heap;
 use crate::value::{Kind, Span, Value};
 
-/// `left == right`, without a call of `memcmp` for the short strs that keys and statuses are.
-#[inline(always)]
-pub(crate) fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
-    fn are_ends_equal<const N: usize>(left: &[u8], right: &[u8]) -> bool {
-        left.first_chunk::<N>() == right.first_chunk() && left.last_chunk::<N>() == right.last_chunk()
-    }
-    match left.len() {
-        length if length != right.len() => false,
-        8..=16 => are_ends_equal::<8>(left, right),
-        4..8 => are_ends_equal::<4>(left, right),
-        2..4 => are_ends_equal::<2>(left, right),
-        0..2 => left.first() == right.first(),
-        _ => left == right,
-    }
-}
-
 impl Heap {
     pub(crate) fn new_str(&mut self, text: &str) -> Result<Value> {
         let span = self.new_span(text.as_bytes())?;
