@@ -1,14 +1,15 @@
 //! The inner loop of the interpreter, which executes [`Operation`](crate::module::specialize::Operation)s.
 
-use super::instruction::execute_instruction;
+use super::attribute::find_instance_method;
+use super::instruction::{build_collection, execute_instruction};
 use super::native_call::try_call_native;
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::Module;
-use crate::module::specialize::{IF_EQUAL, IF_GREATER, IF_LESS, Opcode};
-use crate::objects::{FIELD_SEARCH_GAS, are_bytes_equal};
+use crate::module::specialize::{COLLECTIONS, IF_EQUAL, IF_GREATER, IF_LESS, Opcode};
+use crate::objects::{FIELD_SEARCH_GAS, IteratorMode, are_bytes_equal};
 use crate::subscript::resolve_index;
 use crate::value::{Kind, Value, copy_values};
 
@@ -277,8 +278,32 @@ impl Interpreter {
                         check_heap!();
                     }
                     Opcode::ForNext => {
-                        registers[usize::from(operation.destination)] = require!(heap.try_advance_iterator(left!()));
+                        let Some(item) = heap.try_advance_iterator(left!()) else {
+                            require!(heap.try_finish_iterator(left!()));
+                            address = operation.target.into();
+                            continue;
+                        };
+                        registers[usize::from(operation.destination)] = item;
                         address = operation.next.into();
+                    }
+                    Opcode::GetIterator => {
+                        require!(matches!(right!().kind(), Kind::List | Kind::Tuple).then_some(()));
+                        assign!(Some(call_heap!(heap.new_iterator(
+                            IteratorMode::Sequence,
+                            right!(),
+                            Value::ZERO,
+                            Value::ZERO
+                        ))));
+                        check_heap!();
+                    }
+                    Opcode::Build => {
+                        let items = &registers[operation.left.into()..][..operation.target.into()];
+                        assign!(Some(call_heap!(build_collection(
+                            heap,
+                            COLLECTIONS[usize::from(operation.next)],
+                            items
+                        ))));
+                        check_heap!();
                     }
                     Opcode::Unpack => {
                         let items = heap
@@ -345,9 +370,20 @@ impl Interpreter {
                         assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length)))
                     }
                     Opcode::Call => call_function!(right!(), []),
+                    Opcode::CallMethod if !registers[usize::from(operation.right)].has_tag(Kind::Instance) => {
+                        let receiver = registers[usize::from(operation.right)];
+                        require!((!heap.is_object(receiver)).then_some(()));
+                        let method = require!(find_instance_method(heap, module, receiver, operation.next));
+                        let arguments = &registers[operation.left.into()..][..operation.target.into()];
+                        let Some(result) = call_heap!(try_call_native(heap, module, method, Some(receiver), arguments))
+                        else {
+                            break 'frames Ok(Exit::Control);
+                        };
+                        assign!(Some(result));
+                        check_heap!();
+                    }
                     Opcode::CallMethod => {
                         let receiver = registers[usize::from(operation.right)];
-                        require!(receiver.has_tag(Kind::Instance).then_some(()));
                         let method = require!(call_heap!(heap.try_find_method(receiver, operation.constant)));
                         call_function!(method, [receiver])
                     }

@@ -6,7 +6,7 @@
 
 use super::liveness::Liveness;
 use crate::bytecode::{
-    BinaryOperator, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window,
+    BinaryOperator, Collection, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window,
 };
 use crate::native::get_builtin_value;
 use crate::objects::get_kind_name;
@@ -18,6 +18,9 @@ pub(crate) const IF_LESS: u8 = 1;
 pub(crate) const IF_EQUAL: u8 = 2;
 pub(crate) const IF_GREATER: u8 = 4;
 const IF_ANY: u8 = IF_LESS | IF_EQUAL | IF_GREATER;
+
+pub(crate) const COLLECTIONS: [Collection; 4] =
+    [Collection::List, Collection::Tuple, Collection::Set, Collection::Dict];
 
 /// In these comments, `left` is a register and `right` is the register or the constant of the operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +61,10 @@ pub(crate) enum Opcode {
     BranchOnSingleton,
     /// Continues at `target` if the dict or set `left` contains `right`, and otherwise at `next`.
     BranchOnMember,
-    /// Advances the iterator `left`, and continues at `next`.
+    GetIterator,
+    /// `destination` is the collection number `next` of `COLLECTIONS`, of `target` registers from `left` on.
+    Build,
+    /// Advances the iterator `left`, and continues at `next`, or at `target` if it has ended.
     ForNext,
     /// Unpacks `left` into `target` registers from `destination` on.
     Unpack,
@@ -75,7 +81,7 @@ pub(crate) enum Opcode {
     Length,
     /// Calls `right` with `target` arguments from `left` on.
     Call,
-    /// Calls the method named `constant` of the instance in the register `right`, with arguments as in `Call`.
+    /// Calls the method named `constant` (constant number `next`) of the register `right`, with arguments as in `Call`.
     CallMethod,
     /// `destination = left.constant`, for an instance.
     GetAttribute,
@@ -198,9 +204,18 @@ impl Specializer<'_> {
             Instruction::JumpIf { condition, expected, target } => {
                 set_branch_targets(self.build(Opcode::Branch, 0, UNUSED, condition)?, expected, target, address + 1)
             }
-            Instruction::ForNext { destination, iterator, .. } => {
+            Instruction::GetIterator { destination, source } => {
+                self.build(Opcode::GetIterator, destination, UNUSED, source)
+            }
+            Instruction::Build { collection, destination, items } if items.to_range().end <= 256 => {
+                let operation =
+                    self.build(Opcode::Build, destination, Register(items.to_range().start as u16), UNUSED)?;
+                let next = COLLECTIONS.iter().position(|other| *other == collection)? as u16;
+                Some(Operation { target: items.count, next, ..operation })
+            }
+            Instruction::ForNext { destination, iterator, exit } => {
                 let operation = self.build(Opcode::ForNext, destination, Register(iterator), UNUSED)?;
-                Some(Operation { next: (address + 1).try_into().ok()?, ..operation })
+                Some(Operation { target: exit.try_into().ok()?, next: (address + 1).try_into().ok()?, ..operation })
             }
             Instruction::Unpack { targets, source, starred: None }
                 if targets.to_range().end <= 256 && targets.count <= 16 =>
@@ -242,6 +257,7 @@ impl Specializer<'_> {
                             self.build(Opcode::CallMethod, destination, Register(arguments.start as u16), receiver)?;
                         return Some(Operation {
                             target: count,
+                            next: name,
                             constant: self.values[usize::from(name)],
                             ..operation
                         });

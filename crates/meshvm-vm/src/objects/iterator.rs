@@ -50,6 +50,7 @@ impl IteratorMode {
 }
 
 impl Heap {
+    #[inline]
     pub(crate) fn new_iterator(
         &mut self,
         mode: IteratorMode,
@@ -150,6 +151,17 @@ impl Heap {
         let item = *self.words.get(items.offset + position)?;
         self.words[offset + POSITION_FIELD] = Value::from_usize(position + 1);
         Some(item)
+    }
+
+    /// Ends an iterator over a decoded sequence, if it has no more items.
+    #[inline]
+    pub(crate) fn try_finish_iterator(&mut self, iterator: Value) -> Option<()> {
+        let [mode, source, position] = self.try_read_fields(iterator).filter(|_| iterator.has_tag(Kind::Iterator))?;
+        let offset = Some(iterator.to_block().offset).filter(|offset| *offset >= self.patches.shared_length)?;
+        let has_ended =
+            mode == IteratorMode::Sequence.to_value() && position.to_usize() >= self.try_get_item_block(source)?.length;
+        has_ended
+            .then(|| self.words[offset..offset + 2].copy_from_slice(&[IteratorMode::Exhausted.to_value(), Value::ZERO]))
     }
 
     /// `next(iterator, None)`.
