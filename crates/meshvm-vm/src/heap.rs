@@ -35,6 +35,8 @@ pub(crate) struct Heap {
     pub remembered: Vec<u64>,
     pub patches: crate::patches::Patches,
     pub character_indexes: crate::objects::CharacterIndexes,
+    /// The old dicts that this stop has given new entries, to be packed at the hop.
+    pub expanded_dicts: Vec<Value>,
     pub input: Input,
     /// The hash of the name of the current partition.
     pub partition_hash: u64,

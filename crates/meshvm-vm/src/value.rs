@@ -81,9 +81,11 @@ pub(crate) enum Kind {
     Super = 45,
     /// `[dict]`: the last capture of a function that can have attributes.
     FunctionAttributes = 46,
+    /// The values of a packed dict. See `objects::dict`.
+    PackedValues = 56,
 }
 
-pub(crate) const KINDS: [Kind; 37] = {
+pub(crate) const KINDS: [Kind; 38] = {
     use Kind::*;
     [
         Unbound,
@@ -110,6 +112,7 @@ pub(crate) const KINDS: [Kind; 37] = {
         DictValues,
         DictItems,
         Storage,
+        PackedValues,
         Range,
         Cell,
         Closure,

@@ -21,7 +21,7 @@ pub use image::{StateError, Summary, read_output, read_summary};
 pub use top_level::append_snapshot;
 
 use crate::builtins::Stop;
-use crate::collector::Collector;
+use crate::collector::{Collector, CopyOptions};
 use crate::fault::{Fault, Result, new_fatal};
 use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
 use crate::input::{Input, MissingInput};
@@ -167,7 +167,8 @@ impl Machine {
     /// The size of the buffers that this machine owns.
     pub fn memory_bytes(&self) -> usize {
         let Interpreter { heap, stack, frames, stop, collector, .. } = &self.interpreter;
-        (heap.words.capacity() + heap.remembered.capacity() + stack.capacity()) * WORD_BYTES
+        (heap.words.capacity() + heap.remembered.capacity() + heap.expanded_dicts.capacity() + stack.capacity())
+            * WORD_BYTES
             + frames.capacity() * size_of::<Frame>()
             + stop.get_buffer_bytes()
             + collector.get_buffer_bytes()
@@ -202,6 +203,7 @@ impl Interpreter {
         heap.gas_remaining.set(gas_remaining);
         heap.patterns.begin_stop();
         heap.members.invalidate();
+        heap.expanded_dicts.clear();
         heap.character_indexes.invalidate();
         heap.remembered.clear();
         heap.remembered.resize(heap.nursery_start.div_ceil(64), 0);
@@ -231,7 +233,7 @@ impl Interpreter {
     fn execute_until_flow(&mut self, module: &Module, host: &mut dyn Host, slice_end: u64) -> Result<Flow> {
         loop {
             if self.heap.words.len() > self.collection_threshold {
-                self.collect_garbage(module)?;
+                self.collect_garbage(module, CopyOptions::default())?;
             }
             let flow = match self.run_fast_paths(module, slice_end) {
                 Ok(fast_path::Exit::Control) => self.execute_control_instruction(module, host),
@@ -247,10 +249,10 @@ impl Interpreter {
         }
     }
 
-    fn collect_garbage(&mut self, module: &Module) -> Result<()> {
+    fn collect_garbage(&mut self, module: &Module, options: CopyOptions) -> Result<()> {
         let (stack_length, output) = (self.get_stack_length(module), self.stack[OUTPUT_SLOT]);
         // A failed collection ends the program and moves nothing, and the outcome still needs the output.
-        let result = self.collector.collect_nursery(&mut self.heap, &mut self.stack[..stack_length]);
+        let result = self.collector.collect_nursery(&mut self.heap, options, &mut self.stack[..stack_length]);
         result.inspect_err(|_| self.stack[OUTPUT_SLOT] = output)?;
         // The next collection waits for as much allocation as this one did work.
         let work = self.heap.words.len() - self.heap.nursery_start + self.heap.nursery_start / 4 + stack_length;

@@ -14,7 +14,8 @@ const HOP_GAS: usize = 200;
 const IMAGE_BYTES_PER_GAS: usize = 64;
 /// Less garbage than this, in words, is not worth the large difference between two images that compaction causes.
 const GARBAGE_WORDS_MIN: usize = 256;
-/// Besides growth, these hop counts and the powers of two trigger a census, which finds objects that were dropped.
+/// Besides growth, these hop counts and the multiples of the interval trigger a census, which finds dropped objects.
+const CENSUS_HOP_COUNTS: [u32; 4] = [1, 2, 8, 24];
 const CENSUS_HOP_INTERVAL: u32 = 64;
 /// The input stops travelling once the referenced parts, which are then copied, are at most this fraction of it.
 const INPUT_COPY_DIVISOR: usize = 4;
@@ -45,15 +46,18 @@ impl Interpreter {
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
         self.clear_dead_registers(module);
-        self.collect_garbage(module)?;
+        self.collect_garbage(module, CopyOptions { packs_dicts: true, ..CopyOptions::default() })?;
         let patch_length = if module.snapshot.is_some() { self.heap.patches.get_saved_length() } else { 0 };
         let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES) + patch_length;
         let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.shared_words.len();
         let is_too_long = (get_image_length(self) + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
         let hop_count = self.stop.hop_count + 1;
-        if is_too_long
+        // At the first hop, the collection above has seen nearly all objects.
+        if hop_count == 1 && !is_too_long && self.collector.input_bytes > self.heap.input.len() / INPUT_COPY_DIVISOR {
+            self.layout.census_threshold = (get_image_length(self) * 2 + root_length + GARBAGE_WORDS_MIN) as u32;
+        } else if is_too_long
             || get_image_length(self) > self.layout.census_threshold as usize
-            || hop_count.is_power_of_two()
+            || CENSUS_HOP_COUNTS.contains(&hop_count)
             || hop_count.is_multiple_of(CENSUS_HOP_INTERVAL)
         {
             self.take_census(module, is_too_long)?;
@@ -112,7 +116,7 @@ impl Interpreter {
         let patched_values = self.heap.patches.iterate_value_offsets().map(|offset| self.heap.words[offset]);
         let original_roots: Vec<_> = self.stack[..stack_length].iter().copied().chain(patched_values).collect();
         let mut roots = original_roots.clone();
-        let options = CopyOptions { copies_input: false, trims_capacity: must_compact };
+        let options = CopyOptions { copies_input: false, trims_capacity: must_compact, packs_dicts: true };
         self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, options, &mut roots)?;
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
         let copy_bytes_max = if is_near_limit { 0 } else { INPUT_COPY_BYTES_MAX };
@@ -143,8 +147,9 @@ impl Interpreter {
         if drops_input {
             self.heap.input.release();
         }
-        self.layout.census_threshold =
-            (self.heap.words.len() - image_start + live_length / 2 + GARBAGE_WORDS_MIN) as u32;
+        // An image that grows without garbage is measured less often.
+        let growth = if garbage_length < live_length / 4 && !is_rewritten { live_length } else { live_length / 2 };
+        self.layout.census_threshold = (self.heap.words.len() - image_start + growth + GARBAGE_WORDS_MIN) as u32;
         Ok(())
     }
 }

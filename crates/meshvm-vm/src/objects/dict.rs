@@ -1,6 +1,9 @@
 //! Dicts and sets: entries in insertion order, searched linearly when few and through a hash index otherwise.
 //!
 //! A set is a dict whose values are zero. A removed entry has an unbound key until the next resize.
+//!
+//! At a hop, the collector *packs* each small dict with str keys: it keeps only its values, and shares the tuple of its
+//! keys with similar dicts. Adding or removing a key unpacks it.
 
 use crate::fault::{Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
@@ -14,6 +17,7 @@ const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 const COUNT_BITS: u32 = 24;
 const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
 const MODIFICATION_COUNT_MASK: usize = (1 << 14) - 1;
+pub(crate) const FIELD_NAME_BYTES_MAX: usize = 64;
 const BUCKET_BYTES: usize = 4;
 pub(crate) const FIELD_SEARCH_GAS: usize = 6;
 
@@ -43,6 +47,16 @@ pub(crate) fn get_used_entry_words(counts: Value) -> usize {
     2 * (counts.to_usize() >> COUNT_BITS)
 }
 
+/// The entries of the dict with `fields`, if it is decoded, not packed and small, and no entry has been removed.
+pub(crate) fn get_packable_entries([counts, storage, metadata]: [Value; 3]) -> Option<Block> {
+    let length = counts.to_usize() & COUNT_MASK;
+    let is_packable = storage.has_tag(Kind::Storage)
+        && (1..=LINEAR_SEARCH_CAPACITY_MAX).contains(&length)
+        && get_used_entry_words(counts) == 2 * length
+        && !metadata.is_block();
+    is_packable.then_some(Block { offset: storage.to_block().offset, length: 2 * length })
+}
+
 impl Heap {
     /// An empty dict, set or frozenset with room for `capacity` entries.
     pub(crate) fn new_table(&mut self, kind: Kind, capacity: usize) -> Result<Value> {
@@ -57,12 +71,64 @@ impl Heap {
 
     #[inline(always)]
     fn get_table(&mut self, dict: Value) -> Result<Table> {
-        if self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Document) {
-            self.decode_dict(dict)?;
+        if !self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Storage) {
+            self.expand_dict(dict)?;
         }
         let [counts, entries, metadata] = self.read_fields(dict)?;
-        let (counts, entries, index) = (counts.to_usize(), entries.to_block(), self.get_hash_index(metadata)?);
+        let (counts, entries, index) = (counts.to_usize(), entries.to_block(), self.get_key_index(metadata)?);
         Ok(Table { length: counts & COUNT_MASK, used_count: counts >> COUNT_BITS, entries, index })
+    }
+
+    #[inline(never)]
+    fn expand_dict(&mut self, dict: Value) -> Result<()> {
+        let Some(blocks) = self.get_packed_blocks(self.read_fields(dict)?) else { return self.decode_dict(dict) };
+        let entries = self.interleave_blocks(blocks, LINEAR_SEARCH_CAPACITY_MAX)?;
+        self.replace_storage(dict, entries, Value::ZERO)
+    }
+
+    /// The keys and the values of the dict with `fields`, if it is packed.
+    #[inline(always)]
+    fn get_packed_blocks(&self, [_, values, metadata]: [Value; 3]) -> Option<[Block; 2]> {
+        let values = values.has_tag(Kind::PackedValues).then(|| values.to_block())?;
+        let keys = Block { offset: self.get_key_index(metadata).ok()?.to_block().offset, ..values };
+        (values.length <= LINEAR_SEARCH_CAPACITY_MAX).then_some([keys, values])
+    }
+
+    /// A new block with room for `capacity` entries, which starts with those of a packed dict.
+    fn interleave_blocks(&mut self, [keys, values]: [Block; 2], capacity: usize) -> Result<Block> {
+        let mut entries = [[Value::ZERO; 2]; LINEAR_SEARCH_CAPACITY_MAX];
+        for (entry, (key, value)) in entries.iter_mut().zip(self.read(keys)?.iter().zip(self.read(values)?)) {
+            *entry = [*key, *value];
+        }
+        Ok(self.new_object(Kind::Storage, entries[..capacity].as_flattened())?.to_block())
+    }
+
+    /// The key and the value of the entry `index`, which may have been removed.
+    #[inline]
+    pub(super) fn get_entry(&mut self, dict: Value, index: usize) -> Result<Option<[Value; 2]>> {
+        if let Some([keys, values]) = self.get_packed_blocks(self.read_fields(dict)?) {
+            return Ok(self
+                .read(keys)?
+                .get(index)
+                .zip(self.read(values)?.get(index))
+                .map(|(key, value)| [*key, *value]));
+        }
+        let entries = self.get_entry_block(dict)?;
+        Ok(self.read(entries)?.as_chunks().0.get(index).copied())
+    }
+
+    fn replace_storage(&mut self, dict: Value, entries: Block, index: Value) -> Result<()> {
+        let [_, previous] = self.read_fields(dict)?;
+        let was_replaced = previous.has_tag(Kind::Storage) && previous.to_block().offset >= self.nursery_start;
+        if dict.has_tag(Kind::Dict)
+            && dict.to_block().offset < self.nursery_start
+            && !was_replaced
+            && self.expanded_dicts.len() < self.nursery_start
+        {
+            self.expanded_dicts.push(dict);
+        }
+        self.store_field(dict, ENTRIES_FIELD, Value::from_block(Kind::Storage, entries))?;
+        self.set_key_index(dict, index)
     }
 
     /// Also increments the wrapping modification count, which is in the bits above the two counts.
@@ -79,7 +145,9 @@ impl Heap {
 
     /// A value that changes when a key is added or removed.
     pub(crate) fn get_dict_version(&mut self, dict: Value) -> Result<Value> {
-        self.get_table(dict)?;
+        if self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Document) {
+            self.decode_dict(dict)?;
+        }
         Ok(self.read_fields::<1>(dict)?[COUNTS_FIELD])
     }
 
@@ -96,8 +164,12 @@ impl Heap {
         Err(exception!(RuntimeError, "{name} changed size during iteration"))
     }
 
-    /// Alternating keys and values, including those of removed entries. The block is within the heap.
+    /// Alternating keys and values, including those of removed entries. The block is within the heap. For a packed
+    /// dict it is a copy.
     pub(crate) fn get_entry_block(&mut self, dict: Value) -> Result<Block> {
+        if let Some(blocks @ [keys, _]) = self.get_packed_blocks(self.read_fields(dict)?) {
+            return self.interleave_blocks(blocks, keys.length);
+        }
         let table = self.get_table(dict)?;
         let block = Block { offset: table.entries.offset, length: 2 * table.used_count };
         self.read(block)?;
@@ -125,8 +197,7 @@ impl Heap {
                 self.insert_bucket(table, hash, entry_index)?;
             }
         }
-        self.store_field(dict, ENTRIES_FIELD, Value::from_block(Kind::Storage, entries))?;
-        self.set_hash_index(dict, index)?;
+        self.replace_storage(dict, entries, index)?;
         self.set_counts(dict, length, length)
     }
 
@@ -214,7 +285,7 @@ impl Heap {
     }
 
     /// `dict.get(key)`, also for a set.
-    #[inline]
+    #[inline(never)]
     pub(crate) fn get_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
         let Some(field) = self.find_field(dict, key) else { return self.get_nested_dict_item(dict, key, 0) };
         self.charge(FIELD_SEARCH_GAS)?;
@@ -223,23 +294,44 @@ impl Heap {
 
     /// `dict.get(key)` for the common cases of a str key, at the cost of `FIELD_SEARCH_GAS`, which the caller charges.
     /// Returns unbound for a missing key, and `None` in any other case.
-    #[inline(never)]
+    #[inline(always)]
     pub(crate) fn find_field(&self, dict: Value, key: Value) -> Option<Value> {
         let fields @ [_, storage, _] = self.try_read_fields(dict).filter(|_| key.has_tag(Kind::Str))?;
         if storage.has_tag(Kind::Document) {
             return self.find_encoded_field(storage.to_span(), key.to_span());
         }
-        self.words.get(self.locate_identical_key(fields, key)?).copied()
+        self.locate_field(fields, key)?.map_or(Some(Value::UNBOUND), |offset| self.words.get(offset).copied())
     }
 
-    /// The heap offset of the value of `key`, if the dict with `fields` is small and has that very object as a key, as
-    /// it does if both come from a literal.
+    /// The heap offset of the value of the str `key` in the decoded dict with `fields`, if it has one. The outer `None`
+    /// means that this needs the general search.
     #[inline(always)]
-    fn locate_identical_key(&self, [_, storage, _]: [Value; 3], key: Value) -> Option<usize> {
-        let entries = storage.to_block();
+    fn locate_field(&self, fields @ [counts, storage, _]: [Value; 3], key: Value) -> Option<Option<usize>> {
+        if let Some([keys, values]) = self.get_packed_blocks(fields) {
+            return Some(self.find_key::<1>(keys, key)?.map(|index| values.offset + index));
+        }
+        let entries = Block { offset: storage.to_block().offset, length: get_used_entry_words(counts) };
         (storage.has_tag(Kind::Storage) && entries.length <= 2 * LINEAR_SEARCH_CAPACITY_MAX).then_some(())?;
-        let index = self.words.get(entries.to_range())?.as_chunks().0.iter().position(|[other, _]| *other == key)?;
-        Some(entries.offset + 2 * index + 1)
+        Some(self.find_key::<2>(entries, key)?.map(|index| entries.offset + 2 * index + 1))
+    }
+
+    /// Searches every `STRIDE`th word of `keys`. Keys from literals are identical, so that is tried first.
+    #[inline(always)]
+    fn find_key<const STRIDE: usize>(&self, keys: Block, key: Value) -> Option<Option<usize>> {
+        let keys = self.words.get(keys.to_range())?.as_chunks::<STRIDE>().0.iter().map(|entry| entry[0]);
+        if let Some(index) = keys.clone().position(|other| other == key) {
+            return Some(Some(index));
+        }
+        let bytes = self.try_read_span(key.to_span()).filter(|bytes| bytes.len() <= FIELD_NAME_BYTES_MAX)?;
+        for (index, other) in keys.enumerate() {
+            other.has_tag(Kind::Str).then_some(())?;
+            if other.to_span().length == bytes.len()
+                && super::are_bytes_equal(self.try_read_span(other.to_span())?, bytes)
+            {
+                return Some(Some(index));
+            }
+        }
+        Some(None)
     }
 
     /// A dict of alternating keys and values.
@@ -261,13 +353,21 @@ impl Heap {
 
     #[inline(never)]
     pub(super) fn get_nested_dict_item(&mut self, dict: Value, key: Value, depth: usize) -> Result<Option<Value>> {
+        if let fields @ [_, values, _] = self.read_fields(dict)?
+            && values.has_tag(Kind::PackedValues)
+            && key.has_tag(Kind::Str)
+            && let Some(offset) = self.locate_field(fields, key)
+        {
+            self.charge(FIELD_SEARCH_GAS)?;
+            return offset.map(|offset| self.load(offset)).transpose();
+        }
         let table = self.get_table(dict)?;
         self.find_entry(table, key, depth)?.map(|offset| self.load(offset + 1)).transpose()
     }
 
     pub(crate) fn set_dict_item(&mut self, dict: Value, key: Value, value: Value) -> Result<()> {
         if key.has_tag(Kind::Str)
-            && let Some(offset) = self.locate_identical_key(self.read_fields(dict)?, key)
+            && let Some(Some(offset)) = self.locate_field(self.read_fields(dict)?, key)
         {
             return self.charge(FIELD_SEARCH_GAS).and_then(|()| self.store(offset, value));
         }
@@ -300,6 +400,9 @@ impl Heap {
     fn copy_entries(&mut self, dict: Value, destination: Block) -> Result<usize> {
         let source = self.get_entry_block(dict)?;
         self.charge(source.length / 2)?;
+        if source.length == 2 * self.get_dict_length(dict)? && source.length <= destination.length {
+            return self.copy_block(source, destination.offset).map(|()| source.length / 2);
+        }
         let mut length = 0;
         for offset in source.to_range().step_by(2) {
             if self.load(offset)? != Value::UNBOUND {
@@ -319,7 +422,7 @@ impl Heap {
 
     /// A new dict, set or frozenset with the entries of `source`.
     pub(crate) fn copy_table(&mut self, kind: Kind, source: Value) -> Result<Value> {
-        let length = self.get_table(source)?.length;
+        let length = self.get_dict_length(source)?;
         let copy = self.new_table(kind, 0)?;
         let entries = self.allocate(2 * length)?;
         let length = self.copy_entries(source, entries)?;

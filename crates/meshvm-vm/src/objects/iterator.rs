@@ -249,16 +249,11 @@ impl Heap {
         is_reversed: bool,
     ) -> Result<Option<(Value, usize)>> {
         self.check_dict_version(table, version)?;
-        let entries = self.get_entry_block(table)?;
         loop {
             self.charge(1)?;
             let entry_index = if is_reversed { position.wrapping_sub(1) } else { position };
-            if entry_index >= entries.length / 2 {
-                return Ok(None);
-            }
+            let Some([key, value]) = self.get_entry(table, entry_index)? else { return Ok(None) };
             position = if is_reversed { entry_index } else { entry_index + 1 };
-            let offset = entries.offset + 2 * entry_index;
-            let (key, value) = (self.load(offset)?, self.load(offset + 1)?);
             let item = match table.kind() {
                 _ if key == Value::UNBOUND => continue,
                 Kind::DictValues => value,

@@ -4,7 +4,8 @@
 //! anyway, and the collector replaces that with an `Origin` if the value survives. An `Origin` among the old objects
 //! therefore belongs to an earlier stop.
 //!
-//! The last field of a dict holds zero, its hash index, one origin, or a `Storage` of `[index or zero, origins..]`.
+//! The last field of a dict holds zero, its index, one origin, or a `Storage` of `[index or zero, origins..]`. The index
+//! is a hash index, or the tuple of the keys of a packed dict.
 
 use bytemuck::{Pod, Zeroable};
 use smallvec::SmallVec;
@@ -103,20 +104,20 @@ impl Heap {
         Ok(self.compute_origin(key, document))
     }
 
-    /// The hash index, or zero, in the last field of a dict.
+    /// The index, or zero, in the last field of a dict.
     #[inline(always)]
-    pub(super) fn get_hash_index(&self, metadata: Value) -> Result<Value> {
+    pub(super) fn get_key_index(&self, metadata: Value) -> Result<Value> {
         if metadata.has_tag(Kind::Storage) {
             return self.load(metadata.to_block().offset);
         }
-        Ok(if metadata.has_tag(Kind::HashIndex) { metadata } else { Value::ZERO })
+        Ok(if metadata.has_tag(Kind::HashIndex) || metadata.has_tag(Kind::Tuple) { metadata } else { Value::ZERO })
     }
 
-    /// Replaces the hash index of `dict`, and keeps its origins.
+    /// Replaces the index of `dict`, and keeps its origins.
     #[inline]
-    pub(super) fn set_hash_index(&mut self, dict: Value, index: Value) -> Result<()> {
+    pub(super) fn set_key_index(&mut self, dict: Value, index: Value) -> Result<()> {
         let [_, _, metadata] = self.read_fields(dict)?;
-        if self.get_hash_index(metadata)? == index {
+        if self.get_key_index(metadata)? == index {
             return Ok(());
         }
         self.store_metadata(dict, index, &self.unpack_origins(metadata)?)
@@ -148,7 +149,7 @@ impl Heap {
     }
 
     fn set_origins(&mut self, container: Value, origins: &[Value]) -> Result<()> {
-        let index = self.get_hash_index(self.read_fields::<3>(container)?[METADATA_FIELD])?;
+        let index = self.get_key_index(self.read_fields::<3>(container)?[METADATA_FIELD])?;
         self.store_metadata(container, index, origins)
     }
 

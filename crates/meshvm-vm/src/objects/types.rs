@@ -34,9 +34,13 @@ pub(crate) fn get_kind_name(kind: Kind) -> &'static str {
         Kind::Iterator => "iterator",
         Kind::Cell | Kind::FunctionAttributes => "cell",
         Kind::Extension | Kind::Instance => "object",
-        Kind::Unbound | Kind::Document | Kind::HashIndex | Kind::RecordSource | Kind::Origin | Kind::Storage => {
-            "unbound"
-        }
+        Kind::Unbound
+        | Kind::Document
+        | Kind::HashIndex
+        | Kind::RecordSource
+        | Kind::Origin
+        | Kind::Storage
+        | Kind::PackedValues => "unbound",
     }
 }
 

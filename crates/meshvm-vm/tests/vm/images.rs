@@ -104,7 +104,7 @@ fn old_objects_keep_their_offsets() {
     ",
     );
     runner.run("null");
-    assert!(runner.states[0].image.len() > 64_000);
+    assert!(runner.states[0].image.len() > 50_000);
     assert!(runner.states.windows(2).all(|pair| count_changed_bytes(&pair[0], &pair[1]) < 40));
 }
 
@@ -174,4 +174,15 @@ fn mismatched_state_is_refused() {
         let error = resume(module, budget, &State { image: state.image.slice(..length), ..state.clone() });
         assert!(matches!(error, StateError::UnknownFormat | StateError::Corrupt { part: "length" }));
     }
+}
+
+#[test]
+fn dicts_with_the_same_keys_share_them() {
+    let mut runner =
+        new_runner("hop('a'); [row.update(state='seen') for row in request]; hop('a'); return request[-1]");
+    let row = r#"{"first field": 1, "second field": 2, "third field": 3, "fourth field": 4, "fifth field": 5}"#;
+    let outcome = runner.run(&format!("[{}]", [row; 1000].join(",")));
+    assert!(format_result(&outcome).ends_with(r#""fifth field":5,"state":"seen"}"#));
+    // An item of the list, three fields and six values for each row.
+    assert!(runner.states[1].image.len() < 1000 * 10 * 8 + 1000, "{}", runner.states[1].image.len());
 }

@@ -2,7 +2,8 @@
 //!
 //! The order of the copies depends only on the object graph, which makes images deterministic.
 
-use std::ops::ControlFlow;
+mod folding;
+mod packing;
 
 use rustc_hash::FxHashMap;
 
@@ -12,15 +13,13 @@ use crate::limits::MEMORY_BYTES_MAX;
 use crate::objects::{Origin, get_used_entry_words};
 use crate::value::{Block, Kind, Span, Value};
 
-/// The least growth of the heap, in words, between two collections within a native function.
-const FOLD_COLLECTION_INTERVAL_MIN: usize = 128 << 10;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CopyOptions {
     /// Also copies the referenced parts of the input.
     pub copies_input: bool,
     /// Drops the unused capacity of lists, dicts and strs.
     pub trims_capacity: bool,
+    pub packs_dicts: bool,
 }
 
 #[derive(Debug, Default)]
@@ -30,12 +29,16 @@ pub(crate) struct Collector {
     survivors: Vec<Value>,
     /// The new offset of the block at each offset from `start` on; zero until it is copied.
     block_offsets: Vec<u32>,
+    /// The indexes of `block_offsets` that are not zero.
+    copied_indexes: Vec<u32>,
     /// The copy of each span that is longer than a word.
     span_copies: FxHashMap<Value, Value>,
     /// The new word offset of each shorter span, by its zero-padded content.
     short_span_offsets: FxHashMap<u64, u32>,
     /// The blocks of `survivors` that still hold old references.
     pending_blocks: Vec<Block>,
+    /// The tuples of keys that were last used for packing, most recent first, each with the entries that it came from.
+    recent_layouts: Vec<(Block, Value)>,
     options: CopyOptions,
     /// The total length of the references into the input that the last collection found.
     pub input_bytes: usize,
@@ -47,7 +50,7 @@ impl Collector {
             + 2 * (self.span_copies.capacity() + self.short_span_offsets.capacity())
             + 2 * self.pending_blocks.capacity())
             * WORD_BYTES
-            + self.block_offsets.capacity() * size_of::<u32>()
+            + (self.block_offsets.capacity() + self.copied_indexes.capacity()) * size_of::<u32>()
     }
 
     /// The length that the heap has after [`Self::commit`].
@@ -56,8 +59,11 @@ impl Collector {
     }
 
     /// Collects the nursery. Its survivors stay in the nursery, and no old object moves.
-    pub(crate) fn collect_nursery(&mut self, heap: &mut Heap, roots: &mut [Value]) -> Result<()> {
-        self.copy_reachable(heap, heap.nursery_start, CopyOptions::default(), roots)?;
+    pub(crate) fn collect_nursery(&mut self, heap: &mut Heap, options: CopyOptions, roots: &mut [Value]) -> Result<()> {
+        self.copy_reachable(heap, heap.nursery_start, options, roots)?;
+        if options.packs_dicts {
+            self.pack_old_dicts(heap)?;
+        }
         for index in 0..heap.remembered.len() {
             let mut bits = heap.remembered[index];
             while bits != 0 {
@@ -84,8 +90,10 @@ impl Collector {
         self.pending_blocks.clear();
         self.span_copies.clear();
         self.short_span_offsets.clear();
-        self.block_offsets.clear();
-        self.block_offsets.resize(heap.words.len() - start, 0);
+        self.recent_layouts.clear();
+        // Most of a nursery is garbage, so this is less work than zeroing the whole table.
+        self.copied_indexes.drain(..).for_each(|index| self.block_offsets[index as usize] = 0);
+        self.block_offsets.resize(self.block_offsets.len().max(heap.words.len() - start), 0);
         for root in roots {
             *root = self.forward(heap, *root)?;
         }
@@ -103,7 +111,10 @@ impl Collector {
     fn scan_pending_blocks(&mut self, heap: &Heap) -> Result<()> {
         while let Some(block) = self.pending_blocks.pop() {
             for index in block.to_range() {
-                self.survivors[index] = self.forward(heap, self.survivors[index])?;
+                let value = self.survivors[index];
+                if value.is_reference() {
+                    self.survivors[index] = self.forward(heap, value)?;
+                }
             }
         }
         Ok(())
@@ -137,7 +148,16 @@ impl Collector {
         let Some(index) = block.offset.checked_sub(self.start) else { return Ok(value) };
         if *self.block_offsets.get(index).ok_or_else(new_corruption_error)? == 0 {
             let words = heap.read(block)?;
+            let packed_fields = match words.try_into() {
+                Ok(fields) if value.has_tag(Kind::Dict) && self.options.packs_dicts => self.pack_dict(heap, fields)?,
+                _ => None,
+            };
             self.block_offsets[index] = self.reserve(block.length)? as u32;
+            self.copied_indexes.push(index as u32);
+            if let Some(fields) = packed_fields {
+                self.survivors.extend_from_slice(&fields);
+                return Ok(value.with_block_offset(self.block_offsets[index] as usize));
+            }
             self.pending_blocks.push(Block { offset: self.survivors.len(), length: block.length });
             self.survivors.extend_from_slice(words);
             if self.options.trims_capacity {
@@ -211,75 +231,5 @@ fn trim_capacity(kind: Kind, fields: &mut [Value]) {
     };
     if storage.has_tag(Kind::Storage) && length < storage.to_block().length {
         *storage = Value::from_block(Kind::Storage, Block { length, ..storage.to_block() });
-    }
-}
-
-impl Heap {
-    /// Replaces `accumulator` with `combine(heap, accumulator, item)` for each item of `iterable`, until that breaks.
-    ///
-    /// Collects the garbage of the loop meanwhile. No object that existed before the call moves, but `combine` must
-    /// keep no other value between its calls.
-    #[inline]
-    pub(crate) fn fold_items(
-        &mut self,
-        iterable: Value,
-        mut accumulator: Value,
-        mut combine: impl FnMut(&mut Self, Value, Value) -> Result<ControlFlow<Value, Value>>,
-    ) -> Result<Value> {
-        let (iterator, nursery_start) = (self.get_iterator(iterable)?, self.nursery_start);
-        let mut threshold = self.words.len() + FOLD_COLLECTION_INTERVAL_MIN;
-        let mut run_loop = || {
-            while let Some(item) = self.advance_iterator(iterator)? {
-                match combine(self, accumulator, item)? {
-                    ControlFlow::Continue(next) => accumulator = next,
-                    ControlFlow::Break(result) => return Ok(result),
-                }
-                if self.words.len() > threshold {
-                    threshold = self.collect_loop_garbage(nursery_start, &mut accumulator)?;
-                }
-            }
-            Ok(accumulator)
-        };
-        let result = run_loop();
-        if self.nursery_start != nursery_start {
-            self.move_nursery_start(nursery_start);
-        }
-        result
-    }
-
-    /// Whether `predicate` holds for an item of `iterable`. See [`Self::fold_items`].
-    pub(crate) fn has_matching_item(
-        &mut self,
-        iterable: Value,
-        mut predicate: impl FnMut(&mut Self, Value) -> Result<bool>,
-    ) -> Result<bool> {
-        let result = self.fold_items(iterable, Value::FALSE, |heap, _, item| {
-            Ok(if predicate(heap, item)? {
-                ControlFlow::Break(Value::TRUE)
-            } else {
-                ControlFlow::Continue(Value::FALSE)
-            })
-        });
-        Ok(result? == Value::TRUE)
-    }
-
-    /// The first call makes all objects old, because the roots of the caller are unknown. Later calls collect what
-    /// has been allocated since. Returns the heap length at which the next call is due.
-    #[cold]
-    fn collect_loop_garbage(&mut self, outer_nursery_start: usize, accumulator: &mut Value) -> Result<usize> {
-        if self.nursery_start == outer_nursery_start {
-            self.move_nursery_start(self.words.len());
-        } else {
-            Collector::default().collect_nursery(self, std::slice::from_mut(accumulator))?;
-        }
-        Ok(self.words.len() + (self.words.len() - self.nursery_start).max(FOLD_COLLECTION_INTERVAL_MIN))
-    }
-
-    fn move_nursery_start(&mut self, nursery_start: usize) {
-        self.nursery_start = nursery_start;
-        self.remembered.resize(nursery_start.div_ceil(64), 0);
-        if let Some(bits) = self.remembered.get_mut(nursery_start / 64) {
-            *bits &= (1 << (nursery_start % 64)) - 1;
-        }
     }
 }
