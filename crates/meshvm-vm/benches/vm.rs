@@ -27,6 +27,19 @@ const PROGRAM_NAMES: [&str; 12] = [
     "scan",
     "reread",
 ];
+const LIBRARY_PROGRAM_NAMES: [&str; 11] = [
+    "decimal",
+    "json-loads",
+    "json-dumps",
+    "re-match",
+    "re-search",
+    "re-sub",
+    "isoformat",
+    "strptime",
+    "sha256",
+    "math",
+    "format",
+];
 const CLASS_PROGRAM_NAMES: [&str; 6] = ["methods", "special-methods", "dataclasses", "enums", "counters", "queues"];
 const SMALL_OBJECTS: &str = r#"
 from meshvm import hop
@@ -53,7 +66,11 @@ fn main() {
             measure_stops(name, source, &request, new_manifest(parcel_count), run_count);
         }
     }
-    for (file_name, names) in [("programs.py", &PROGRAM_NAMES[..]), ("class_programs.py", &CLASS_PROGRAM_NAMES)] {
+    for (file_name, names) in [
+        ("programs.py", &PROGRAM_NAMES[..]),
+        ("class_programs.py", &CLASS_PROGRAM_NAMES),
+        ("library_programs.py", &LIBRARY_PROGRAM_NAMES),
+    ] {
         let path = format!("{}/benches/{file_name}", env!("CARGO_MANIFEST_DIR"));
         names.iter().filter(|name| is_selected(name)).for_each(|name| compare_with_cpython(&path, name));
     }

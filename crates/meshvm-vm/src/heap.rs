@@ -195,7 +195,7 @@ impl Heap {
         bytemuck::cast_slice_mut(&mut self.words)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn try_read_span(&self, span: Span) -> Option<&[u8]> {
         let range = span.offset..span.offset + span.length;
         if span.is_in_input { self.input.get(range) } else { bytemuck::cast_slice(&self.words).get(range) }

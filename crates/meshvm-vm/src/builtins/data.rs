@@ -110,7 +110,11 @@ fn decode_record(
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
     let mut record = None;
     read(stop, &mut |document| {
-        record = Some(heap.new_record(stop.key_buffer.as_bytes(), document).map(|[_, value]| value));
+        record = Some(
+            heap.new_record(stop.key_buffer.as_bytes(), document)
+                .and_then(|pair| heap.read_fields(pair))
+                .map(|[_, value]| value),
+        );
     });
     record.transpose()
 }
@@ -161,8 +165,7 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
 #[inline]
 fn new_scanned_record(heap: &mut Heap, key: &[u8], document: &[u8]) -> Result<Value> {
     heap.charge(SCANNED_RECORD_GAS)?;
-    let record = heap.new_record(key, document)?;
-    heap.new_tuple(&record)
+    heap.new_record(key, document)
 }
 
 /// Raises `ConflictError` if an earlier stop read `value` from the record `key`, which has changed since.

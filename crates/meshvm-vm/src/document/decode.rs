@@ -21,7 +21,6 @@ impl Heap {
     }
 
     /// Like [`Self::decode_document`]. A list or dict remembers `origin`.
-    #[inline(always)]
     pub(crate) fn decode_with_origin(&mut self, document: Span, origin: Option<Value>) -> Result<Value> {
         let bytes = self.try_read_span(document).ok_or_else(new_corruption_error)?;
         match read_element(&mut Reader::new(bytes), document).ok_or_else(new_corruption_error)? {
@@ -99,8 +98,9 @@ impl Heap {
 
     /// Looks `key` up in the encoded dict `document`, without allocating. Returns unbound for a missing key, and `None` if
     /// the dict has to be decoded: for example, a container field must have one identity.
-    #[inline(always)]
-    pub(crate) fn find_encoded_field(&self, document: Span, key: Span) -> Option<Value> {
+    #[inline(never)]
+    pub(crate) fn find_encoded_field(&self, document: Value, key: Value) -> Option<Value> {
+        let (document, key) = (document.to_span(), key.to_span());
         if document.length > SEARCH_BYTES_MAX {
             return None;
         }
@@ -108,17 +108,15 @@ impl Heap {
         let offset = locate_field(bytes, self.try_read_span(key)?)?;
         match bytes[offset..] {
             [] => Some(Value::UNBOUND),
-            // These have no other encoding to refuse, so they need no reader.
+            // The most common values need no reader.
             [int @ ..0x80, ..] => Some(Value::from_usize(int.into())),
             [marker @ 0xa0..0xc0, ref rest @ ..] => {
                 let length = rest.get(..usize::from(marker & 0x1f))?.len();
                 let span = Span { offset: document.offset + offset + 1, length, is_known_ascii: false, ..document };
                 Some(Value::from_span(Kind::Str, span))
             }
-            _ => match read_element(&mut Reader::at_offset(bytes, offset), document)? {
-                Element::Immediate(value) => Some(value),
-                Element::Number(_) | Element::Container { .. } => None,
-            },
+            [0xcd, high @ 1..=0xff, low, ..] => Some(Value::from_usize(u16::from_be_bytes([high, low]).into())),
+            _ => read_immediate(bytes, offset, document),
         }
     }
 }
@@ -154,4 +152,12 @@ fn read_element(reader: &mut Reader<'_>, document: Span) -> Option<Element> {
         Item::Array(length) => Element::Container { kind: Kind::List, length },
         Item::Map(length) => Element::Container { kind: Kind::Dict, length },
     })
+}
+
+#[inline(never)]
+fn read_immediate(bytes: &[u8], offset: usize, document: Span) -> Option<Value> {
+    match read_element(&mut Reader::at_offset(bytes, offset), document)? {
+        Element::Immediate(value) => Some(value),
+        Element::Number(_) | Element::Container { .. } => None,
+    }
 }

@@ -298,8 +298,13 @@ impl Heap {
     pub(crate) fn find_field(&self, dict: Value, key: Value) -> Option<Value> {
         let fields @ [_, storage, _] = self.try_read_fields(dict).filter(|_| key.has_tag(Kind::Str))?;
         if storage.has_tag(Kind::Document) {
-            return self.find_encoded_field(storage.to_span(), key.to_span());
+            return self.find_encoded_field(storage, key);
         }
+        self.find_decoded_field(fields, key)
+    }
+
+    #[inline(never)]
+    fn find_decoded_field(&self, fields: [Value; 3], key: Value) -> Option<Value> {
         self.locate_field(fields, key)?.map_or(Some(Value::UNBOUND), |offset| self.words.get(offset).copied())
     }
 

@@ -8,12 +8,13 @@
 //! is a hash index, or the tuple of the keys of a packed dict.
 
 use bytemuck::{Pod, Zeroable};
+use meshvm_document::{Item, Reader};
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
-use crate::value::{Kind, Span, Value};
+use crate::value::{Block, Kind, Span, Value};
 
 const METADATA_FIELD: usize = 2;
 /// A dict that is merged from more records keeps the origins of the first ones and of the last.
@@ -36,23 +37,6 @@ impl Origin {
     }
 }
 
-/// Like `copy_from_slice`, without a call of `memcpy` for a few bytes.
-#[inline(always)]
-fn copy_bytes(destination: &mut [u8], source: &[u8]) {
-    fn copy_ends<const N: usize>(destination: &mut [u8], source: &[u8]) {
-        destination[..N].copy_from_slice(&source[..N]);
-        destination[source.len() - N..source.len()].copy_from_slice(&source[source.len() - N..]);
-    }
-    match source.len() {
-        0 => {}
-        1 => copy_ends::<1>(destination, source),
-        2..4 => copy_ends::<2>(destination, source),
-        4..8 => copy_ends::<4>(destination, source),
-        8..=16 => copy_ends::<8>(destination, source),
-        _ => destination.copy_from_slice(source),
-    }
-}
-
 impl Heap {
     pub(crate) fn set_partition(&mut self, partition: &str) {
         self.partition_hash = XxHash3_64::oneshot(partition.as_bytes());
@@ -66,30 +50,35 @@ impl Heap {
         Origin { location_hash: self.hash_location(key), content_hash: XxHash3_64::oneshot(document) }
     }
 
-    /// Copies a record of the current partition into the heap, and returns its key and its value.
+    /// Copies a record of the current partition into the heap, and returns the tuple of its key and its value.
     #[inline(always)]
-    pub(crate) fn new_record(&mut self, key: &[u8], document: &[u8]) -> Result<[Value; 2]> {
+    pub(crate) fn new_record(&mut self, key: &[u8], document: &[u8]) -> Result<Value> {
+        // One allocation holds the tuple, the fields of a dict, and the bytes.
         let document_start = KEY_LENGTH_BYTES + key.len();
-        // Padding at the start aligns the end, so that the document is appended in whole words, which need no zeroing.
-        let (head, words) = document.as_rchunks::<WORD_BYTES>();
-        let prefix_length = document_start + head.len();
-        let prefix_end =
-            self.reserve(prefix_length.div_ceil(WORD_BYTES) + words.len())? + prefix_length.div_ceil(WORD_BYTES);
-        while self.words.len() < prefix_end {
-            self.words.push(Value::ZERO);
-        }
-        self.words.extend(words.iter().map(|word| bytemuck::cast::<_, Value>(*word)));
-        let offset = prefix_end * WORD_BYTES - prefix_length;
-        let prefix = &mut self.get_heap_bytes_mut()[offset..][..prefix_length];
+        let length = document_start + document.len();
+        let offset = self.allocate(5 + length.div_ceil(WORD_BYTES))?.offset;
+        let source = Span { offset: (offset + 5) * WORD_BYTES, length, is_in_input: false, is_known_ascii: false };
+        let (objects, words) = self.words[offset..].split_at_mut(5);
+        let (prefix, rest) = bytemuck::cast_slice_mut(words).split_at_mut(document_start);
         prefix[..KEY_LENGTH_BYTES].copy_from_slice(&(key.len() as u16).to_le_bytes());
-        copy_bytes(&mut prefix[KEY_LENGTH_BYTES..document_start], key);
-        copy_bytes(&mut prefix[document_start..], head);
-        let source =
-            Span { offset, length: document_start + document.len(), is_in_input: false, is_known_ascii: false };
-        let key = Span { offset: source.offset + KEY_LENGTH_BYTES, length: key.len(), ..source };
-        let document = Span { offset: source.offset + document_start, length: document.len(), ..source };
-        let value = self.decode_with_origin(document, Some(Value::from_span(Kind::RecordSource, source)))?;
-        Ok([Value::from_span(Kind::Str, key), value])
+        prefix[KEY_LENGTH_BYTES..].copy_from_slice(key);
+        rest[..document.len()].copy_from_slice(document);
+        let origin = Value::from_span(Kind::RecordSource, source);
+        let encoding = Span { offset: source.offset + document_start, length: document.len(), ..source };
+        objects[0] =
+            Value::from_span(Kind::Str, Span { offset: source.offset + KEY_LENGTH_BYTES, length: key.len(), ..source });
+        if let Ok(Item::Map(entry_count)) = Reader::new(document).read_item() {
+            let dict = Value::from_block(Kind::Dict, Block { offset: offset + 2, length: 3 });
+            objects[1..].copy_from_slice(&[
+                dict,
+                Value::from_usize(entry_count),
+                Value::from_span(Kind::Document, encoding),
+                origin,
+            ]);
+        } else {
+            self.words[offset + 1] = self.decode_with_origin(encoding, Some(origin))?;
+        }
+        Ok(Value::from_block(Kind::Tuple, Block { offset, length: 2 }))
     }
 
     /// The hashes of a `RecordSource` or an `Origin`.
