@@ -134,7 +134,11 @@ impl<Cluster: Target> Session<Cluster> {
     ) -> Result<(Figures, NodeUsage, T)> {
         eprintln!("running the job");
         let mut command = self.cluster.build_client_command()?;
-        command.args(["run", "--json"]).arg(&self.program_path).arg("--inputs").arg(&self.dataset.inputs_path);
+        command
+            .args(["run", "--json", "--new-job"])
+            .arg(&self.program_path)
+            .arg("--inputs")
+            .arg(&self.dataset.inputs_path);
         command.arg("--output").arg(self.get_results_path());
         command.arg("--placement").arg(format_variant(&self.settings.placement));
         command.args(self.settings.rate.map(|rate| format!("--rate={rate}")));
