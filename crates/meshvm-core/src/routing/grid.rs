@@ -54,13 +54,13 @@ impl Grid {
         differences.filter_map(|[stride, _, start, coordinate]| self.members.get(start + coordinate * stride).copied())
     }
 
-    /// The other nodes of the line that `node` shares with `neighbour`, starting at a position that `turn` selects.
-    pub(super) fn iter_detours(&self, node: NodeId, neighbour: NodeId, turn: usize) -> impl Iterator<Item = NodeId> {
-        let indexes = self.iter_differences(node, neighbour).flat_map(move |[stride, length, start, _]| {
+    /// The other nodes of the lines that lead from `node` toward `destination`, from a position that `turn` selects.
+    pub(super) fn iter_detours(&self, node: NodeId, destination: NodeId, turn: usize) -> impl Iterator<Item = NodeId> {
+        let indexes = self.iter_differences(node, destination).flat_map(move |[stride, length, start, _]| {
             (0..length).map(move |offset| start + (turn + offset) % length * stride)
         });
         let nodes = indexes.filter_map(|index| self.members.get(index).copied());
-        nodes.filter(move |&other| other != node && other != neighbour)
+        nodes.filter(move |&other| other != node && other != destination)
     }
 }
 

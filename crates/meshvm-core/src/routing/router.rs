@@ -119,10 +119,18 @@ impl Router {
             least_silent = least_silent.into_iter().chain([(silence, next_node)]).min();
         }
         let (silence, next_node) = least_silent?;
-        // The candidates take turns, in case one of them cannot reach `next_node` either.
+        if silence < detour_timeout {
+            return Some(next_node);
+        }
+        // The grid has no path, so the destination gets a connection of its own, unless that link is silent too.
+        let next_node = header.destination;
+        if self.probe_link(next_node, now) < detour_timeout {
+            return None;
+        }
+        // The candidates take turns, in case one of them cannot reach the destination either.
         let turn = (self.node.0 as usize + now.0.as_secs() as usize) % self.grid.len();
-        let detours = self.grid.iter_detours(self.node, next_node, turn).take_while(|_| silence >= detour_timeout);
-        let detour = { detours }.find(|&node| node != header.source && self.get_silence(node, now) < PONG_TIMEOUT);
+        let detour = (self.grid.iter_detours(self.node, next_node, turn))
+            .find(|&node| node != header.source && self.get_silence(node, now) < PONG_TIMEOUT);
         Some(detour.inspect(|&node| _ = self.probe_link(node, now)).unwrap_or(next_node))
     }
 

@@ -45,3 +45,13 @@ fn clients_reach_a_grid_of_150_nodes_through_gateways_while_nodes_fail() {
     let counters = check_scenarios([scenario], &["requests_forwarded", "forwarded_requests_expired"]);
     assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
 }
+
+/// Node 5 is alone in the second row, so node 1 is its only neighbour.
+#[test]
+fn a_node_whose_only_relay_is_dead_connects_directly() {
+    let mut scenario = build_large_scenario(5, []);
+    scenario.config.relay_threshold = 3;
+    scenario.outage = Some((NodeId(1), FaultKind::Crash));
+    scenario.jobs[0].batches[0].0 = get_time(3000);
+    assert_eq!(check_scenarios([scenario], &["outage Crash"])["result Completed"], u64::from(PROGRAM_COUNT));
+}
