@@ -41,6 +41,7 @@ pub(crate) struct Heap {
     /// The hash of the name of the current partition.
     pub partition_hash: u64,
     pub gas_remaining: Cell<u64>,
+    pub gas_reserve: crate::gas_reserve::GasReserve,
     pub symbols: Arc<Symbols>,
     pub patterns: crate::library::PatternCache,
     pub members: crate::classes::MemberCache,
@@ -59,14 +60,11 @@ impl Heap {
     /// Pays for `gas` units of work, each about 1 to 2 ns. Call it before the work.
     #[inline]
     pub(crate) fn charge(&self, gas: usize) -> Result<()> {
-        let remaining = self.gas_remaining.get().checked_sub(gas as u64);
-        self.gas_remaining.set(remaining.unwrap_or(0));
-        remaining.map(drop).ok_or_else(Self::new_gas_error)
-    }
-
-    #[cold]
-    fn new_gas_error() -> Box<Fault> {
-        Box::new(Fault::GasExhausted)
+        let Some(remaining) = self.gas_remaining.get().checked_sub(gas as u64) else {
+            return self.charge_beyond_slice(gas as u64);
+        };
+        self.gas_remaining.set(remaining);
+        Ok(())
     }
 
     /// Pays for copying, comparing or hashing `byte_count` bytes.

@@ -7,6 +7,7 @@ mod collector;
 mod document;
 mod fault;
 mod fingerprint;
+mod gas_reserve;
 mod heap;
 mod host;
 mod input;

@@ -67,6 +67,7 @@ fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machin
 }
 
 /// Like `run_module`, but each stop starts without the input, and runs again with each range that it misses.
+/// It also gets its gas in short slices, within builtin functions too.
 fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome, Records) {
     let (mut records, mut machine) = (INITIAL_RECORDS.clone(), Machine::new());
     let input = Bytes::from(parse_document(request));
@@ -83,7 +84,7 @@ fn run_module_with_input_parts(module: &Arc<Module>, request: &str) -> (Outcome,
         (step, *original) = loop {
             let mut copy = original.clone();
             machine.resume_with_parts(module, BUDGET, &state).unwrap();
-            let step = machine.run(&mut copy, u64::MAX);
+            let step = machine.run_until_interrupted(&mut copy, SHORT_SLICE_GAS, Some(Arc::default())).unwrap();
             let Some(MissingInput { range, .. }) = machine.get_missing_input() else { break (step, copy) };
             state.input_parts.push(InputPart { offset: range.start, bytes: input.slice(range) });
         };

@@ -13,6 +13,7 @@ mod top_level;
 mod unwind;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
@@ -144,19 +145,43 @@ impl Machine {
     /// # Panics
     /// If no stop is in progress.
     pub fn run(&mut self, host: &mut dyn Host, slice_gas: u64) -> Step {
+        let step = self.run_interpreter(host, slice_gas);
+        if !matches!(step, Step::Yielded) || self.missing_input.is_some() {
+            self.end_stop();
+        }
+        step
+    }
+
+    fn run_interpreter(&mut self, host: &mut dyn Host, slice_gas: u64) -> Step {
         let module = self.module.as_deref().filter(|_| !self.interpreter.frames.is_empty());
         let module = module.expect("Machine::run needs a successful call of start or resume for each stop");
         let step = self.interpreter.run(module, host, slice_gas);
         self.missing_input = self.interpreter.heap.input.get_missing();
-        if !matches!(step, Step::Yielded) || self.missing_input.is_some() {
-            self.interpreter.frames.clear();
-            self.interpreter.heap.input = Input::default();
-            self.release_heap();
-            if self.memory_bytes() > IDLE_BYTES_MAX {
-                self.interpreter = Interpreter::default();
-            }
-        }
         step
+    }
+
+    fn end_stop(&mut self) {
+        self.interpreter.frames.clear();
+        self.interpreter.heap.input = Input::default();
+        self.release_heap();
+        if self.memory_bytes() > IDLE_BYTES_MAX {
+            self.interpreter = Interpreter::default();
+        }
+    }
+
+    /// Runs the stop to its end. Each time that it has used `slice_gas`, also within a builtin function, it continues only
+    /// if `cancellation` is present and `false`. Otherwise the stop is discarded, and the result is `None`.
+    pub fn run_until_interrupted(
+        &mut self,
+        host: &mut dyn Host,
+        slice_gas: u64,
+        cancellation: Option<Arc<AtomicBool>>,
+    ) -> Option<Step> {
+        self.interpreter.heap.reserve_gas(slice_gas, cancellation);
+        let step = self.run_interpreter(host, u64::MAX);
+        let is_interrupted = self.interpreter.heap.gas_reserve.is_interrupted.get();
+        self.end_stop();
+        Some(step).filter(|_| !is_interrupted)
     }
 
     /// What the program has consumed so far. Meaningful while a stop is in progress.
@@ -201,6 +226,7 @@ impl Interpreter {
         let heap = &mut self.heap;
         (heap.input, heap.nursery_start) = (input, heap.words.len());
         heap.gas_remaining.set(gas_remaining);
+        heap.gas_reserve = Default::default();
         heap.patterns.begin_stop();
         heap.members.invalidate();
         heap.expanded_dicts.clear();
@@ -223,7 +249,11 @@ impl Interpreter {
                 Ok(step) => return step,
                 Err(Ok(())) => {}
                 // The stop is void, so it needs no traceback.
-                Err(Err(_)) if self.heap.input.get_missing().is_some() => return Step::Yielded,
+                Err(Err(_))
+                    if self.heap.input.get_missing().is_some() || self.heap.gas_reserve.is_interrupted.get() =>
+                {
+                    return Step::Yielded;
+                }
                 Err(Err(fault)) => return Step::Finished(self.fail(module, *fault)),
             }
         }
@@ -238,7 +268,13 @@ impl Interpreter {
             let flow = match self.run_fast_paths(module, slice_end) {
                 Ok(fast_path::Exit::Control) => self.execute_control_instruction(module, host),
                 Ok(fast_path::Exit::HeapFull) => continue,
-                Ok(fast_path::Exit::SliceEnd) if self.heap.gas_remaining.get() == 0 => Err(Fault::GasExhausted.into()),
+                Ok(fast_path::Exit::SliceEnd) if self.heap.gas_remaining.get() == 0 => {
+                    self.heap.release_gas(1);
+                    if self.heap.gas_remaining.get() > 0 {
+                        continue;
+                    }
+                    Err(Fault::GasExhausted.into())
+                }
                 Ok(fast_path::Exit::SliceEnd) => return Ok(Flow::Continue),
                 Err(fault) => Err(fault),
             };
@@ -281,7 +317,7 @@ impl Interpreter {
     }
 
     fn get_usage(&self) -> Usage {
-        let gas_used = self.budget.gas - self.heap.gas_remaining.get();
+        let gas_used = self.budget.gas - self.heap.gas_remaining.get() - self.heap.gas_reserve.gas.get();
         Usage { gas_used, hop_count: self.stop.hop_count, write_count: self.stop.write_count }
     }
 }

@@ -109,12 +109,22 @@ pub(super) struct Matcher<'a> {
     /// The [`Captures`] of the last match.
     pub(super) slots: Vec<u32>,
     pub(super) remaining_steps: u64,
+    /// Called with the steps that are required if too few remain. Returns how many more are allowed.
+    pub(super) request_steps: &'a dyn Fn(u64) -> u64,
 }
 
 impl<'a> Matcher<'a> {
     pub(super) fn new(automaton: &'a Automaton, group_count: usize, subject: &'a [u8]) -> Self {
         let slots = vec![UNSET; Captures::count_slots(group_count)];
-        Matcher { automaton, subject, stack: Vec::new(), visited: Vec::new(), slots, remaining_steps: 0 }
+        Matcher {
+            automaton,
+            subject,
+            stack: Vec::new(),
+            visited: Vec::new(),
+            slots,
+            remaining_steps: 0,
+            request_steps: &|_| 0,
+        }
     }
 
     /// Finds the leftmost match at or after byte `start`. With `must_advance`, it may not end at `start`.
@@ -228,6 +238,9 @@ impl<'a> Matcher<'a> {
 
     #[inline]
     fn consume_steps(&mut self, step_count: usize) -> Result<(), MatchError> {
+        if self.remaining_steps < step_count as u64 {
+            self.remaining_steps += (self.request_steps)(step_count as u64);
+        }
         self.remaining_steps = self.remaining_steps.checked_sub(step_count as u64).ok_or(MatchError::StepLimit)?;
         Ok(())
     }

@@ -75,12 +75,18 @@ impl Matches {
         limit: usize,
     ) -> Result<Self> {
         heap.charge(40)?;
+        let request_steps = |step_count| {
+            let step_limit = heap.gas_remaining.get() / STEP_GAS;
+            heap.release_gas(step_count * STEP_GAS);
+            heap.gas_remaining.get() / STEP_GAS - step_limit
+        };
         let mut matcher = Matcher::new(&pattern.automaton, pattern.group_names.len(), text);
+        matcher.request_steps = &request_steps;
         let (mut slots, mut must_advance) = (Vec::new(), false);
         for _ in 0..limit {
-            let step_limit = heap.gas_remaining.get() / STEP_GAS;
-            matcher.remaining_steps = step_limit;
+            matcher.remaining_steps = heap.gas_remaining.get() / STEP_GAS;
             let outcome = matcher.find(start, anchor, must_advance);
+            let step_limit = heap.gas_remaining.get() / STEP_GAS;
             heap.charge(((step_limit - matcher.remaining_steps) * STEP_GAS) as usize)?;
             match outcome {
                 Ok(true) => heap.reserve_buffer(size_of_val(&slots[..]), size_of_val(&matcher.slots[..]))?,
