@@ -23,6 +23,7 @@ const TIMED_PARTITION_COUNT_MAX: usize = 256;
 /// What the shard tasks of one run share.
 pub(crate) struct RunState {
     pub(crate) client: Client,
+    pub(crate) planned_count: u64,
     /// Present with gateways, where the client's link is the limit.
     pub(crate) send_limit: Option<SendLimit>,
     pub(crate) job: JobNumber,
@@ -48,8 +49,13 @@ impl Client {
         launches: Vec<Launch>,
         run_id: Option<u64>,
     ) -> Result<u64> {
-        let byte_count = launches.iter().map(Launch::estimate_bytes).sum();
-        match self.send_request(shard, ShardRequest::Launch { job, definition, launches, run_id }).await? {
+        self.send_launch_request(shard, ShardRequest::Launch { job, definition, launches, run_id, planned_count: 0 })
+            .await
+    }
+
+    async fn send_launch_request(&self, shard: ShardId, request: ShardRequest) -> Result<u64> {
+        let byte_count = request.estimate_batch_bytes();
+        match self.send_request(shard, request).await? {
             Response::Launched { new_count, sync_time } => {
                 self.launch_window().record_acknowledgement(byte_count, sync_time);
                 Ok(new_count)
@@ -131,8 +137,14 @@ async fn send_launches(
 ) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
-    let new_count =
-        run.client.launch_batch(shard, run.job, run.definition.clone(), batch.items, Some(run.run_id)).await?;
+    let request = ShardRequest::Launch {
+        job: run.job,
+        definition: run.definition.clone(),
+        launches: batch.items,
+        run_id: Some(run.run_id),
+        planned_count: run.planned_count,
+    };
+    let new_count = run.client.send_launch_request(shard, request).await?;
     drop(batch.permit);
     let now = Instant::now();
     run.acknowledgement_times.lock().unwrap().get_or_insert((now, now)).1 = now;

@@ -129,6 +129,7 @@ impl Client {
         let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
         heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
         let state = Arc::new(RunState {
+            planned_count: if options.rate.is_some() { 0 } else { ids.program_count },
             send_limit: launch_client.uses_gateways.then(|| SendLimit::new(self.launch_window().get_bytes_max() / 2)),
             client: launch_client,
             job: job.number,

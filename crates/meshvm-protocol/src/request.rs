@@ -88,6 +88,8 @@ pub enum ShardRequest {
         launches: Vec<Launch>,
         /// Names the run whose `new_count` the shard keeps.
         run_id: Option<u64>,
+        /// The programs that the run is launching at about the same time on all shards. It affects only placement.
+        planned_count: u64,
     },
     /// Returns `Launches`, confirmed by a quorum.
     ReadLaunches {

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub has_lying_disks: bool,
     /// Clients send half of their requests through a random node.
     pub uses_gateways: bool,
+    /// What clients state in `ShardRequest::Launch`.
+    pub planned_count: u64,
     pub jobs: Vec<JobPlan>,
     /// The records of the jobs that run transactions. They are in other partitions.
     pub transactions: Workload,
@@ -89,6 +91,7 @@ impl Scenario {
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
             uses_gateways: false,
+            planned_count: 0,
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),
             jobs,
             transactions,

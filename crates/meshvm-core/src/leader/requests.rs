@@ -80,14 +80,17 @@ impl Leader {
                 self.tail.preserve_catalog(&writes, shard, context)?;
                 self.tail.write_and_respond(writes, id, response, shard, context)?;
             }
-            ShardRequest::Launch { job, definition, launches, run_id } => self.launcher.handle_launches(
-                id,
-                LaunchBatch { job, definition, launches, run_id },
-                services,
-                &mut self.tail,
-                shard,
-                context,
-            )?,
+            ShardRequest::Launch { job, definition, launches, run_id, planned_count } => {
+                self.get_remote_inputs().expect_programs(planned_count, context);
+                self.launcher.handle_launches(
+                    id,
+                    LaunchBatch { job, definition, launches, run_id },
+                    services,
+                    &mut self.tail,
+                    shard,
+                    context,
+                )?
+            }
             ShardRequest::ReadLaunches { job, selection } => {
                 let launches = read_launches(job, selection, &self.tail.read(shard))?;
                 let byte_count = launches.iter().map(|launch| size_of_val(launch) + launch.0.len()).sum();

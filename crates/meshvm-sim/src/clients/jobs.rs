@@ -140,7 +140,17 @@ impl Context {
         let launches =
             programs.iter().map(|program| Launch::new(program.id.clone(), &encode_document(program))).collect();
         let definition = job.plan.build_definition();
-        self.call_shard(shard, ShardRequest::Launch { job: job.number, definition, launches, run_id: None }).await
+        self.call_shard(
+            shard,
+            ShardRequest::Launch {
+                job: job.number,
+                definition,
+                launches,
+                run_id: None,
+                planned_count: self.planned_count,
+            },
+        )
+        .await
     }
 
     /// Launches those of `programs` whose home is `shard`, then checks that the shard refuses another input.

@@ -36,6 +36,7 @@ pub(crate) struct Context {
     /// How often a request goes to the known leader. A scenario without faults has no zombie to ask instead.
     hint_probability: f64,
     uses_gateways: bool,
+    planned_count: u64,
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
     pub(crate) last_errors: RefCell<BTreeMap<ShardId, RequestError>>,
@@ -50,6 +51,7 @@ impl Context {
             history: RefCell::default(),
             latest_map: RefCell::new(map.clone()),
             map,
+            planned_count: scenario.planned_count,
             uses_gateways: scenario.uses_gateways,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),

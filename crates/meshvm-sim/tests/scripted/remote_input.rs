@@ -19,6 +19,16 @@ fn build_congested_scenario(faults: impl IntoIterator<Item = Fault>) -> Scenario
 }
 
 #[test]
+fn first_program_leaves_a_small_input_at_home_only_if_many_are_planned() {
+    for (planned_count, is_remote) in [(1, false), (50_000, true)] {
+        let mut scenario = Scenario { planned_count, ..build_scenario(0, []) };
+        let template = ProgramInput { stop_count: 8, padding: "0123456".repeat(3000), ..Default::default() };
+        scenario.jobs[0].batches[0].1 = build_programs(1, template);
+        assert_eq!(check_scenarios([scenario], &[])["input_parts_requested"] > 0, is_remote);
+    }
+}
+
+#[test]
 fn state_travels_without_its_input_and_keeps_the_parts_that_every_stop_reads() {
     const STOP_COUNT: u32 = 40;
     let mut scenario = build_scenario(0, []);

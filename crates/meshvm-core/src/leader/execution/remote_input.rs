@@ -41,6 +41,8 @@ const PART_COUNT_MAX: usize = 7;
 /// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
 const BYTES_PER_GAS: usize = 3;
 const COUNT_INTERVAL: Duration = Duration::from_millis(100);
+/// A launch that waits longer for its start is among many others, which are counted themselves.
+const PLAN_DURATION: Duration = Duration::from_secs(1);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -52,6 +54,8 @@ pub(crate) struct RemoteInputs {
     next_sweep: Timestamp,
     /// The unfinished programs of all jobs with this home, and when to count them again.
     unfinished_count: (u64, Timestamp),
+    /// This home's share of the largest run that is launching, and the time at which that expires.
+    planned_count: (u64, Timestamp),
 }
 
 impl RemoteInputs {
@@ -77,6 +81,18 @@ impl RemoteInputs {
         self.waits.values().any(|arrival| arrival.is_transfer(id))
     }
 
+    /// Records that a run is launching `planned_count` programs on all shards.
+    pub(crate) fn expect_programs(&mut self, planned_count: u64, context: &Context) {
+        let home_count = planned_count / u64::from(context.map.data_shard_count());
+        if home_count >= self.get_planned_count(context.now) {
+            self.planned_count = (home_count, context.now + PLAN_DURATION);
+        }
+    }
+
+    fn get_planned_count(&self, now: Timestamp) -> u64 {
+        if now < self.planned_count.1 { self.planned_count.0 } else { 0 }
+    }
+
     /// Takes `input` out of the state that a plain program's stop 0 has produced, if it should stay at the home.
     pub(crate) fn leave_at_home(
         &mut self,
@@ -98,13 +114,14 @@ impl RemoteInputs {
         InputReference::Absent
     }
 
-    /// Returns the unfinished programs of this home. Those of other jobs than `program`'s are counted periodically.
+    /// Returns the unfinished or planned programs of this home.
+    /// Those of other jobs than `program`'s are counted periodically.
     fn count_unfinished(&mut self, program: ProgramKey, shard: &Shard, now: Timestamp) -> u64 {
         let count = |job: &HomeJob| job.progress.launched_count - job.progress.finished_count();
         if now >= self.unfinished_count.1 {
             self.unfinished_count = (shard.ledger.jobs.values().map(count).sum(), now + COUNT_INTERVAL);
         }
-        self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job]))
+        self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job])).max(self.get_planned_count(now))
     }
 
     pub(crate) fn release(&mut self, serial: u64) {

@@ -128,7 +128,13 @@ impl ClosedLoop {
         let requests = batches.into_iter().map(|(shard, launches)| {
             self.client.send_request(
                 shard,
-                ShardRequest::Launch { job, definition: self.definition.clone(), launches, run_id: None },
+                ShardRequest::Launch {
+                    job,
+                    definition: self.definition.clone(),
+                    launches,
+                    run_id: None,
+                    planned_count: 0,
+                },
             )
         });
         Ok(try_join_all(requests).await.map(drop)?)
