@@ -49,8 +49,11 @@ impl Client {
         launches: Vec<Launch>,
         run_id: Option<u64>,
     ) -> Result<u64> {
-        self.send_launch_request(shard, ShardRequest::Launch { job, definition, launches, run_id, planned_count: 0 })
-            .await
+        self.send_launch_request(
+            shard,
+            ShardRequest::Launch { job, definition: Some(definition), launches, run_id, planned_count: 0 },
+        )
+        .await
     }
 
     async fn send_launch_request(&self, shard: ShardId, request: ShardRequest) -> Result<u64> {
@@ -84,7 +87,7 @@ pub(crate) async fn run_shard(
     let mut launches = FuturesUnordered::new();
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
-    let (mut is_queue_open, mut new_count) = (true, 0);
+    let (mut is_queue_open, mut needs_definition, mut new_count) = (true, true, 0);
     loop {
         let is_launching = is_queue_open || !launches.is_empty();
         if !is_launching {
@@ -112,12 +115,12 @@ pub(crate) async fn run_shard(
         }
         tokio::select! {
             batch = batches.next(), if is_queue_open && launches.len() < PIPELINE_DEPTH => match batch {
-                Some((batch, send_permit)) => launches.push(send_launches(&run, shard, batch, send_permit)),
+                Some((batch, send_permit)) => launches.push(send_launches(&run, shard, batch, needs_definition, send_permit)),
                 None => is_queue_open = false,
             },
             Some(acknowledgement) = launches.next() => {
                 let (program_ids, sent_at, reported_count) = acknowledgement?;
-                new_count = new_count.max(reported_count);
+                (needs_definition, new_count) = (false, new_count.max(reported_count));
                 if output.is_some() {
                     matcher.add_launches(program_ids, sent_at);
                 }
@@ -133,13 +136,14 @@ async fn send_launches(
     run: &RunState,
     shard: ShardId,
     batch: Batch<Launch>,
+    needs_definition: bool,
     _send_permit: Option<SemaphorePermit<'_>>,
 ) -> Result<(Vec<String>, Instant, u64)> {
     let program_ids: Vec<_> = batch.items.iter().map(|launch| launch.program_id.clone()).collect();
     let sent_at = Instant::now();
     let request = ShardRequest::Launch {
         job: run.job,
-        definition: run.definition.clone(),
+        definition: needs_definition.then(|| run.definition.clone()),
         launches: batch.items,
         run_id: Some(run.run_id),
         planned_count: run.planned_count,

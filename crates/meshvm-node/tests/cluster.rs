@@ -258,7 +258,13 @@ async fn a_batch_of_launches_whose_log_entry_might_exceed_a_frame_is_refused() {
     let launches = vec![Launch::new("a".into(), &[]); 600_000];
     let request = Request::Shard(
         SHARD,
-        ShardRequest::Launch { job: JobNumber(1), definition, launches, run_id: None, planned_count: 0 },
+        ShardRequest::Launch {
+            job: JobNumber(1),
+            definition: Some(definition),
+            launches,
+            run_id: None,
+            planned_count: 0,
+        },
     );
     let message = retry(async || {
         let (leader, _) = cluster.call_leader(ShardRequest::GetJobProgress { job: JobNumber(1) }).await;

@@ -84,7 +84,8 @@ pub enum ShardRequest {
     /// If any program conflicts, none is launched.
     Launch {
         job: JobNumber,
-        definition: JobDefinition,
+        /// May be omitted once the shard has acknowledged a launch of the job.
+        definition: Option<JobDefinition>,
         launches: Vec<Launch>,
         /// Names the run whose `new_count` the shard keeps.
         run_id: Option<u64>,
@@ -164,7 +165,10 @@ impl ShardRequest {
     /// The approximate size of the launches or records in the request.
     pub fn estimate_batch_bytes(&self) -> usize {
         match self {
-            Self::Launch { launches, .. } => launches.iter().map(Launch::estimate_bytes).sum(),
+            Self::Launch { launches, definition, .. } => {
+                let module_bytes = definition.iter().map(|definition| definition.module.len());
+                launches.iter().map(Launch::estimate_bytes).chain(module_bytes).sum()
+            }
             Self::Import { records, .. } | Self::Merge { records, .. } => {
                 records.iter().map(Record::estimate_bytes).sum()
             }

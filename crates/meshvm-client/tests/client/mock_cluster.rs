@@ -34,6 +34,7 @@ pub(crate) struct State {
     pub(crate) busy_count: u32,
     /// The launches that arrived at any node, with repeats.
     pub(crate) received_launch_count: usize,
+    pub(crate) received_definition_count: usize,
     pub(crate) jobs: Vec<JobRecord>,
     records: BTreeMap<(String, String), Record>,
     next_batch_indexes: HashMap<(u128, ShardId), u64>,
@@ -110,7 +111,8 @@ impl MockCluster {
 impl State {
     fn answer_request(&mut self, map: &ClusterMap, node: NodeId, request: Request) -> Option<(Duration, Response)> {
         let mut delay = Duration::ZERO;
-        if let Request::Shard(_, ShardRequest::Launch { launches, .. }) = &request {
+        if let Request::Shard(_, ShardRequest::Launch { launches, definition, .. }) = &request {
+            self.received_definition_count += usize::from(definition.is_some() && self.leader == Some(node));
             self.received_launch_count += launches.len();
         }
         let response = match request {

@@ -138,13 +138,15 @@ async fn run_ends_when_its_job_is_deleted() {
 }
 
 #[tokio::test]
-async fn rate_spaces_the_launches() {
-    let client = MockCluster::start().await.connect().await;
+async fn rate_spaces_the_launches_and_only_the_first_two_per_shard_may_carry_the_module() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
     let options = RunOptions { rate: NonZeroU32::new(200), is_detached: true, ..Default::default() };
     let started_at = Instant::now();
     let run = client.start_run(create_definition(), create_inputs(0..61), options).await.unwrap();
     assert_eq!(run.finish().await.unwrap().new_count, 61);
     assert!(started_at.elapsed() >= Duration::from_millis(300));
+    assert!((5..=10).contains(&cluster.lock_state().received_definition_count));
 }
 
 #[tokio::test]

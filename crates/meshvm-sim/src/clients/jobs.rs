@@ -139,7 +139,11 @@ impl Context {
     async fn send_launches(&self, job: Job<'_>, shard: ShardId, programs: &[&ProgramInput]) -> Response {
         let launches =
             programs.iter().map(|program| Launch::new(program.id.clone(), &encode_document(program))).collect();
-        let definition = job.plan.build_definition();
+        let is_acknowledged = |program: &ProgramInput| {
+            self.history.borrow().programs.get(&program.id).is_some_and(|program| program.is_acknowledged)
+        };
+        let has_definition = self.select_programs(job, shard, job.plan.list_programs()).any(is_acknowledged);
+        let definition = (!has_definition).then(|| job.plan.build_definition());
         self.call_shard(
             shard,
             ShardRequest::Launch {

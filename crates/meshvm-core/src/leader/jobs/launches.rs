@@ -20,7 +20,7 @@ const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct LaunchBatch {
     pub job: JobNumber,
-    pub definition: JobDefinition,
+    pub definition: Option<JobDefinition>,
     pub launches: Vec<Launch>,
     pub run_id: Option<u64>,
 }
@@ -37,20 +37,30 @@ impl Launcher {
     ) -> Result<(), Failure> {
         let input_bytes: usize =
             launches.iter().map(|launch| launch.program_id.len() + launch.packed_input.len()).sum();
-        let entry_bytes = input_bytes + launches.len() * LAUNCH_OVERHEAD_BYTES + definition.module.len();
+        let module_bytes = definition.as_ref().map_or(0, |definition| definition.module.len());
+        let entry_bytes = input_bytes + launches.len() * LAUNCH_OVERHEAD_BYTES + module_bytes;
         check_length("the launch batch", entry_bytes, REQUEST_BYTES_MAX)?;
         if tail.get_job_flags().is_closed(job) {
             return Err(Failure::Confirmed(RequestError::JobDeleted));
         }
         let reader = tail.read(shard);
         let mut writes = Memtable::default();
-        let (definition_key, encoded_definition) = (keys::encode_job_definition(job), encode(&definition));
-        let is_atomic = match reader.get_inline(&definition_key)? {
-            Some(stored) if stored == encoded_definition => None,
-            Some(_) => return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}")))),
-            None => {
+        let definition_key = keys::encode_job_definition(job);
+        let is_atomic = match (reader.get_inline(&definition_key)?, definition) {
+            (Some(stored), Some(definition)) if stored != encode(&definition) => {
+                return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}"))));
+            }
+            (Some(_), _) => None,
+            (None, None) if shard.ledger.is_abandoned(job) => {
+                return Err(Failure::Confirmed(RequestError::JobAbandoned));
+            }
+            (None, None) => {
+                let message = format!("shard {} has no definition of job number {job}", shard.id);
+                return Err(Failure::Confirmed(RequestError::Invalid(message)));
+            }
+            (None, Some(definition)) => {
                 let loaded = services.runtime.modules.load(job, &definition);
-                writes.put(definition_key, encoded_definition[..].into());
+                writes.put(definition_key, encode(&definition)[..].into());
                 Some(loaded.map_err(|error| create_invalid_failure(error.to_string()))?.module.is_atomic())
             }
         };

@@ -130,7 +130,7 @@ impl ClosedLoop {
                 shard,
                 ShardRequest::Launch {
                     job,
-                    definition: self.definition.clone(),
+                    definition: Some(self.definition.clone()),
                     launches,
                     run_id: None,
                     planned_count: 0,
