@@ -7,7 +7,10 @@ use serde_json::json;
 use crate::inputs::encode_launch;
 use crate::{Client, Result};
 
-/// Lists the partitions that have a record and start with a prefix. It holds at most one page of each shard.
+/// The names in the pages of all shards together.
+const NAME_COUNT_MAX: u64 = 1 << 17;
+
+/// Lists the partitions that have a record and start with a prefix.
 pub(crate) struct PartitionLister {
     client: Client,
     prefix: String,
@@ -25,9 +28,11 @@ impl PartitionLister {
     /// only at the end.
     pub(crate) async fn read_names(&mut self) -> Result<Vec<String>> {
         let (client, prefix) = (&self.client, &self.prefix);
+        let limit = Some(NAME_COUNT_MAX.div_ceil(self.cursors.len().max(1) as u64));
         let requests = self.cursors.drain(..).map(|(shard, last)| {
             let start_after = last.map(|partition| RecordCursor { partition, key: String::new() });
-            let query = RecordQuery { partition_prefix: Some(prefix.clone()), start_after, ..Default::default() };
+            let query =
+                RecordQuery { partition_prefix: Some(prefix.clone()), start_after, limit, ..Default::default() };
             async move { client.read_records(shard, query).await.map(|page| (shard, page)) }
         });
         let mut names = Vec::new();

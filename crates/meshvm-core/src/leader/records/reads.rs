@@ -196,7 +196,7 @@ fn answer_read(id: RequestId, query: &RecordQuery, tail: &mut Tail, shard: &Shar
         })?;
     } else if let Some(prefix) = &query.partition_prefix {
         let start_after = query.start_after.as_ref().map(|cursor| cursor.partition.as_str());
-        (records, has_more) = list_partitions(&reader, prefix, start_after)?;
+        (records, has_more) = list_partitions(&reader, prefix, start_after, query.limit)?;
         bytes = records.iter().map(measure_record).sum();
     } else {
         let mut first_key = keys::get_record_prefix();
