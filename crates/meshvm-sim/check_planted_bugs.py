@@ -282,7 +282,7 @@ BUGS = {
         "leader/execution/remote_input.rs", "inbox.evict_arrival(arrival);", ""
     ),
     "gateway-takes-a-response-of-its-last-process": plant(
-        "routing/gateway.rs", "(key.boot_id == self.boot_id && self.forwarded", "(self.forwarded"
+        "routing/gateway.rs", "if key.boot_id == self.boot_id && self.forwarded", "if self.forwarded"
     ),
     "checkpoint-writes-two-runs": plant(
         "store/table.rs",

@@ -24,6 +24,8 @@ const PING_DELAY: Duration = Duration::from_millis(100);
 /// Doubles for a gateway whose predecessor was silent soon after its start, because the client's own link may be slow.
 const INITIAL_PING_TIMEOUT: Duration = Duration::from_millis(400);
 const PING_TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// Shorter than a gateway's own timeout, so one that is cut off from the other nodes is replaced at its first failure.
+const ISOLATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// A gateway's launches go to another one once they would take this many times as long as there.
 const IMBALANCE_FACTOR_MAX: f64 = 1.5;
 /// The weight that earlier responses keep with each new one.
@@ -35,6 +37,8 @@ struct Load {
     /// Decaying sums over the answered requests: their latency, and `outstanding_bytes` when they were sent.
     sampled_seconds: f64,
     sampled_bytes: f64,
+    /// When it last returned a response of another node.
+    forwarded_at: Option<Instant>,
 }
 
 struct Gateway {
@@ -50,6 +54,10 @@ struct Gateway {
 }
 
 impl Gateway {
+    fn reaches_other_nodes(&self) -> bool {
+        self.load.lock().unwrap().forwarded_at.is_some_and(|instant| instant.elapsed() < ISOLATION_TIMEOUT)
+    }
+
     async fn wait_until_silent(&self) {
         let _guard = self.ping_lock.lock().await;
         while !self.is_silent.load(Relaxed) {
@@ -77,9 +85,10 @@ impl OutstandingRequest {
         Self { gateway, byte_count, queued_bytes, sent_at: Instant::now() }
     }
 
-    fn record_response(self) {
+    fn record_response(self, is_forwarded: bool) {
+        let mut load = self.gateway.load.lock().unwrap();
+        load.forwarded_at = is_forwarded.then(Instant::now).or(load.forwarded_at);
         if self.byte_count > 0 {
-            let mut load = self.gateway.load.lock().unwrap();
             load.sampled_seconds = load.sampled_seconds * HISTORY_WEIGHT + self.sent_at.elapsed().as_secs_f64();
             load.sampled_bytes = load.sampled_bytes * HISTORY_WEIGHT + self.queued_bytes as f64;
         }
@@ -149,12 +158,13 @@ impl Gateways {
             outcome = gateway.link.send(request) => outcome,
             () = gateway.wait_until_silent() => Err("no response".to_owned()),
         };
+        let gateway_node = group.members[gateway.member_index].0;
         match outcome {
-            // It may be the gateway that is cut off from the other nodes.
+            Ok(Response::Error(RequestError::Unreachable(_))) if gateway.reaches_other_nodes() => {}
             Err(_) | Ok(Response::Error(RequestError::Unreachable(_))) => self.replace_gateway(group, &gateway, node),
-            Ok(_) => outstanding.record_response(),
+            Ok(_) => outstanding.record_response(node != gateway_node),
         }
-        outcome.map_err(|cause| format!("its gateway, node {}: {cause}", group.members[gateway.member_index].0))
+        outcome.map_err(|cause| format!("its gateway, node {gateway_node}: {cause}"))
     }
 
     fn choose_group(&self, node: NodeId, byte_count: usize) -> usize {
@@ -239,7 +249,7 @@ mod tests {
     fn launches_leave_their_own_gateway_only_if_it_is_much_slower() {
         let gateways = create_gateways(400, 400);
         for (index, sampled_seconds) in [(0, 0.1), (1, 0.12), (2, 0.2)] {
-            let load = Load { outstanding_bytes: 1 << 20, sampled_seconds, sampled_bytes: 1e6 };
+            let load = Load { outstanding_bytes: 1 << 20, sampled_seconds, sampled_bytes: 1e6, forwarded_at: None };
             *gateways.groups[index].get_gateway().load.lock().unwrap() = load;
         }
         assert_eq!([20, 21, 41, 61].map(|node| gateways.choose_group(NodeId(node), 1000)), [0, 1, 0, 3]);

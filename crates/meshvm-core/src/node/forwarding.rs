@@ -39,7 +39,7 @@ impl Node {
                 context.send(sender, Body::Gateway(GatewayMessage::Response(key, Box::new(Response::Error(error)))));
             }
             GatewayMessage::Response(key, response) => {
-                if let Some(id) = self.gateway.complete_call(key) {
+                if let Some(id) = self.gateway.complete_call(key, context.now) {
                     context.respond(id, *response);
                 }
             }

@@ -15,6 +15,12 @@ use crate::wire::{CallKey, GatewayMessage};
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// What a gateway allows for `REPORT_INTERVAL` and the resolution of both nodes' timers, besides the network's delay.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(250);
+/// Each response to an expired request lengthens the timeout by this, because repeated requests add to an overload. The
+/// few of one paused node hardly matter.
+const SLACK_PER_LATE_RESPONSE: Duration = Duration::from_millis(20);
+const SLACK_MAX: Duration = Duration::from_secs(4);
+/// The slack shrinks by this part of the time that passes.
+const SLACK_DECAY_DIVISOR: u32 = 16;
 const SERVED_COUNT_MAX: usize = 1 << 14;
 /// Drivers number their requests from 0.
 const FIRST_SERVED_ID: u64 = 1 << 63;
@@ -37,6 +43,8 @@ pub(crate) struct Gateway {
     /// The requests that this node has from other gateways.
     served: BTreeMap<RequestId, ServedCall>,
     next_served_id: u64,
+    /// When the slack will have shrunk to zero.
+    slack_end: Timestamp,
 }
 
 /// How long a healthy leader may keep `request` without any work.
@@ -46,7 +54,13 @@ fn get_hold_time(request: &ShardRequest, map: &ClusterMap) -> Duration {
 
 impl Gateway {
     pub(crate) fn new(boot_id: u64) -> Self {
-        Self { boot_id, forwarded: BTreeMap::new(), served: BTreeMap::new(), next_served_id: FIRST_SERVED_ID }
+        Self {
+            boot_id,
+            forwarded: BTreeMap::new(),
+            served: BTreeMap::new(),
+            next_served_id: FIRST_SERVED_ID,
+            slack_end: Timestamp::default(),
+        }
     }
 
     /// Returns the message for `node`.
@@ -64,9 +78,17 @@ impl Gateway {
     }
 
     /// Returns the client's request that a response with `key` answers, unless it is answered already.
-    pub(crate) fn complete_call(&mut self, key: CallKey) -> Option<RequestId> {
+    pub(crate) fn complete_call(&mut self, key: CallKey, now: Timestamp) -> Option<RequestId> {
         let id = RequestId(key.request_id);
-        (key.boot_id == self.boot_id && self.forwarded.remove(&id).is_some()).then_some(id)
+        if key.boot_id == self.boot_id && self.forwarded.remove(&id).is_some() {
+            return Some(id);
+        }
+        self.slack_end = now + (self.get_slack(now) + SLACK_PER_LATE_RESPONSE).min(SLACK_MAX) * SLACK_DECAY_DIVISOR;
+        None
+    }
+
+    fn get_slack(&self, now: Timestamp) -> Duration {
+        (self.slack_end - now) / SLACK_DECAY_DIVISOR
     }
 
     pub(crate) fn extend_deadlines(&mut self, keys: &[CallKey], now: Timestamp) {
@@ -79,7 +101,8 @@ impl Gateway {
 
     /// Returns the responses to the forwarded requests whose report is more than `network_timeout` late.
     pub(crate) fn expire_calls(&mut self, network_timeout: Duration, now: Timestamp) -> Vec<(RequestId, RequestError)> {
-        let expired = self.forwarded.extract_if(.., |_, call| call.report_deadline + network_timeout <= now);
+        let timeout = network_timeout + self.get_slack(now);
+        let expired = self.forwarded.extract_if(.., |_, call| call.report_deadline + timeout <= now);
         expired.map(|(id, call)| (id, RequestError::Unreachable(call.node))).collect()
     }
 
@@ -165,6 +188,15 @@ mod tests {
     }
 
     #[test]
+    fn late_responses_lengthen_the_timeout() {
+        let (mut gateway, ..) = start_call(1);
+        for request_id in 100..150 {
+            gateway.complete_call(CallKey { boot_id: 1, request_id }, convert_time(0));
+        }
+        assert_eq!([1100, 1200].map(|time| gateway.expire_calls(Duration::ZERO, convert_time(time)).len()), [0, 1]);
+    }
+
+    #[test]
     fn a_response_is_bounded_and_answers_only_its_own_process_once() {
         let ((mut gateway, mut server, served_id), (mut restarted_gateway, ..)) = (start_call(1), start_call(2));
         let result =
@@ -172,7 +204,7 @@ mod tests {
         let mut responses = vec![(ID, Response::Done), (served_id, Response::Results(vec![result.clone(); 5]))];
         let [(_, GatewayMessage::Response(key, page))] = &server.divert_responses(&mut responses)[..] else { panic!() };
         assert_eq!((responses, &**page), (vec![(ID, Response::Done)], &Response::Results(vec![result; 2])));
-        assert_eq!(restarted_gateway.complete_call(*key), None);
-        assert_eq!([gateway.complete_call(*key), gateway.complete_call(*key)], [Some(ID), None]);
+        assert_eq!(restarted_gateway.complete_call(*key, convert_time(0)), None);
+        assert_eq!([0, 1].map(|time| gateway.complete_call(*key, convert_time(time))), [Some(ID), None]);
     }
 }
