@@ -70,7 +70,8 @@ The first version of the index stalled 4 of 2,000 seeds with a single disk loss:
 index, and counted as the second loss. Only members of every possible configuration count now.
 
 Asking all shards, and waiting for all of them, would detect more. It would also make a restart of 4,000 nodes send 64
-million messages, and let any stalled shard stall all others. So a leader asks 32 nodes and waits 1 s.
+million messages, and let any stalled shard stall all others. So a leader asked 32 nodes and waited 1 s. That ran
+programs twice, and was [replaced](unconfirmed-shards.md).
 
 ## Two stalls that stay
 

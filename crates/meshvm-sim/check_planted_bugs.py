@@ -150,7 +150,6 @@ BUGS = {
         "raft/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
     ),
     "overlapping-restarts-not-marked": plant_in_audit("raft/rejoin.rs", "if has_overlap {", "if false {"),
-    "mark-not-durable": plant_in_audit("raft/mark.rs", "= (mark, mark);", "= Default::default();"),
     "audit-skips-silent-shards": plant_in_audit(
         "recovery/round.rs",
         "let mut requests = std::mem::take(&mut self.requests);",

@@ -155,7 +155,7 @@ impl Membership {
                 let node = *context.map.members.keys().nth(index).expect("the index is below the member count");
                 context.send(node, Body::Membership(MembershipMessage::MapRequest(context.map.version)));
                 // After disk losses this may be the only copy, and no node asks a member that its own map lacks.
-                if replicas.is_empty() && context.map.members.contains_key(&context.node) {
+                if replicas.is_empty() {
                     self.send_map(node, context);
                 }
             }

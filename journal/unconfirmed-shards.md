@@ -1,0 +1,57 @@
+# Unconfirmed shards
+
+## Problem
+
+Copy node 2's directory, kill node 3 and finish a job. Restart node 1 empty, node 2 from the copy and node 3 intact. A repeat
+of the job ran again: on 3 nodes because no disk had evidence, and on 4 because the [audit](lost-shards.md#old-copies) took any
+replica's answer, and stopped waiting for node 4 after 1 s. Its trigger was also volatile, so one more restart skipped it.
+
+## Options
+
+Only the chosen options were built in the product. A model refutes each option that is labelled "model".
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What marks a shard? | Only an empty disk beside a restart. Two old copies would then serve before a late node 4 had answered. | Any two overlapping restarts. An empty or old disk additionally needs an intact witness. |
+| Where is the mark? | A log entry: it must be durable before any vote. An epoch: raising it costs an election. | Three counters beside the vote, merged by their maximum from every Raft message. A vote without them loses a commit (model). |
+| Who answers? | Any replica (model). Only serving leaders: after a power cut there are none. | An elected leader, and one more voter in its epoch. |
+| When does a shard serve? | After a timeout (model). Once nothing contradicts it: only another shard on the same disks may be contradicted (model). | Once every marked shard has been compared. |
+| Does a blank learner count as empty? | Yes: one restart during a move would then need the operator. | No. A promotion is on three of four disks. |
+| Does a founder count as restarted? | Never. The model found a wipe during `cluster init` that lost a commit unmarked. | Once the shard has an entry. So a new cluster runs no audit. |
+| Traffic | A request per pair of shards: 256 million at 16,000 shards. | A request per pair of nodes and pass, with 32 in flight per node. |
+
+The price is availability. After a power cut, one node that stays down stalls every shard, not only its own, until it is
+started, empty if necessary, or the operator runs `accept-disks --force`.
+
+## Traffic
+
+A simulated power cut of the whole cluster, without relays. With 4 shards per node, all served within 1.5 s of the cut.
+
+| Nodes | Shards | Requests and responses | Per node |
+|---|---|---|---|
+| 100 | 400 | 65,396 | 654 |
+| 400 | 400 | 696,187 | 1,740 |
+| 400 | 1,600 | 727,235 | 1,818 |
+
+4,000 nodes were not run. At the same 2.3 passes they would take 18,000 messages per node. While shards are stalled, a node
+repeats about 32 requests per routing timeout.
+
+## Classification of unrestricted seeds
+
+Before this work, 40 of `meshvm-sim --unrestricted --count 2000` failed. The simulator now notices when no disk has a shard's
+last commit. When that shard next serves, it opens a copy of every disk, applies even the uncommitted entries, and fails the seed
+if any contradicts the shard. It uses the audit's own comparison, so it checks who is asked and when, not what counts as evidence.
+
+Between 5 and 11 of the 2,000 seeds, depending on the commit, break a promise after a rollback without evidence. The sweeps
+also found these defects, which are fixed:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A replica never caught up, and a real-process test reproduced a disk that diverges when it is put back. | The shard had reused the ids of its entries, and Raft compares no applied entries. | A rejoin query carries the last applied entry and its checksum. The recovery prefers that disk if the shard has not served since. |
+| The recovery never finished. | A shard had left all voters in the map while the metadata shard was stalled. | A move begins only once the map has the previous one. |
+| The recovery never finished. | Only a removed node had the last map. | It passes the map on too. |
+| Two maps had one version. | An unconfirmed metadata shard had kept its log through a recovery. | It is overridden. |
+| The recovery found nothing to do. | One of two empty nodes missed the request, and the other counted towards a quorum. | It does not count. |
+| An audit never ended, in a seed of the default mode. | Old answers of a dead leader and of a deleted replica could form a quorum for ever. | The highest epoch counts. |
+
+A mark that is not restored at a start passed 450 seeds, so only a real-process test covers its durability.
