@@ -58,6 +58,7 @@ impl Context {
         else {
             // The job is new, or is lost with all its effects. It runs now, and the records must show it once.
             let plan = JobPlan { client_crash_times: Vec::new(), ending: None, ..plan.clone() };
+            self.history.borrow_mut().deleted_jobs.remove(&plan.name);
             for program in plan.list_programs() {
                 let history = &mut *self.history.borrow_mut();
                 if history.programs.remove(&program.id).is_some() {
