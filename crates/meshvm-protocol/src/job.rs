@@ -14,6 +14,8 @@ use crate::{JobNumber, RequestError, pack, pack_quickly, unpack};
 pub const NAME_BYTES_MAX: usize = 512;
 /// The maximum length of a program's input document.
 pub const INPUT_BYTES_MAX: usize = 8 << 20;
+/// The allocations of a launch, and of its copies in a request that may have to be repeated.
+const LAUNCH_OVERHEAD_BYTES: usize = 512;
 /// Above the VM's limits on a return value, its error and its printed output together.
 const OUTCOME_BYTES_MAX: usize = 128 << 20;
 
@@ -96,8 +98,9 @@ impl Launch {
         Self { program_id, input_hash: XxHash3_128::oneshot(input).to_le_bytes(), packed_input: pack(input) }
     }
 
+    /// The memory that the launch takes until it is acknowledged.
     pub fn estimate_bytes(&self) -> usize {
-        size_of::<Self>() + self.program_id.len() + self.packed_input.len()
+        LAUNCH_OVERHEAD_BYTES + self.program_id.len() + self.packed_input.len()
     }
 }
 
