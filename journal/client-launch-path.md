@@ -53,8 +53,27 @@ every setting compressed to 63.0%.
 | level -7 | 31.5, 36.6 | 17.4, 19.2 |
 | level -1000 | 30.6, 35.4 | 17.3, 19.2 |
 
+## A cheaper first pass
+
+Pass 1 needs only the ids, but a malformed line must start no program. So it checks the containers of each line without
+encoding them, except in a line that might exceed the size limit. The ids are hashed once, and stay in file order.
+
+| Client's user CPU time (s), 6 nodes, TLS, load average 70, alternating runs | `4107210` | Now |
+|---|---|---|
+| 10,000 inputs of the main job (350 MB) | 0.80, 0.83, 0.82 | 0.90, 0.90, 0.74 |
+| 6,000 inputs of 300 small dicts | 1.99, 2.20, 2.20 | 1.62, 1.56, 1.64 |
+| 200,000 inputs of one field | 0.77, 0.74, 0.77 | 0.55, 0.59, 0.60 |
+
+The main job gains nothing, because its time is in zstd. For small dicts, over half of the conversion is jiter's cost per
+token, so checking is only 1.6 to 2.7 times as fast as encoding. A filter for duplicate keys and a path for short integers
+removed 11% of the encoder's instructions for a record. One codegen unit for jiter gained nothing; the guess came from the
+profile of a build without LTO. Keeping pass 1's documents would save the second parse, but only up to a memory limit.
+
+For programs of one hop, 2 million cost the client 11.0 CPU-seconds and the nodes 164, against 0.95 and 12.5 for 200,000
+(one run each). In a profile of one node, the checkpoint thread had 24% of the larger job, and none of the smaller.
+
 ## Polling for results
 
-One long poll per shard would cost one request per result in a large job. A shard's task therefore sleeps 100 µs for
+One long poll per shard would cost one request per result in a large job. A shard's task therefore sleeps up to 100 µs for
 each shard that is being polled, which aims at 10,000 requests a second in all. The sleep shrinks with the number of
 unfinished programs and is zero for fewer than 40. The alternative without pacing was not measured.
