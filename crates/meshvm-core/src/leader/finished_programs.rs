@@ -15,6 +15,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A poll asks this many leaders, plus one per `STOPS_PER_LEADER` stops since the last one.
 const LEADER_COUNT_MIN: usize = 3;
 const STOPS_PER_LEADER: u64 = 128;
+/// A node without stops asks this many, so that it collects the links of 400 homes in half a minute.
+const IDLE_LEADER_COUNT: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct FinishedPrograms {
@@ -50,7 +52,10 @@ impl FinishedPrograms {
         self.serials.retain(|&home, _| homes.binary_search(&(get_leader(home), home)).is_ok());
         let first_index = homes.partition_point(|&(leader, _)| leader <= self.last_leader);
         homes.rotate_left(first_index);
-        let count = LEADER_COUNT_MIN + ((stop_count - self.stop_count) / STOPS_PER_LEADER) as usize;
+        let count = match stop_count - self.stop_count {
+            0 => IDLE_LEADER_COUNT,
+            new_count => LEADER_COUNT_MIN + (new_count / STOPS_PER_LEADER) as usize,
+        };
         (self.next_poll, self.stop_count) = (now + POLL_INTERVAL, stop_count);
         let groups = homes.chunk_by(|first, second| first.0 == second.0).take(count);
         groups
