@@ -52,6 +52,17 @@ def plant_in_audit(path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new),), mode_arguments=("--unrestricted",))
 
 
+# Lets a leader predict the sequence numbers of its uncommitted transfers.
+LEDGER_COPY_EDITS = (
+    Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
+    Edit(
+        "leader/tail/mod.rs",
+        "write_buffer: Vec<u8>,",
+        "write_buffer: Vec<u8>, pub ledger: crate::state::Ledger,",
+    ),
+    Edit("leader/tail/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"),
+)
+
 BUGS = {
     "no-deduplication": plant("state/mod.rs", "sequences.insert(id.sequence..id.sequence + 1);", ""),
     # A deposed leader carries on, and followers take its entries.
@@ -77,21 +88,17 @@ BUGS = {
     ),
     "offer-before-commit": Bug(
         (
-            Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
-            Edit(
-                "leader/tail/mod.rs",
-                "write_buffer: Vec<u8>,",
-                "write_buffer: Vec<u8>, pub ledger: crate::state::Ledger,",
-            ),
-            Edit(
-                "leader/tail/mod.rs", "write_buffer: Vec::new(),", "write_buffer: vec![], ledger: shard.ledger.clone(),"
-            ),
+            *LEDGER_COPY_EDITS,
             Edit(
                 "leader/execution/runner.rs",
                 "let image_bytes = state.image.len();",
                 """let queue = self.tail.ledger.outbox.entry(stop.destination).or_default();
                 let (key, image_bytes) = ((stop.destination, queue.next_sequence), state.image.len());
-                self.outbox.offer(key, stop.outbound, state.clone(), self.services, context);
+                let id = crate::token::TransferId { source: shard.id, sequence: key.1 };
+                let (source_epoch, custodian) = (self.tail.epoch, context.node);
+                let token = crate::token::FencingToken { id, source_epoch, custodian, transfer: stop.outbound };
+                let offer = crate::wire::CustodyMessage::Offer { token, state: state.clone(), may_divert: false };
+                context.send_to_leader(key.0, offer);
                 queue.next_sequence += 1;""",
             ),
         )
@@ -120,7 +127,97 @@ BUGS = {
         "context.respond(id, Response::Records { records, has_more });",
     ),
     "uncommitted-tail-not-read": plant("leader/tail/mod.rs", "self.proposals.expose_writes(writes, context);", ""),
-    "fetched-copy-not-invalidated": plant("leader/tail/copies.rs", "self.fetched.remove(&QueueKey::hash(name));", ""),
+    "delegate-version-not-checked": plant("leader/tail/versions.rs", "version == self.version,", "true,"),
+    "delegate-version-ignores-epoch": plant(
+        "leader/tail/versions.rs", "version == self.version,", "version.sequence == self.version.sequence,"
+    ),
+    "delegate-predecessor-not-checked": plant("leader/tail/versions.rs", "self.last_batch_id == Some(id),", "true,"),
+    "delegate-version-reused": plant(
+        "leader/tail/versions.rs", "let sequence = context.allocate_sequence();", "let sequence = 0;"
+    ),
+    "delegate-sequence-restarts-with-the-leader": Bug(
+        (
+            Edit("context/mod.rs", "last_sequence: u64,", "pub last_sequence: u64,"),
+            Edit("leader/mod.rs", "context.counters.leaderships_gained += 1;", "context.last_sequence = 0;"),
+        )
+    ),
+    "delegate-version-ignores-atomic-commits": plant(
+        "leader/tail/mod.rs",
+        "self.versions.record_writes(&proposal.writes, context);",
+        "if proposal.decision_clock.is_none() { self.versions.record_writes(&proposal.writes, context); }",
+    ),
+    "delegate-read-only-stop-not-checked": plant(
+        "leader/delegation/batches.rs", "if !is_current", "if !is_current && !writes.is_empty()"
+    ),
+    "delegate-grant-omits-uncommitted": plant(
+        "leader/delegation/updates.rs",
+        "self.tail.read_partition(&prefix, 0, self.shard, context)?",
+        "self.shard.table.read()",
+    ),
+    "delegate-admission-omits-uncommitted": plant(
+        "leader/delegation/batches.rs", "self.custody.inbox.is_admitted(token.id)", "false"
+    ),
+    "delegate-no-prefix-rule": plant("leader/delegation/batches.rs", "is_current &= !has_writes;", ""),
+    "delegate-delta-omits-deletions": plant(
+        "leader/delegation/updates.rs",
+        "encode_write(key, reader.get_inline(&keys::extend(&prefix, key))?, &mut writes);",
+        "reader.get_inline(&keys::extend(&prefix, key))?.inspect(|value| encode_write(key, Some(value), &mut writes));",
+    ),
+    "delegate-delta-from-dropped-changes": plant(
+        "leader/tail/versions.rs", "&& base.sequence >= self.first_sequence", ""
+    ),
+    "delegate-delta-ignores-epoch": Bug(
+        (
+            Edit("leader/tail/versions.rs", "base.epoch == self.version.epoch &&", ""),
+            Edit("placement/record_cache.rs", "if version.epoch > self.version.epoch {", "if false {"),
+        )
+    ),
+    "delegate-delta-without-base": plant(
+        "placement/record_cache.rs",
+        "current_ranges.extend(bases.map(|(cached_range, _)| intersect_ranges(range, cached_range)));",
+        "current_ranges.push(range.clone());",
+    ),
+    "delegate-grant-omits-absences": plant("placement/record_cache.rs", "self.remove_records(range);", ""),
+    "delegate-cache-keeps-other-keys": plant("placement/record_cache.rs", "sequence != self.version.sequence", "false"),
+    "delegate-cache-keeps-own-writes": plant(
+        "placement/runs.rs",
+        "turn.cache.apply_unconfirmed_writes(&writes);",
+        "turn.cache.apply_unconfirmed_writes(&writes); self.partition.cache.apply_unconfirmed_writes(&writes);",
+    ),
+    "delegate-miss-reads-absent": plant(
+        "placement/record_cache.rs",
+        "if self.sequences.gaps(range)",
+        "if !self.is_partial && self.sequences.gaps(range)",
+    ),
+    "delegate-scan-not-tracked": plant("stop/host.rs", "|range| !range.is_empty()", "|_| false"),
+    "delegate-confirmed-before-commit": Bug(
+        (
+            *LEDGER_COPY_EDITS,
+            Edit(
+                "leader/delegation/batches.rs",
+                "let inbound = Inbound::new(&token, delegate);",
+                """let (inbound, destination) = (Inbound::new(&token, delegate), stop.destination);
+                let queue = self.tail.ledger.outbox.entry(destination).or_default();
+                let token = self.custody.outbox.delegate((destination, queue.next_sequence), stop.outbound, context);
+                let stops = vec![CommittedStop { inbound: inbound.id, destination, token }];
+                context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops)));
+                queue.next_sequence += 1;""",
+            ),
+        )
+    ),
+    # Each receiver checks the hash too.
+    "delegate-forwards-another-run": Bug(
+        (
+            Edit("placement/delegate.rs", "&& hash_state(&next_state) == token.transfer.state_hash", ""),
+            Edit("placement/delegate.rs", "hash_state(&state) != transfer.state_hash", "false"),
+            Edit("leader/messages.rs", "hash_state(state) != token.transfer.state_hash", "false"),
+        )
+    ),
+    "delegate-grant-never-expires": plant("leader/delegation/grants.rs", "grant.deadline <= context.now", "false"),
+    "delegate-renewal-never-expires": plant("leader/delegation/mod.rs", "*expiry > now", "true"),
+    "delegate-state-never-moves": plant(
+        "placement/holdings.rs", "self.stops.remove(&key) else { return };", "None::<Box<Holding>> else { return };"
+    ),
     "links-collected-early": plant(
         "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"
     ),
@@ -220,7 +317,9 @@ BUGS = {
     "atomic-plain-stops-ignore-locks": plant(
         "leader/execution/runner.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
     ),
-    "atomic-fetch-ignores-locks": plant("leader/delegation.rs", "&& !self.locks.is_in_use(token.transfer.queue)", ""),
+    "atomic-delegate-ignores-locks": plant(
+        "leader/delegation/batches.rs", "&& !self.locks.is_in_use(transfer.queue)", ""
+    ),
     "atomic-import-ignores-locks": plant(
         "leader/records/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"
     ),

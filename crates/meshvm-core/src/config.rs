@@ -40,6 +40,8 @@ pub struct Config {
     pub rebuild_timeout: Duration,
     /// The stops per second from which a shard may make its leader shed its other shards.
     pub hot_stop_rate: u32,
+    /// The share of a core that a hot partition should take on each of its delegates (journal/delegates.md).
+    pub delegate_core_share: f64,
     /// In a cluster of more nodes than this, hops always go through relays (journal/routing.md).
     pub relay_threshold: usize,
     /// Whether some peers are on other hosts. A packet then costs far more than a message, so a busy node uses relays
@@ -63,6 +65,7 @@ impl Default for Config {
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(600),
             hot_stop_rate: 5000,
+            delegate_core_share: 0.1,
             relay_threshold: 128,
             spans_hosts: false,
         }

@@ -18,7 +18,7 @@
 //! | `raft` | Groups on the shared log, elections, rejoining, snapshots, liveness; the only user of raft-rs |
 //! | `locks` | The locks and provisional writes of atomic programs |
 //! | `stop` | Runs one stop and builds its record |
-//! | `placement` | Chooses between a move and a fetch, and carries out a fetch |
+//! | `placement` | The planner, and the delegate that runs stops on copies of partitions |
 //! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild |
 //! | `replica` | Joins the group, the state and the leader of one shard |
 //! | `membership` | Spreads the cluster map, creates and deletes replicas, and plans their moves |

@@ -39,15 +39,26 @@ define_counters! {
     ghosts_evicted,
     /// Parts of inputs that stops requested from the home shard.
     input_parts_requested,
-    /// Parts that were requested for a stop while it waited for a congested partition.
-    input_parts_prefetched,
     /// Inputs that were left at the home shard and then requested whole.
     inputs_requested,
+    /// Stops whose state this node has kept as a delegate.
     fetches_started,
     /// Fetches that became moves.
     fetches_abandoned,
     /// The part of `stops_committed` that a delegate executed.
     fetched_stops_committed,
+    /// Stops of batches that this leader has not proposed.
+    delegated_stops_rejected,
+    /// Stops without writes that this delegate has proposed without a grant.
+    parallel_stops_proposed,
+    trial_runs,
+    /// Runs under a grant that lacked records or a part of their input.
+    granted_stops_missed,
+    batches_repeated,
+    hot_partitions_detected,
+    grants_issued,
+    grants_expired,
+    copy_bytes_sent,
     tokens_probed,
     /// Outbox entries that this node took over as a new leader.
     transfers_revived,

@@ -47,6 +47,10 @@ impl QueueKey {
     pub(crate) fn hash(name: &[u8]) -> Self {
         Self(XxHash3_64::oneshot(name) as u32)
     }
+
+    pub(crate) fn get_hash(self) -> u32 {
+        self.0
+    }
 }
 
 /// Names a transfer to a given destination shard.
@@ -142,6 +146,11 @@ pub(crate) struct Transfer {
 impl Transfer {
     pub(crate) fn get_attempt_id(&self) -> AttemptId {
         self.program.get_attempt_id(self.attempt)
+    }
+
+    /// Whether the next stop may run on a copy of its partition.
+    pub(crate) fn is_plain_hop(&self) -> bool {
+        matches!(self.kind, TransferKind::Hop { .. }) && !self.get_attempt_id().is_atomic()
     }
 
     pub(crate) fn get_input(&self) -> InputReference {

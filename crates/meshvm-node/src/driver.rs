@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, RequestId, Startup, Timestamp};
+use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, PeerMessage, RequestId, Startup, Timestamp};
 use meshvm_protocol::Response;
 use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
@@ -103,7 +103,7 @@ impl Driver {
         while load_meter.choose_mode(self.node.leads_hot_shard()) == mode {
             self.node.set_clock_origin(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.read_clock().0));
             let round_end = self.read_clock() + self.node.get_batching_delay();
-            let mut deadline = self.step_until(round_end, &mut effects)?;
+            let mut deadline = self.step_until(round_end, &mut effects, receiver, &mut events).await?;
             let can_sync_inline = self.submit_unless_inline(mode);
             let has_output = !effects.messages.is_empty() || !effects.responses.is_empty();
             self.dispatch_effects(&mut effects)?;
@@ -123,7 +123,17 @@ impl Driver {
                 }
                 // Arriving messages accumulate instead of waking the thread one by one. Only a finished sync wakes it,
                 // so that a commit takes one round.
-                std::thread::park_timeout(round_end - self.read_clock());
+                if self.node.awaits_urgent_message() {
+                    let arrival = tokio::time::timeout_at((self.clock_origin + round_end.0).into(), receiver.recv());
+                    events.extend(arrival.await.ok().flatten());
+                } else {
+                    std::thread::park_timeout(round_end - self.read_clock());
+                }
+                if self.handle_urgent_messages(receiver, &mut events)? {
+                    deadline = self.step_until(round_end, &mut effects, receiver, &mut events).await?;
+                    self.log.0.borrow_mut().submit();
+                    self.dispatch_effects(&mut effects)?;
+                }
                 events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
                 if let Some(event) = events.extract_if(.., |event| matches!(event, Event::LogSynced(_))).last() {
                     let now = self.read_clock();
@@ -168,14 +178,62 @@ impl Driver {
     }
 
     /// Steps once, and again while there is work before `round_end`. Returns the deadline of the next step.
-    fn step_until(&mut self, round_end: Timestamp, effects: &mut Effects) -> Result<Timestamp, FatalError> {
+    async fn step_until(
+        &mut self,
+        round_end: Timestamp,
+        effects: &mut Effects,
+        receiver: &mut UnboundedReceiver<Event>,
+        events: &mut Vec<Event>,
+    ) -> Result<Timestamp, FatalError> {
         loop {
             let deadline = self.node.step(self.read_clock(), effects)?;
+            if self.send_urgent_messages(effects) {
+                tokio::task::yield_now().await;
+            }
             let now = self.read_clock();
             if deadline > now || now >= round_end {
                 return Ok(deadline);
             }
+            if self.node.awaits_urgent_message() {
+                tokio::task::yield_now().await;
+                tokio::task::yield_now().await;
+                self.handle_urgent_messages(receiver, events)?;
+            }
         }
+    }
+
+    /// Sends all messages for the peers that have an urgent one, and returns whether there were any.
+    fn send_urgent_messages(&mut self, effects: &mut Effects) -> bool {
+        let urgent_messages = effects.messages.iter().filter(|(_, message)| message.is_urgent());
+        let peers: Vec<_> = urgent_messages.map(|(peer, _)| *peer).collect();
+        if !peers.is_empty() {
+            self.links.send(effects.messages.extract_if(.., |(peer, _)| peers.contains(peer)));
+        }
+        !peers.is_empty()
+    }
+
+    /// Handles the messages of the peers that have sent an urgent one, and returns whether there were any. The other
+    /// events stay in `events` until the round ends.
+    fn handle_urgent_messages(
+        &mut self,
+        receiver: &mut UnboundedReceiver<Event>,
+        events: &mut Vec<Event>,
+    ) -> Result<bool, FatalError> {
+        if !self.node.awaits_urgent_message() {
+            return Ok(false);
+        }
+        events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
+        let get_urgent_sender = |event: &Event| match event {
+            Event::Messages { sender, messages, .. } if messages.iter().any(PeerMessage::is_urgent) => Some(*sender),
+            _ => None,
+        };
+        let (peers, now) = (Vec::from_iter(events.iter().filter_map(get_urgent_sender)), self.read_clock());
+        for event in
+            events.extract_if(.., |event| matches!(event, Event::Messages { sender, .. } if peers.contains(sender)))
+        {
+            _ = self.handle_event(now, event)?;
+        }
+        Ok(!peers.is_empty())
     }
 
     /// Hands the appended records to the log's thread, or keeps them and returns true if this thread may sync them.

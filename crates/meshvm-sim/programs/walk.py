@@ -30,15 +30,20 @@ def update_parcels(digest: int) -> int:
 def main(request: dict[str, Any]) -> dict[str, Any]:
     digest: int = request["seed"]
     tickets: list[int] = []
+    last_tickets: dict[int, int] = {}
     notes: list[str] = []
     scratch = ""
     padding_sum = 0
     for hop_index in range(1, request["stop_count"] + 1):
-        hop("p" + str(request["first_partition"] + digest % request["partition_count"]))
+        partition_index = digest % request["partition_count"]
+        hop("p" + str(request["first_partition"] + partition_index))
         if hop_index in request["read_only_hops"]:
+            assert get("ticket") > last_tickets.get(partition_index, 0), "a read was stale"
+            last_tickets[partition_index] = get("ticket") - 1
             digest = (digest * 17 + get("constant")) % MODULUS
             continue
         tickets.append(take_ticket(request["id"], hop_index))
+        last_tickets[partition_index] = tickets[-1]
         if hop_index == request["long_hop"]:
             version = get("version")
             for step in range(request["spin_count"]):

@@ -48,6 +48,10 @@ pub enum Target {
     TransferRecipient {
         skipped_count: u32,
     },
+    /// The source of the next message with this `PeerMessage::kind`.
+    SenderOf {
+        kind: &'static str,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,18 +115,24 @@ impl Simulation<'_> {
                     self.inject_fault(node, fault.kind, fault.duration);
                 }
             }
-            Target::TransferSender { .. } | Target::TransferRecipient { .. } => self.armed_faults.push(fault),
+            Target::TransferSender { .. } | Target::TransferRecipient { .. } | Target::SenderOf { .. } => {
+                self.armed_faults.push(fault)
+            }
         }
     }
 
     /// Counts a message of the custody protocol towards the faults that wait for one.
-    pub(crate) fn trigger_faults(&mut self, sender: NodeId, recipient: NodeId) {
+    pub(crate) fn trigger_faults(&mut self, sender: NodeId, recipient: NodeId, message: &meshvm_core::PeerMessage) {
         let mut scheduler = self.context.get_scheduler();
         let commit_duration = self.scenario.network.latency_max + self.scenario.sync_duration_max;
         self.armed_faults.retain_mut(|fault| {
             let (node, delay_max, skipped_count) = match &mut fault.target {
                 Target::TransferSender { skipped_count } => (sender, commit_duration / 4, skipped_count),
                 Target::TransferRecipient { skipped_count } => (recipient, commit_duration * 2, skipped_count),
+                Target::SenderOf { kind } if *kind == message.kind() => {
+                    (message.get_source().unwrap_or(sender), commit_duration / 4, &mut 0)
+                }
+                Target::SenderOf { .. } => return true,
                 Target::Node(_) | Target::AllNodes | Target::Replicas(_) => {
                     unreachable!("{fault:?} waits for no message")
                 }

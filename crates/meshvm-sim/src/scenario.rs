@@ -110,6 +110,9 @@ impl Scenario {
             scenario.config.relay_threshold = 3;
         }
         scenario.uses_gateways = seed % 7 >= 5;
+        if seed % 11 < 5 {
+            generator.add_hot_partitions(&mut scenario);
+        }
         scenario
     }
 }
@@ -267,6 +270,24 @@ impl Generator {
             kind: if self.0.random() { FaultKind::Pause } else { FaultKind::Crash },
             duration: self.draw_duration(1_000_000..=10_000_000),
         });
+    }
+
+    /// Makes a few stops per second hot, and lets the programs of the first job start together and run for long enough.
+    fn add_hot_partitions(&mut self, scenario: &mut Scenario) {
+        scenario.config.delegate_core_share = f64::from(self.draw_number(1..=1000)) * 1e-6;
+        let (read_probability, partition_count) = ([0.15, 0.97][self.0.random_range(0..2)], self.draw_number(1..=2));
+        let job = &mut scenario.jobs[0];
+        job.placement = Placement::Auto;
+        let launch_time = job.batches[0].0;
+        for (time, programs) in job.batches.iter_mut().take(3) {
+            *time = launch_time;
+            for program in programs.iter_mut().filter(|program| program.padding.len() < 100_000) {
+                program.stop_count = program.stop_count.max(self.draw_number(8..=30));
+                program.partition_count = program.partition_count.min(partition_count);
+                program.read_only_hops =
+                    (1..=program.stop_count).filter(|_| self.0.random_bool(read_probability)).collect();
+            }
+        }
     }
 
     fn draw_program(&mut self, id: String, partition_count: u32, shape_probability: f64) -> ProgramInput {

@@ -384,7 +384,7 @@ impl<'a> Simulation<'a> {
                 recipient != sender && (NodeId(1)..=self.context.latest_map.borrow().last_node).contains(&recipient);
             require!(is_peer, NodesStayHealthy, "node {sender} sent {message:?} to node {recipient}");
             if matches!(message.lane(), Lane::Transfer) {
-                self.trigger_faults(sender, recipient);
+                self.trigger_faults(sender, recipient, &message);
             }
             let encoded = self.encode_and_hash(&message);
             self.peer_message_bytes += encoded.len() as u64;

@@ -12,8 +12,10 @@ fn run_seed(seed: u64, mode: Mode) -> Report {
 fn seeds_uphold_every_promise_and_reach_every_mechanism() {
     let mechanisms = [
         "attempts_repeated",
+        "batches_repeated",
         "before_images_logged",
         "checkpoints_written",
+        "delegated_stops_rejected",
         "duplicate_offers",
         "fenced_entries",
         "fenced_offers",
@@ -22,11 +24,15 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "fetches_abandoned",
         "forwarded_requests_expired",
         "ghosts_evicted",
+        "granted_stops_missed",
+        "grants_expired",
+        "hot_partitions_detected",
         "input_parts_requested",
         "inputs_requested",
         "links_collected",
         "lock_waits",
         "messages_relayed",
+        "parallel_stops_proposed",
         "replicas_deleted",
         "requests_forwarded",
         "snapshots_installed",
@@ -34,6 +40,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "states_rebuilt",
         "stops after a disk error",
         "transfers_revived",
+        "trial_runs",
     ];
     let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled", "Conflict"];
     let expected = (mechanisms.map(str::to_owned).into_iter())

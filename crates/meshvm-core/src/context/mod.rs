@@ -12,7 +12,7 @@ use crate::config::{Config, Identity};
 use crate::flow::{Congestion, Memory};
 use crate::io::Timestamp;
 use crate::metrics::Counters;
-use crate::routing::{Router, Routes};
+use crate::routing::{Assignments, Router, Routes};
 use crate::store::Disk;
 
 pub(crate) struct Context {
@@ -26,9 +26,11 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub routes: Routes,
     pub router: Router,
+    pub assignments: Assignments,
     pub congestion: Congestion,
     outgoing: Outgoing,
     random_count: u64,
+    last_sequence: u64,
 }
 
 impl Context {
@@ -43,9 +45,11 @@ impl Context {
             disk,
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
+            assignments: Assignments::default(),
             congestion: Congestion::default(),
             outgoing: Outgoing::default(),
             random_count: 0,
+            last_sequence: 0,
             config,
         }
     }
@@ -63,6 +67,12 @@ impl Context {
     pub(crate) fn set_clock(&mut self, now: Timestamp, pause: Duration) {
         self.now = now;
         self.disk.advance_clock(now, pause);
+    }
+
+    /// Returns a number above all earlier ones of this process.
+    pub(crate) fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
     }
 
     pub(crate) fn draw_random(&mut self) -> u64 {

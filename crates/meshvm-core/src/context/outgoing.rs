@@ -62,7 +62,7 @@ impl Context {
         self.route(shard, Body::Custody(shard, message));
     }
 
-    pub(crate) fn request_payload(&mut self, shard: ShardId, payload: PayloadId, reply_to: ShardId) {
+    pub(crate) fn request_payload(&mut self, shard: ShardId, payload: PayloadId, reply_to: Option<ShardId>) {
         self.route(shard, Body::PayloadRequest { shard, reply_to, payload });
     }
 

@@ -87,8 +87,12 @@ pub(crate) struct Memory {
     pub moving_ghosts: Pool,
     /// Ghosts of transfers to a congested or silent destination.
     pub waiting_ghosts: Pool,
-    /// States that this node holds as a delegate.
+    /// States that this node holds as a delegate, and of which the custodian has no ghost.
     pub delegated_states: Pool,
+    /// States for hot partitions that this node holds as a delegate, and its copies of partitions.
+    pub diverted_states: Pool,
+    /// The leaders' lists of the keys that have changed since a delegate's copy.
+    pub copy_versions: Pool,
     pub rebuilds: Pool,
     /// The unpacked inputs that programs have left at their home.
     pub resident_inputs: Pool,
@@ -130,6 +134,8 @@ impl Memory {
             moving_ghosts: Pool::new(share(12)),
             waiting_ghosts: Pool::new(share(8)),
             delegated_states: Pool::new(share(12)),
+            diverted_states: Pool::new(share(8)),
+            copy_versions: Pool::new(share(64)),
             rebuilds: Pool::new(share(32)),
             partition_copies: Pool::new(share(16)),
             resident_inputs: Pool::new(share(4)),
@@ -166,6 +172,8 @@ impl Memory {
             &mut self.moving_ghosts,
             &mut self.waiting_ghosts,
             &mut self.delegated_states,
+            &mut self.diverted_states,
+            &mut self.copy_versions,
             &mut self.rebuilds,
             &mut self.partition_copies,
             &mut self.launch_inputs,

@@ -5,15 +5,13 @@ use meshvm_vm::State;
 
 use super::Leader;
 use super::custody::check_epoch;
-use super::delegation::FetchServer;
-use super::execution::serve_sample;
 use super::services::LeaderServices;
 use super::tail::Inbound;
 use crate::context::Context;
 use crate::error::Result;
 use crate::state::Shard;
 use crate::token::{FencingToken, TransferKind, hash_state};
-use crate::wire::{Acknowledgement, Body, CustodyMessage, FetchMessage, PayloadId};
+use crate::wire::{Acknowledgement, CustodyMessage, PayloadId};
 
 impl Leader {
     pub(crate) fn handle_message(
@@ -25,33 +23,19 @@ impl Leader {
         context: &mut Context,
     ) -> Result<()> {
         match message {
-            CustodyMessage::Offer(token, state) => {
+            CustodyMessage::Offer { token, state, .. } => {
                 if check_epoch(&[token], sender, context) {
                     self.handle_offer(token, Some(state), sender, shard, context);
                 }
             }
-            CustodyMessage::SampleRequest { partition, reply_to } => {
-                serve_sample(&partition, sender, reply_to, &mut self.tail, shard, context)?;
-            }
-            CustodyMessage::Sample(queue, records) => self.executor.prefetcher.store_sample(queue, *records),
-            CustodyMessage::Probe(tokens) => {
+            CustodyMessage::Probe(mut tokens) => {
                 if check_epoch(&tokens, sender, context) {
+                    tokens.retain(|token| !self.delegation.is_renewed(token));
                     tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
                 }
             }
-            CustodyMessage::FetchRequest { token, partition, bytes_max } => {
-                if check_epoch(&[token], sender, context) {
-                    self.borrow_fetch_server().serve_fetch(token, &partition, bytes_max, sender, shard, context)?;
-                }
-            }
-            CustodyMessage::FetchedStop(fetched) => {
-                let token = fetched.token;
-                if check_epoch(&[token], sender, context)
-                    && !self.borrow_fetch_server().commit_fetched_stop(*fetched, sender, shard, context)?
-                {
-                    context
-                        .send(sender, Body::Fetch { shard: shard.id, id: token.id, message: FetchMessage::Conflict });
-                }
+            CustodyMessage::Delegation(request) => {
+                self.borrow_delegation_server(shard).handle_request(sender, *request, context)?
             }
             CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
                 self.executor.module_waits.handle_definition(
@@ -63,13 +47,7 @@ impl Leader {
                 );
             }
             CustodyMessage::PayloadResponse { payload: payload @ PayloadId::InputPart { .. }, data } => {
-                self.executor.handle_input_part(
-                    payload,
-                    data,
-                    &mut self.custody.inbox,
-                    &mut self.custody.outbox,
-                    &mut self.payloads,
-                )
+                self.executor.handle_input_part(payload, data, &mut self.custody.inbox, &mut self.payloads)
             }
             CustodyMessage::PayloadResponse { payload, data } => {
                 self.custody.handle_payload(payload, data, services, &mut self.payloads, context);
@@ -115,10 +93,6 @@ impl Leader {
         }
     }
 
-    fn borrow_fetch_server(&mut self) -> FetchServer<'_> {
-        FetchServer { tail: &mut self.tail, inbox: &mut self.custody.inbox, locks: &self.participant.locks }
-    }
-
     pub(crate) fn handle_state_request(
         &mut self,
         destination: ShardId,
@@ -134,11 +108,7 @@ impl Leader {
         Acknowledgement { destination, id }: Acknowledgement,
         context: &mut Context,
     ) {
-        if let Some(transfer) =
-            self.custody.handle_acknowledgement((destination, id.sequence), &mut self.payloads, context)
-        {
-            self.executor.prefetcher.cancel(transfer.program);
-        }
+        self.custody.handle_acknowledgement((destination, id.sequence), &mut self.payloads, context);
     }
 
     pub(crate) fn handle_route_changes(

@@ -14,8 +14,8 @@
 //! | `tail` | Uncommitted commands, and the one write path |
 //! | `custody` | Inbox, outbox, rebuilds and the collection of links |
 //! | `atomic` | Locks at the data, and decisions at the home |
+//! | `delegation` | Assigns delegates to hot partitions, and commits their stops |
 //! | `execution` | Runs stops, and requests the modules and inputs that they lack |
-//! | `delegation` | Commits the stops that delegates have run |
 //! | `jobs` | Launches, results, traces, purges and the catalog |
 //! | `records` | Clients' reads and imports |
 //! | `export` | Cuts, backups and restores |
@@ -40,6 +40,7 @@ use meshvm_protocol::{Epoch, JobProgress, NodeId, RequestError, Response};
 
 use self::atomic::{Coordinator, Participant};
 use self::custody::{Custody, LinkCollector};
+use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StopRunner};
 pub(crate) use self::jobs::read_last_job;
@@ -64,6 +65,7 @@ pub(crate) struct Leader {
     participant: Participant,
     coordinator: Coordinator,
     executor: Executor,
+    delegation: Delegation,
     launcher: Launcher,
     result_readers: ResultReaders,
     purger: Purger,
@@ -89,7 +91,8 @@ impl Leader {
             collector: LinkCollector::new(shard),
             participant: Participant::load(services, shard, context)?,
             coordinator: Coordinator::load(shard)?,
-            executor: Executor::new(shard.id),
+            executor: Executor::default(),
+            delegation: Delegation::default(),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
             purger: Purger::default(),
@@ -151,9 +154,32 @@ impl Leader {
     }
 
     pub(crate) fn borrow_runner<'a>(&'a mut self, services: &'a mut LeaderServices) -> StopRunner<'a> {
-        let Self { executor, custody: Custody { inbox, outbox, .. }, participant, coordinator, payloads, tail, .. } =
-            self;
-        StopRunner { executor, inbox, outbox, participant, coordinator, payloads, tail, services }
+        let Self {
+            executor, custody: Custody { inbox, .. }, delegation, participant, coordinator, payloads, tail, ..
+        } = self;
+        StopRunner {
+            executor,
+            inbox,
+            hot_partitions: &mut delegation.hot_partitions,
+            participant,
+            coordinator,
+            payloads,
+            tail,
+            services,
+        }
+    }
+
+    fn borrow_delegation_server<'a>(&'a mut self, shard: &'a Shard) -> DelegationServer<'a> {
+        let Self { delegation, tail, custody, participant, .. } = self;
+        DelegationServer { delegation, tail, custody, locks: &participant.locks, shard }
+    }
+
+    pub(crate) fn issue_grants(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        self.borrow_delegation_server(shard).issue_grants(context)
+    }
+
+    pub(crate) fn awaits_batch(&self) -> bool {
+        self.delegation.awaits_batch()
     }
 
     /// Uses the memory that this step has freed, and appends the batches that are due to the log.
@@ -217,7 +243,6 @@ impl Leader {
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);
                 }
                 (Completion::Stop(stop), Applied::Stop { sequence }) => {
-                    self.executor.prefetcher.consider_stop(&stop, sequence, context);
                     self.custody.complete_stop(stop, sequence, shard.applied.index, services, context)
                 }
                 (Completion::Result(inbound, _), outcome) => {
@@ -237,6 +262,7 @@ impl Leader {
                 (_, outcome) => panic!("entry {:?} of shard {} has the outcome {outcome:?}", shard.applied, shard.id),
             }
         }
+        self.custody.confirm_delegated_stops(context);
         self.result_readers.answer_due(shard, context)
     }
 
@@ -249,6 +275,7 @@ impl Leader {
             self.collector.get_deadline(shard),
             self.participant.get_deadline(),
             self.executor.get_deadline(),
+            self.delegation.get_deadline(&self.tail),
             self.launcher.get_deadline(),
             self.result_readers.get_deadline(),
             self.reads.get_deadline(),
@@ -276,6 +303,7 @@ impl Leader {
         self.participant.handle_timeouts(&mut self.custody.inbox, &self.tail, context);
         self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
         self.custody.handle_timeouts(services, context);
+        self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context)?;
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
         self.tail.handle_timeouts(shard, context)?;
         self.result_readers.answer_due(shard, context)

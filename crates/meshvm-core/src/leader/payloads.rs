@@ -25,8 +25,8 @@ impl PendingRequest {
         let (round, shard) = (self.request_count / 2, self.sources[self.request_count / 2 % self.sources.len()]);
         // Every other request asks one of the replicas, in case only the link to their leader is down.
         match context.map.get_replicas(shard).get(round % REPLICA_COUNT).filter(|_| self.request_count % 2 == 1) {
-            Some(&replica) => context.send(replica, Body::PayloadRequest { shard, reply_to, payload }),
-            None => context.request_payload(shard, payload, reply_to),
+            Some(&replica) => context.send(replica, Body::PayloadRequest { shard, reply_to: Some(reply_to), payload }),
+            None => context.request_payload(shard, payload, Some(reply_to)),
         }
         // A failover starts many rebuilds at once, so their answers queue.
         let timeout_factor = if matches!(payload, PayloadId::Link(..) | PayloadId::LaunchInput { .. }) { 2 } else { 1 };

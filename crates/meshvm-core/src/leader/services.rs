@@ -3,7 +3,7 @@
 use super::finished_programs::FinishedPrograms;
 use crate::flow::JobQuotas;
 use crate::locks::Contention;
-use crate::placement::Delegate;
+use crate::placement::{Delegate, NodeLoad};
 use crate::stop::Runtime;
 
 #[derive(Default)]
@@ -11,6 +11,7 @@ pub(crate) struct LeaderServices {
     pub runtime: Runtime,
     pub quotas: JobQuotas,
     pub delegate: Delegate,
+    pub node_load: NodeLoad,
     pub contention: Contention,
     pub finished_programs: FinishedPrograms,
 }

@@ -4,13 +4,17 @@ use meshvm_protocol::NodeId;
 
 use super::Node;
 use crate::error::FatalError;
+use crate::placement::divert_offer;
 use crate::replica::Replica;
 use crate::wire::{AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer};
 
 impl Node {
     /// Takes a message from the connection to `peer`, which is its source or a relay.
     pub(super) fn receive_message(&mut self, peer: NodeId, message: PeerMessage) -> Result<(), FatalError> {
-        let (PeerMessage { body, relay }, context) = (message, &mut self.context);
+        let (PeerMessage { mut body, mut relay }, context) = (message, &mut self.context);
+        if let Some(header) = relay.as_mut().filter(|header| header.destination != context.node) {
+            body = divert_offer(header, body, context);
+        }
         let sender = relay.map_or(peer, |header| header.source);
         if let Some(header) = relay.filter(|header| header.destination != context.node) {
             if context.map.members.contains_key(&header.destination) {
@@ -95,7 +99,7 @@ impl Node {
             }
             Body::Receipts { acknowledgements, congested_queues } => {
                 for acknowledgement in acknowledgements {
-                    self.services.delegate.acknowledge(acknowledgement.destination, acknowledgement.id);
+                    self.services.delegate.acknowledge(acknowledgement.destination, acknowledgement.id, context);
                     if let Some(Replica { leader: Some(leader), .. }) = replicas.get_mut(&acknowledgement.id.source) {
                         leader.handle_acknowledgement(acknowledgement, context);
                     }
@@ -115,8 +119,8 @@ impl Node {
                     None => {}
                 }
             }
-            Body::Fetch { shard, id, message } => {
-                self.services.delegate.handle_message(shard, id, message, &mut self.services.runtime, context)?
+            Body::Delegate(shard, message) => {
+                self.services.delegate.handle_message(sender, shard, message, &mut self.services.runtime, context)
             }
             Body::FindFinished(homes) => {
                 let mut serials = Vec::new();
@@ -180,6 +184,7 @@ impl Node {
         }
         let changed_shards = self.context.routes.take_changed();
         if !changed_shards.is_empty() {
+            self.services.delegate.handle_route_changes(&changed_shards, &mut self.context);
             for leader in self.replicas.values_mut().filter_map(|replica| replica.leader.as_mut()) {
                 leader.handle_route_changes(&changed_shards, &mut self.services, &mut self.context);
             }

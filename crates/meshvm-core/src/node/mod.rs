@@ -116,7 +116,6 @@ impl Node {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
         let context = &mut self.context;
-        self.services.delegate.begin_planned_fetches(context);
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
             effects.checkpoint = Some(checkpoint);
         }
@@ -147,12 +146,19 @@ impl Node {
         (BATCHING_DELAY_PER_TRANSFER * self.count_transfers() as u32).min(BATCHING_DELAY_MAX)
     }
 
+    /// Whether the driver should pass on each [`crate::PeerMessage::is_urgent`] at once, also within the batching delay.
+    pub fn awaits_urgent_message(&self) -> bool {
+        self.services.delegate.count_stops() > 0 && self.context.assignments.has_grantee(self.context.node)
+            || self.replicas.values().filter_map(|replica| replica.leader.as_ref()).any(Leader::awaits_batch)
+    }
+
     fn get_failover_start(&self) -> Option<Timestamp> {
         self.raft_services.failover_priority.get_start(self.context.now)
     }
 
     fn count_transfers(&self) -> usize {
-        self.replicas.values().filter_map(|replica| replica.leader.as_ref()).map(Leader::count_transfers).sum()
+        let leaders = self.replicas.values().filter_map(|replica| replica.leader.as_ref());
+        leaders.map(Leader::count_transfers).sum::<usize>() + self.services.delegate.count_stops()
     }
 
     /// Whether the node has recently led a shard with many times the stops of its others.
@@ -213,7 +219,9 @@ impl Node {
         for (leader, shard) in &mut leaders {
             has_started_programs |= leader.start_programs(&self.services, shard, context)?;
         }
-        let mut gas = 0;
+        // At least one stop of a leader runs in each step.
+        let mut gas =
+            self.services.delegate.run_stops(STEP_GAS, &mut self.services.runtime, context)?.min(STEP_GAS - 1);
         loop {
             let gas_before_round = gas;
             for (leader, shard) in &mut leaders {
@@ -232,7 +240,10 @@ impl Node {
                 break;
             }
         }
+        leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
         let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(&self.services, context));
-        Ok(has_started_programs || (has_runnable_stops && context.memory.can_run_stop()))
+        Ok(has_started_programs
+            || self.services.delegate.has_runnable_stops()
+            || (has_runnable_stops && context.memory.can_run_stop()))
     }
 }

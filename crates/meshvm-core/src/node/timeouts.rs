@@ -1,5 +1,9 @@
 //! Connects the subsystems of a node to its timer queue.
 
+use std::collections::BTreeMap;
+
+use meshvm_protocol::ShardId;
+
 use super::Node;
 use super::timers::Timer;
 use crate::error::Result;
@@ -7,6 +11,14 @@ use crate::io::NEXT_TICK;
 use crate::raft::ShardLoad;
 use crate::replica::Replica;
 use crate::wire::Body;
+
+fn iter_loads(replicas: &BTreeMap<ShardId, Replica>) -> impl Iterator<Item = ShardLoad> {
+    replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
+        shard: shard.id,
+        stop_count: shard.stop_count,
+        is_led: leader.is_some(),
+    })
+}
 
 impl Node {
     pub(super) fn schedule_timers(&mut self) {
@@ -23,16 +35,18 @@ impl Node {
             Timer::Routes,
             (context.routes.has_watches() || !context.congestion.is_empty()).then_some(NEXT_TICK),
         );
+        timers.schedule_timer(Timer::Delegate, self.services.delegate.get_deadline());
         timers.schedule_timer(Timer::Receipts, context.has_receipts().then_some(NEXT_TICK));
     }
 
     pub(super) fn fire_timers(&mut self) -> Result<()> {
         let mut timers = self.timers.take_due_timers(self.context.now);
         if timers.contains(&Timer::Heartbeat) {
-            timers.extend(self.replicas.keys().copied().map(Timer::Group).chain([Timer::Audit]));
+            timers.extend(self.replicas.keys().copied().map(Timer::Group).chain([Timer::Delegate, Timer::Audit]));
         }
         for timer in timers {
             let context = &mut self.context;
+            self.services.node_load.update_counts(iter_loads(&self.replicas), &context.map, context.now);
             match timer {
                 Timer::Group(id) => {
                     if let Some(replica) = self.replicas.get_mut(&id) {
@@ -44,6 +58,7 @@ impl Node {
                         leader.handle_timeouts(&mut self.services, shard, context)?;
                     }
                 }
+                Timer::Delegate => self.services.delegate.handle_timeouts(&mut self.services.runtime, context),
                 Timer::Audit => self.auditor.tick(&mut self.replicas, &self.raft_services, context),
                 Timer::Heartbeat => self.handle_heartbeat()?,
                 Timer::Routes => {
@@ -64,14 +79,8 @@ impl Node {
         if self.idle_detector.is_heartbeat_due(&self.replicas, &self.raft_services, context) {
             self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(&self.raft_services, context));
         }
-        let loads = self.replicas.values().map(|Replica { shard, leader, .. }| ShardLoad {
-            shard: shard.id,
-            stop_count: shard.stop_count,
-            is_led: leader.is_some(),
-        });
-        self.raft_services.balancer.update(loads, context.config.hot_stop_rate, now);
+        self.raft_services.balancer.update(iter_loads(&self.replicas), context.config.hot_stop_rate, now);
         context.announce_shedding(self.raft_services.balancer.is_shedding());
-        self.services.delegate.expire(&self.services.runtime, context);
         self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();

@@ -19,6 +19,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) enum Timer {
     Group(ShardId),
     Leader(ShardId),
+    Delegate,
     Audit,
     Heartbeat,
     Routes,

@@ -1,192 +1,304 @@
-//! The state's side of a fetch.
+//! Takes states, passes them to the work on their partition, and sends them on once their stop is committed.
 //!
-//! A delegate is a node that keeps a state while custody moves on. It fetches the next partition, runs the stop,
-//! and asks the data shard to commit it. It has no authority: it forwards tokens unchanged, and continues only if
-//! the committed token names its own bytes. If it fails, the custodian's probe finds the transfer undelivered, and
-//! the custodian rebuilds the state. The data shard commits only one of the two.
+//! A delegate has no authority: it forwards tokens unchanged, and continues only if the committed token names its own
+//! bytes. If it fails, the custodian's probe finds the transfer undelivered, and the custodian sends the state again.
+//! The leader commits only one of the two.
 
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
-use meshvm_protocol::{JobNumber, ShardId};
-use meshvm_vm::{State, read_summary};
-use rustc_hash::FxHashMap;
+use bytes::Bytes;
+use meshvm_protocol::{JobNumber, NodeId, ShardId};
+use meshvm_vm::{InputPart, State, read_summary};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::offers::{offer_state, send_state};
-use super::planner::{FetchOutcome, Planner};
+use super::holdings::{HOLDING_TIMEOUT, Holding, HoldingKey, Holdings, Phase, is_fenced};
+use super::offers::Destination;
+use super::partition::{Partition, send_request};
+use super::planner::Outcome;
+use super::runs::{FAILURE_COUNT_MAX, PartitionRunner};
 use crate::context::Context;
 use crate::error::Result;
-use crate::flow::{Pool, Reservation};
+use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::state::{split_trace, strip_trace};
-use crate::stop::{RunningStop, Runtime, Tracer};
-use crate::store::{PartitionCopy, TableReader, encode_writes};
-use crate::token::{FencingToken, TransferId, TransferKind, hash_state, measure_state};
-use crate::wire::{CopyVersion, CustodyMessage, FetchMessage, FetchedStop, PreparedStop};
+use crate::state::split_trace;
+use crate::stop::Runtime;
+use crate::token::{FencingToken, QueueKey, TransferId, hash_state, measure_state};
+use crate::wire::{CommittedStop, DelegateMessage, DelegateRequest, PayloadId, Rejection, UpdateCause};
 
-/// After this, the custodian is on its own, unless the state only waits for room at its destination.
-const HOLDING_TIMEOUT: Duration = Duration::from_secs(5);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A committed transfer whose state this node has, and that the planner has chosen to fetch for.
-pub(crate) struct FetchPlan {
-    pub destination: ShardId,
-    pub token: FencingToken,
-    pub state: State,
-    pub bytes_max: usize,
-}
-
-enum Phase {
-    Fetching,
-    Proposed {
-        next_state: State,
-        partition_bytes: usize,
-    },
-    /// The state has been offered, and is kept as a ghost.
-    Offered,
-}
-
-struct Holding {
-    token: FencingToken,
-    state: State,
-    phase: Phase,
-    deadline: Timestamp,
-    reservation: Reservation,
-}
+type PartitionKey = (ShardId, QueueKey);
 
 #[derive(Default)]
 pub(crate) struct Delegate {
-    /// By destination and transfer.
-    holdings: FxHashMap<(ShardId, TransferId), Holding>,
-    /// From the leaders of this node, until the end of the step.
-    plans: Vec<FetchPlan>,
-    /// For the jobs whose module is cached.
-    planners: FxHashMap<JobNumber, Planner>,
+    holdings: Holdings,
+    partitions: FxHashMap<PartitionKey, Partition>,
+    /// The partitions that may have stops to run or requests to send.
+    due_partitions: BTreeSet<PartitionKey>,
+    /// The jobs whose definition was requested since the last sweep.
+    requested_jobs: FxHashSet<JobNumber>,
+    next_sweep: Timestamp,
 }
 
 impl Delegate {
-    /// Asks the job's planner about a committed transfer. Returns the largest partition to fetch, or `None` to move.
+    /// Asks the job's planner whether this node should keep the state of a committed transfer.
     pub(crate) fn plan_fetch(
         &mut self,
-        destination: ShardId,
+        shard: ShardId,
         token: &FencingToken,
         runtime: &Runtime,
         context: &Context,
-    ) -> Option<usize> {
+    ) -> bool {
         let transfer = &token.transfer;
-        let is_remote = context.get_presumed_leader(destination) != context.node;
-        let is_plain_hop = matches!(transfer.kind, TransferKind::Hop { .. }) && !transfer.get_attempt_id().is_atomic();
-        if !is_remote || !is_plain_hop || !context.memory.delegated_states.is_below_limit() {
-            return None;
-        }
-        let is_congested = context.congestion.contains(transfer.queue);
-        let planner = match self.planners.entry(transfer.program.job) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Planner::new(runtime.modules.get_placement(transfer.program.job)?)),
-        };
-        planner.plan_fetch(transfer.state_bytes as usize, is_congested)
+        transfer.is_plain_hop()
+            && context.get_presumed_leader(shard) != context.node
+            && context.memory.delegated_states.is_below_limit()
+            && self.holdings.planners.get(transfer.program.job, runtime, context.now).is_some_and(|planner| {
+                // The delegates of a hot partition wait for each other, so there must be few.
+                let assignment = context.assignments.get(shard, transfer.queue);
+                let is_contended =
+                    assignment.map_or(context.congestion.contains(transfer.queue), |hot| !hot.is_read_mostly);
+                planner.plan_fetch(transfer.state_bytes as usize, is_contended)
+            })
     }
 
-    fn record_outcome(&mut self, job: JobNumber, outcome: FetchOutcome, context: &mut Context) {
-        context.counters.fetches_abandoned += u64::from(matches!(outcome, FetchOutcome::Moved));
-        if let Some(planner) = self.planners.get_mut(&job) {
-            planner.record_outcome(outcome);
-        }
-    }
-
-    pub(crate) fn add_plan(&mut self, plan: FetchPlan) {
-        self.plans.push(plan);
-    }
-
-    pub(crate) fn begin_planned_fetches(&mut self, context: &mut Context) {
-        for plan in std::mem::take(&mut self.plans) {
-            self.begin_fetch(plan, context);
-        }
-    }
-
-    fn begin_fetch(&mut self, plan: FetchPlan, context: &mut Context) {
-        let FetchPlan { destination, token, state, bytes_max } = plan;
-        let partition =
-            read_summary(split_trace(&state.image).0).map(|summary| summary.partition.to_owned()).unwrap_or_default();
-        context.counters.fetches_started += 1;
-        context.send_to_leader(destination, CustodyMessage::FetchRequest { token, partition, bytes_max });
-        self.hold(destination, token, state, Phase::Fetching, &context.memory.delegated_states, context.now);
-    }
-
-    fn hold(
-        &mut self,
-        destination: ShardId,
-        token: FencingToken,
-        state: State,
-        phase: Phase,
-        pool: &Pool,
-        now: Timestamp,
-    ) {
-        let reservation = pool.reserve(size_of::<Holding>() + measure_state(&state));
-        let holding = Holding { token, state, phase, deadline: now + HOLDING_TIMEOUT, reservation };
-        self.holdings.insert((destination, token.id), holding);
-    }
-
-    /// Handles the answer of `shard` about the transfer `id`.
-    pub(crate) fn handle_message(
+    /// Keeps a state for which `plan_fetch` has returned `true`.
+    pub(crate) fn begin_fetch(
         &mut self,
         shard: ShardId,
-        id: TransferId,
-        message: FetchMessage,
+        token: FencingToken,
+        state: State,
         runtime: &mut Runtime,
         context: &mut Context,
-    ) -> Result<()> {
-        let Some(holding) = self.holdings.get_mut(&(shard, id)) else { return Ok(()) };
-        let job = holding.token.transfer.program.job;
-        let must_move = match (&holding.phase, message) {
-            (Phase::Fetching, FetchMessage::Records { version, records }) => {
-                !holding.run_stop(shard, version, &records, runtime, context)?
+    ) {
+        let reservation = context.memory.delegated_states.reserve(0);
+        self.add_holding(shard, create_holding(token, state, None, reservation, context), runtime, context);
+    }
+
+    /// Takes an offer that was on its way from `sender` to the leader of a hot partition.
+    fn handle_offer(
+        &mut self,
+        sender: NodeId,
+        shard: ShardId,
+        token: FencingToken,
+        state: State,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) {
+        let transfer = &token.transfer;
+        if sender != context.node && hash_state(&state) != transfer.state_hash {
+            context.counters.fenced_states += 1;
+            return;
+        }
+        if !context.has_shard(token.id.source) {
+            return;
+        }
+        context.routes.learn_leader(token.id.source, token.source_epoch, token.custodian, &context.map);
+        if let Some(holding) = self.holdings.stops.get_mut(&(shard, token.id)) {
+            context.counters.duplicate_offers += 1;
+            if token.source_epoch > holding.token.source_epoch && holding.token.transfer == *transfer {
+                holding.token = token;
             }
-            (Phase::Fetching | Phase::Proposed { .. }, FetchMessage::Conflict | FetchMessage::TooLarge) => true,
-            (Phase::Proposed { next_state, partition_bytes }, FetchMessage::Committed { destination, token }) => {
-                let (state, partition_bytes) = (next_state.clone(), *partition_bytes);
-                self.record_outcome(job, FetchOutcome::Committed { partition_bytes }, context);
-                self.holdings.remove(&(shard, id));
-                if hash_state(&state) == token.transfer.state_hash && context.has_shard(destination) {
-                    self.continue_program(destination, token, state, runtime, context);
+            return;
+        }
+        let (job, previous_delegate) = (transfer.program.job, (sender != token.custodian).then_some(sender));
+        let planner = self.holdings.planners.get(job, runtime, context.now);
+        if planner.is_none() && self.requested_jobs.insert(job) {
+            context.request_payload(transfer.program.home, PayloadId::JobDefinition(job), None);
+        }
+        if transfer.is_plain_hop()
+            && context.get_presumed_leader(shard) != context.node
+            && planner.is_some_and(|planner| planner.plan_delegation(transfer.state_bytes as usize))
+            && let Some(reservation) = context.memory.diverted_states.try_reserve(0)
+        {
+            self.add_holding(
+                shard,
+                create_holding(token, state, previous_delegate, reservation, context),
+                runtime,
+                context,
+            );
+        } else {
+            self.holdings.forward_state(
+                Destination::at_leader(shard),
+                token,
+                state,
+                previous_delegate,
+                runtime,
+                context,
+            );
+        }
+    }
+
+    fn add_holding(&mut self, shard: ShardId, holding: Box<Holding>, runtime: &mut Runtime, context: &mut Context) {
+        context.counters.fetches_started += 1;
+        let (id, key) = (holding.token.id, (shard, holding.token.transfer.queue));
+        let name = read_summary(split_trace(&holding.state.image).0).ok().map(|summary| summary.partition);
+        // Of two partitions with one queue key, only the first gets a copy.
+        let partition = name.and_then(|name| {
+            Some(self.partitions.entry(key).or_insert_with(|| Partition::new(shard, name, context)))
+                .filter(|partition| partition.name == name)
+        });
+        self.holdings.stops.insert((shard, id), holding);
+        match partition {
+            Some(partition) => {
+                partition.runnable.push_back(id);
+                self.due_partitions.insert(key);
+            }
+            None => self.holdings.move_to_leader((shard, id), runtime, context),
+        }
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        sender: NodeId,
+        shard: ShardId,
+        message: DelegateMessage,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) {
+        match message {
+            _ if !context.has_shard(shard) => {}
+            DelegateMessage::Assignment { epoch, queue, assignment } => {
+                context.routes.learn_leader(shard, epoch, sender, &context.map);
+                if context.get_presumed_leader(shard) == sender {
+                    context.assignments.insert(shard, queue, assignment, context.now);
                 }
-                return Ok(());
             }
-            _ => false,
-        };
-        if must_move && let Some(Holding { token, state, .. }) = self.holdings.remove(&(shard, id)) {
-            self.record_outcome(job, FetchOutcome::Moved, context);
-            self.move_state(shard, token, state, runtime, context);
+            DelegateMessage::Offer(token, state) => self.handle_offer(sender, shard, token, state, runtime, context),
+            DelegateMessage::Update(cause, update) => {
+                let key = (shard, QueueKey::hash(update.partition.as_bytes()));
+                // A grant must be returned even if its stops are gone.
+                if let UpdateCause::Grant(_) = cause {
+                    self.partitions.entry(key).or_insert_with(|| Partition::new(shard, &update.partition, context));
+                }
+                if let Some(partition) =
+                    self.partitions.get_mut(&key).filter(|partition| partition.name == update.partition)
+                {
+                    partition.handle_update(cause, &update, &mut self.holdings, context);
+                    self.due_partitions.insert(key);
+                }
+            }
+            DelegateMessage::GrantRefused(queue) => {
+                let is_refused = |key: HoldingKey, holding: &Holding| {
+                    (key.0, holding.token.transfer.queue) == (shard, queue)
+                        && matches!(holding.phase, Phase::AwaitingGrant)
+                };
+                self.move_states(is_refused, runtime, context);
+                self.partitions.entry((shard, queue)).and_modify(Partition::cancel_grant_request);
+            }
+            DelegateMessage::Rejected { queue, batch_id, version, stops } => {
+                self.partitions.entry((shard, queue)).and_modify(|partition| partition.cache.observe_version(version));
+                for (id, rejection) in stops {
+                    self.handle_rejection((shard, id), batch_id, rejection, runtime, context);
+                }
+            }
+            DelegateMessage::Committed(stops) => {
+                stops.into_iter().for_each(|stop| self.continue_program(shard, stop, runtime, context))
+            }
+            DelegateMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data } => {
+                runtime.modules.get(job).or_else(|| runtime.modules.load_encoded(job, &data));
+            }
+            DelegateMessage::PayloadResponse { payload, data } => self.handle_input_part(payload, data),
         }
-        Ok(())
     }
 
-    fn continue_program(
+    fn handle_rejection(
         &mut self,
-        destination: ShardId,
-        token: FencingToken,
-        state: State,
+        key: HoldingKey,
+        rejected_batch_id: u64,
+        rejection: Rejection,
         runtime: &mut Runtime,
         context: &mut Context,
     ) {
-        if let Some(bytes_max) = self.plan_fetch(destination, &token, runtime, context) {
-            return self.begin_fetch(FetchPlan { destination, token, state, bytes_max }, context);
+        let Some(holding) = self.holdings.stops.get_mut(&key) else { return };
+        if !matches!(holding.phase, Phase::Proposed { batch_id, .. } if batch_id == rejected_batch_id) {
+            return;
         }
-        self.move_state(destination, token, state, runtime, context);
+        holding.failure_count += 1;
+        match rejection {
+            Rejection::Consumed => drop(self.holdings.remove_consumed(key, context)),
+            Rejection::Fenced if is_fenced(&holding.token, context) => drop(self.holdings.stops.remove(&key)),
+            Rejection::Outdated | Rejection::Fenced if holding.failure_count <= FAILURE_COUNT_MAX => {
+                self.resume_stop(key)
+            }
+            _ => self.holdings.move_to_leader(key, runtime, context),
+        }
     }
 
-    fn move_state(
-        &mut self,
-        destination: ShardId,
-        token: FencingToken,
-        state: State,
-        runtime: &mut Runtime,
-        context: &mut Context,
-    ) {
-        let has_sent_state = offer_state(destination, token, &state, runtime, context);
-        let pool = if has_sent_state { &context.memory.delegated_states } else { &context.memory.waiting_ghosts };
-        if has_sent_state || pool.is_below_limit() {
-            self.hold(destination, token, state, Phase::Offered, pool, context.now);
+    fn handle_input_part(&mut self, payload: PayloadId, bytes: Bytes) {
+        if let PayloadId::InputPart { range, .. } = payload
+            && let Some(key) = self.holdings.input_requests.remove(&payload)
+            && let Some(holding) = self.holdings.stops.get_mut(&key)
+            && matches!(holding.phase, Phase::AwaitingInput { payload: expected, .. } if expected == payload)
+        {
+            holding.reservation.grow(bytes.len());
+            holding.input_request_count += 1;
+            match range {
+                Some((start, _)) => holding.state.input_parts.push(InputPart { offset: start as usize, bytes }),
+                None => (holding.state.input, holding.state.input_parts) = (bytes, Vec::new()),
+            }
+            self.resume_stop(key);
         }
+    }
+
+    fn resume_stop(&mut self, (shard, id): HoldingKey) {
+        let holding = self.holdings.stops.get_mut(&(shard, id)).expect("the caller has found the stop");
+        let key = (shard, holding.token.transfer.queue);
+        holding.phase = Phase::Runnable;
+        self.partitions.get_mut(&key).expect("a partition outlives its stops").runnable.push_back(id);
+        self.due_partitions.insert(key);
+    }
+
+    fn continue_program(&mut self, shard: ShardId, stop: CommittedStop, runtime: &mut Runtime, context: &mut Context) {
+        let CommittedStop { inbound, destination, token } = stop;
+        let Some(holding) = self.holdings.remove_consumed((shard, inbound), context) else { return };
+        self.due_partitions.insert((shard, holding.token.transfer.queue));
+        // Another run of the stop may be the committed one.
+        if let Phase::Proposed { next_state, .. } = holding.phase
+            && hash_state(&next_state) == token.transfer.state_hash
+            && context.has_shard(destination)
+        {
+            let outcome = Outcome::Committed { copy_bytes: holding.copy_bytes };
+            self.holdings.planners.record_outcome(token.transfer.program.job, outcome);
+            if self.plan_fetch(destination, &token, runtime, context) {
+                self.begin_fetch(destination, token, next_state, runtime, context);
+            } else {
+                self.holdings.forward_state(Destination::new(destination), token, next_state, None, runtime, context);
+            }
+        }
+    }
+
+    /// Runs stops for about `gas_max`, and returns the work done. Turns come first, because other delegates wait for
+    /// them. The other runs leave half of `gas_max` to the node's leaders.
+    pub(crate) fn run_stops(&mut self, gas_max: u64, runtime: &mut Runtime, context: &mut Context) -> Result<u64> {
+        let (mut gas, holdings) = (0, &mut self.holdings);
+        for key in &self.due_partitions {
+            let Some(partition) = self.partitions.get_mut(key) else { continue };
+            PartitionRunner { partition, holdings, runtime, gas: &mut gas }.run_turn(gas_max, context)?;
+        }
+        // The batch of a turn leaves when the step ends.
+        gas = if gas > 0 { gas_max } else { 0 };
+        for key in mem::take(&mut self.due_partitions) {
+            let Some(partition) = self.partitions.get_mut(&key) else { continue };
+            PartitionRunner { partition, holdings, runtime, gas: &mut gas }
+                .run_ungranted_stops(gas_max / 2, context)?;
+            partition.send_requests(holdings, context);
+            partition.drop_confirmed_batches(holdings);
+            if partition.turn.is_some() || !partition.runnable.is_empty() {
+                self.due_partitions.insert(key);
+            }
+        }
+        Ok(gas)
+    }
+
+    pub(crate) fn has_runnable_stops(&self) -> bool {
+        !self.due_partitions.is_empty()
+    }
+
+    pub(crate) fn count_stops(&self) -> usize {
+        self.holdings.stops.len()
     }
 
     /// Sends the state that `destination` has requested, and returns `false` if this delegate does not have it.
@@ -197,69 +309,105 @@ impl Delegate {
         runtime: &mut Runtime,
         context: &mut Context,
     ) -> bool {
-        let Some(holding) = self.holdings.get_mut(&(destination, id)) else { return false };
-        // The token would be fenced, so the new custodian must send the state.
-        if context.routes.get(id.source, &context.map).epoch > holding.token.source_epoch {
-            self.release(destination, id);
-            return false;
-        }
-        if let Phase::Fetching = holding.phase {
-            holding.phase = Phase::Offered;
-        }
-        send_state(destination, holding.token, holding.state.clone(), runtime, context);
-        true
+        self.holdings.resend_state((destination, id), runtime, context)
     }
 
-    /// Drops the state of a transfer that `destination` has committed, unless the next token is still to come.
-    pub(crate) fn acknowledge(&mut self, destination: ShardId, id: TransferId) {
-        if self.holdings.get(&(destination, id)).is_some_and(|holding| !matches!(holding.phase, Phase::Proposed { .. }))
-        {
-            self.release(destination, id);
+    pub(crate) fn acknowledge(&mut self, destination: ShardId, id: TransferId, context: &mut Context) {
+        self.holdings.acknowledge((destination, id), context);
+    }
+
+    /// The new leaders of `shards` know no grant, and accept no batch of an earlier epoch.
+    pub(crate) fn handle_route_changes(&mut self, shards: &[ShardId], context: &mut Context) {
+        context.assignments.remove_shards(shards);
+        for partition in self.partitions.values_mut().filter(|partition| shards.contains(&partition.shard)) {
+            partition.expire_requests(context.now);
+            self.next_sweep = context.now;
+        }
+        for (_, holding) in self.holdings.stops.iter_mut().filter(|((shard, _), _)| shards.contains(shard)) {
+            holding.next_renewal = context.now;
         }
     }
 
-    fn release(&mut self, destination: ShardId, id: TransferId) {
-        self.holdings.remove(&(destination, id));
+    fn move_states(
+        &mut self,
+        is_selected: impl Fn(HoldingKey, &Holding) -> bool,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) {
+        let stops = self.holdings.stops.iter().filter(|&(&key, holding)| is_selected(key, holding));
+        for key in Vec::from_iter(stops.map(|(&key, _)| key)) {
+            self.holdings.move_to_leader(key, runtime, context);
+        }
     }
 
-    pub(crate) fn expire(&mut self, runtime: &Runtime, context: &Context) {
-        self.planners.retain(|&job, _| runtime.modules.get_placement(job).is_some());
-        self.holdings.retain(|_, holding| {
-            if matches!(holding.phase, Phase::Offered) && context.congestion.contains(holding.token.transfer.queue) {
-                holding.deadline = context.now + HOLDING_TIMEOUT;
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        (!self.holdings.stops.is_empty()).then_some(self.next_sweep)
+    }
+
+    /// Also renews tokens and frees the copies that are no longer needed.
+    pub(crate) fn handle_timeouts(&mut self, runtime: &mut Runtime, context: &mut Context) {
+        let now = context.now;
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_INTERVAL;
+        self.requested_jobs.clear();
+        context.assignments.expire_assignments(now);
+        let is_overdue = |_, holding: &Holding| {
+            holding.deadline <= now || matches!(holding.phase, Phase::AwaitingInput { deadline, .. } if deadline <= now)
+        };
+        self.move_states(is_overdue, runtime, context);
+        let holdings = &mut self.holdings;
+        holdings.expire_ghosts(context);
+        holdings.planners.expire_planners(now);
+        holdings.input_requests.retain(|_, key| holdings.stops.contains_key(key));
+
+        let (mut stops, mut renewals) = (FxHashMap::<_, Vec<_>>::default(), BTreeMap::<_, Vec<_>>::new());
+        for (&(shard, id), holding) in &mut holdings.stops {
+            stops.entry((shard, holding.token.transfer.queue)).or_default().push(id);
+            if holding.next_renewal <= now {
+                holding.next_renewal = now + context.routes.get_timeout_min();
+                renewals.entry(shard).or_default().push((id, holding.token.source_epoch));
             }
-            holding.deadline > context.now
+        }
+        renewals
+            .into_iter()
+            .for_each(|(shard, transfers)| send_request(shard, DelegateRequest::Renew(transfers), context));
+        self.partitions.retain(|key, partition| {
+            let stops = stops.get(key).map_or(&[][..], Vec::as_slice);
+            partition.evict_records(stops, holdings, context);
+            if stops.is_empty() {
+                partition.cancel_grant_request();
+            } else {
+                partition.repeat_requests(holdings, context);
+            }
+            !stops.is_empty()
+                || partition.turn.is_some()
+                || context.assignments.get(key.0, key.1).is_some() && context.memory.diverted_states.is_below_limit()
         });
     }
 }
 
-impl Holding {
-    /// Runs the stop on the fetched `records` and proposes it. Returns `false` if it must run at the data instead.
-    fn run_stop(
-        &mut self,
-        shard: ShardId,
-        version: CopyVersion,
-        records: &PartitionCopy,
-        runtime: &mut Runtime,
-        context: &mut Context,
-    ) -> Result<bool> {
-        let program = self.token.transfer.program;
-        let Some(job) = runtime.modules.get(program.job).filter(|_| records.is_valid()) else {
-            return Ok(false);
-        };
-        let state = State { image: strip_trace(&self.state.image), ..self.state.clone() };
-        let Ok(mut running) = RunningStop::resume(&job, &state, runtime) else { return Ok(false) };
-        let Some(ending) = running.run_slice(TableReader::from_copy(records), None, runtime, context)? else {
-            return Ok(false);
-        };
-        let mut writes = Vec::new();
-        encode_writes(&running.into_writes(runtime), &mut writes);
-        let tracer = Tracer { inbound: Some((&self.token, &self.state.image)), epoch: version.epoch, context };
-        let (stop, next_state) = PreparedStop::new(program, &tracer, self.token.transfer.get_input(), ending, None);
-        self.reservation.grow(next_state.image.len());
-        self.phase = Phase::Proposed { next_state, partition_bytes: records.len() + stop.link.len() + writes.len() };
-        let fetched = FetchedStop { token: self.token, version, stop, writes: writes.into() };
-        context.send_to_leader(shard, CustodyMessage::FetchedStop(Box::new(fetched)));
-        Ok(true)
-    }
+fn create_holding(
+    token: FencingToken,
+    state: State,
+    previous_delegate: Option<NodeId>,
+    mut reservation: Reservation,
+    context: &Context,
+) -> Box<Holding> {
+    reservation.grow(size_of::<Holding>() + measure_state(&state));
+    Box::new(Holding {
+        token,
+        state,
+        phase: Phase::Runnable,
+        previous_delegate,
+        reads: Vec::new(),
+        copy_bytes: 0,
+        miss_count: 0,
+        failure_count: 0,
+        input_request_count: 0,
+        deadline: context.now + HOLDING_TIMEOUT,
+        next_renewal: context.now + context.routes.get_timeout_min(),
+        reservation,
+    })
 }

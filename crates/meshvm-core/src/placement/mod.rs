@@ -1,8 +1,25 @@
-//! Where a stop runs: `planner` chooses between a move and a fetch, and `delegate` carries out a fetch.
+//! Where a stop runs: at the leader of its partition, or on a copy at a delegate (journal/delegates.md).
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `planner`, `load` | The cost model, and every decision that follows from it |
+//! | `offers` | Sends a state to the leader or to a delegate |
+//! | `holdings`, `record_cache` | A delegate's states and copies |
+//! | `partition`, `runs` | Its requests and its runs for one partition |
+//! | `delegate` | Its messages and timeouts |
 
 mod delegate;
+mod holdings;
+mod load;
 mod offers;
+mod partition;
 mod planner;
+mod record_cache;
+mod runs;
 
-pub(crate) use self::delegate::{Delegate, FetchPlan};
-pub(crate) use self::offers::{offer_state, send_state};
+pub(crate) use self::delegate::Delegate;
+pub(crate) use self::load::{LOAD_INTERVAL, NodeLoad};
+pub(crate) use self::offers::{Destination, divert_offer, offer_state, send_state};
+pub(crate) use self::planner::{
+    PartitionLoad, choose_input_range, estimate_input_request_cost, estimate_stop_cost, get_copy_bytes_max,
+};

@@ -1,16 +1,33 @@
-//! Sends a state to its destination, for a custodian or a delegate.
+//! Sends a state to its destination, or to a delegate of that destination.
 
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{NodeId, Placement, ShardId};
 use meshvm_vm::State;
 
 use crate::context::Context;
 use crate::stop::Runtime;
 use crate::token::{FencingToken, TransferKind, measure_state};
-use crate::wire::{CustodyMessage, PayloadId};
+use crate::wire::{Body, CustodyMessage, DelegateMessage, PayloadId, RelayHeader};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Destination {
+    pub shard: ShardId,
+    /// It is `false` once a delegate has had the state, so no state bounces.
+    may_divert: bool,
+}
+
+impl Destination {
+    pub(crate) fn new(shard: ShardId) -> Self {
+        Self { shard, may_divert: true }
+    }
+
+    pub(super) fn at_leader(shard: ShardId) -> Self {
+        Self { shard, may_divert: false }
+    }
+}
 
 /// Offers a transfer, and returns `false` if its queue is congested and only the token was sent.
 pub(crate) fn offer_state(
-    destination: ShardId,
+    destination: Destination,
     token: FencingToken,
     state: &State,
     runtime: &mut Runtime,
@@ -22,28 +39,63 @@ pub(crate) fn offer_state(
     if has_capacity {
         send_state(destination, token, state.clone(), runtime, context);
     } else {
-        context.send_to_leader(destination, CustodyMessage::Probe(vec![token]));
+        context.send_to_leader(destination.shard, CustodyMessage::Probe(vec![token]));
     }
     has_capacity
 }
 
 pub(crate) fn send_state(
-    destination: ShardId,
+    Destination { shard, may_divert }: Destination,
     token: FencingToken,
     state: State,
     runtime: &mut Runtime,
     context: &mut Context,
 ) {
     let job = token.transfer.program.job;
+    let may_divert =
+        may_divert && token.transfer.is_plain_hop() && runtime.modules.get_placement(job) != Some(Placement::Move);
+    let delegate = choose_delegate(shard, &token, context).filter(|_| may_divert);
+    if delegate != Some(context.node) {
+        context.counters.states_sent += 1;
+        context.counters.state_bytes_sent += measure_state(&state) as u64;
+    }
+    if let Some(delegate) = delegate {
+        return context.send(delegate, Body::Delegate(shard, DelegateMessage::Offer(token, state)));
+    }
     if matches!(token.transfer.kind, TransferKind::Hop { .. })
         && let Some(data) = runtime.modules.take_forwarded_definition(job)
     {
-        context.send_to_leader(
-            destination,
-            CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data },
-        );
+        context.send_to_leader(shard, CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data });
     }
-    context.counters.states_sent += 1;
-    context.counters.state_bytes_sent += measure_state(&state) as u64;
-    context.send_to_leader(destination, CustodyMessage::Offer(token, state));
+    context.send_to_leader(shard, CustodyMessage::Offer { token, state, may_divert });
+}
+
+/// Prefers this node, and skips silent ones.
+fn choose_delegate(shard: ShardId, token: &FencingToken, context: &Context) -> Option<NodeId> {
+    let delegates = &context.assignments.get(shard, token.transfer.queue)?.delegates;
+    if delegates.is_empty() || delegates.contains(&context.node) {
+        return Some(context.node).filter(|&node| node != context.get_presumed_leader(shard));
+    }
+    let first_index = token.id.sequence.wrapping_add(token.id.source.0.into()) as usize % delegates.len();
+    let mut candidates = delegates.iter().cycle().skip(first_index).take(delegates.len()).copied();
+    candidates.find(|node| context.map.members.contains_key(node) && !context.router.is_silent(*node, context.now))
+}
+
+/// Lets a relay readdress an offer for a hot partition to a delegate, which may be the relay itself.
+pub(crate) fn divert_offer(header: &mut RelayHeader, body: Body, context: &Context) -> Body {
+    match body {
+        Body::Custody(shard, CustodyMessage::Offer { token, state, may_divert: true })
+            if let Some(delegate) = choose_delegate(shard, &token, context) =>
+        {
+            header.destination = delegate;
+            Body::Delegate(shard, DelegateMessage::Offer(token, state))
+        }
+        Body::Delegate(shard, DelegateMessage::Offer(ref token, _))
+            if choose_delegate(shard, token, context) == Some(context.node) =>
+        {
+            header.destination = context.node;
+            body
+        }
+        _ => body,
+    }
 }

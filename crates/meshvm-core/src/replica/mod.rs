@@ -14,7 +14,7 @@ use crate::leader::{Leader, LeaderServices, read_input_part};
 use crate::raft::{Group, RaftServices, Snapshots};
 use crate::state::{Applied, Shard};
 use crate::store::{Table, keys};
-use crate::wire::{Body, CustodyMessage, GroupMessage, PayloadId, SnapshotChunk};
+use crate::wire::{Body, CustodyMessage, DelegateMessage, GroupMessage, PayloadId, SnapshotChunk};
 
 /// Where an installed snapshot is. The replica acknowledges nothing until a checkpoint has made it durable.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -174,7 +174,7 @@ impl Replica {
     pub(crate) fn serve_payload(
         &mut self,
         sender: NodeId,
-        reply_to: ShardId,
+        reply_to: Option<ShardId>,
         payload: PayloadId,
         raft_services: &RaftServices,
         context: &mut Context,
@@ -192,7 +192,11 @@ impl Replica {
             }
         };
         if let Some(data) = data {
-            context.send(sender, Body::Custody(reply_to, CustodyMessage::PayloadResponse { payload, data }));
+            let response = match reply_to {
+                Some(shard) => Body::Custody(shard, CustodyMessage::PayloadResponse { payload, data }),
+                None => Body::Delegate(self.shard.id, DelegateMessage::PayloadResponse { payload, data }),
+            };
+            context.send(sender, response);
         }
         if self.leader.is_none() {
             context.send(sender, self.create_redirect(raft_services, context));

@@ -54,6 +54,16 @@ impl Grid {
         differences.filter_map(|[stride, _, start, coordinate]| self.members.get(start + coordinate * stride).copied())
     }
 
+    /// For each dimension, the other nodes of the line through `node`.
+    pub(super) fn list_lines(&self, node: NodeId) -> Vec<Vec<NodeId>> {
+        let Ok(index) = self.members.binary_search(&node) else { return Vec::new() };
+        let list_line = |&(stride, length): &(usize, usize)| {
+            let line = self.members[index - index / stride % length * stride..].iter().step_by(stride).take(length);
+            line.copied().filter(|&other| other != node).collect()
+        };
+        self.dimensions.iter().map(list_line).collect()
+    }
+
     /// The other nodes of the lines that lead from `node` toward `destination`, from a position that `turn` selects.
     pub(super) fn iter_detours(&self, node: NodeId, destination: NodeId, turn: usize) -> impl Iterator<Item = NodeId> {
         let indexes = self.iter_differences(node, destination).flat_map(move |[stride, length, start, _]| {

@@ -134,6 +134,17 @@ impl Router {
         Some(detour.inspect(|&node| _ = self.probe_link(node, now)).unwrap_or(next_node))
     }
 
+    /// Returns the neighbours that answer pings, by dimension. Most messages for this node arrive through the last one.
+    pub(crate) fn list_neighbours(&self, now: Timestamp) -> Vec<Vec<NodeId>> {
+        let mut lines = self.grid.list_lines(self.node);
+        lines.iter_mut().for_each(|line| line.retain(|&node| !self.is_silent(node, now)));
+        lines
+    }
+
+    pub(crate) fn is_silent(&self, peer: NodeId, now: Timestamp) -> bool {
+        self.get_silence(peer, now) >= PONG_TIMEOUT
+    }
+
     /// How long `peer` has owed this node a pong.
     fn get_silence(&self, peer: NodeId, now: Timestamp) -> Duration {
         self.links.get(&peer).and_then(|link| link.first_unanswered_ping).map_or(Duration::ZERO, |sent| now - sent)

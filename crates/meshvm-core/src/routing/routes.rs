@@ -76,9 +76,12 @@ impl Routes {
 
     /// The time after which an answer from another shard is late.
     pub(crate) fn get_timeout(&self) -> Duration {
-        let floor =
-            (SILENCE_TIMEOUT_PER_NODE * self.node_count).clamp(SILENCE_TIMEOUT_MIN, LARGE_CLUSTER_SILENCE_TIMEOUT);
-        floor.max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)
+        self.get_timeout_min().max(LATENCY_TIMEOUT_FACTOR * self.hop_latency)
+    }
+
+    /// No node of the cluster has a shorter timeout.
+    pub(crate) fn get_timeout_min(&self) -> Duration {
+        (SILENCE_TIMEOUT_PER_NODE * self.node_count).clamp(SILENCE_TIMEOUT_MIN, LARGE_CLUSTER_SILENCE_TIMEOUT)
     }
 
     /// Lets the estimate fall while nothing is measured. Call once per heartbeat interval.

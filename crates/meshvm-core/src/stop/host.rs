@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 
 use crate::error::{FatalError, Result};
-use crate::store::{GapCache, Memtable, TableReader, keys};
+use crate::store::{GapCache, KeyRange, Memtable, TableReader, get_key_range, get_prefix_range, keys};
 
 pub(super) struct StopHost<'a, 'r> {
     pub reader: TableReader<'r>,
@@ -13,6 +13,8 @@ pub(super) struct StopHost<'a, 'r> {
     pub partition_prefix: &'a [u8],
     pub writes: &'a mut Memtable,
     pub gaps: &'a mut GapCache,
+    /// If present, it receives the ranges of `reader` on which the stop depends.
+    pub reads: Option<&'a mut Vec<KeyRange>>,
     pub scanned_bytes: usize,
     /// A failed read, after which the stop is void.
     pub failure: Option<FatalError>,
@@ -44,7 +46,13 @@ impl Host for StopHost<'_, '_> {
             return;
         }
         let key = keys::extend(self.partition_prefix, key.as_bytes());
-        match self.writes.get(&key).map_or_else(|| self.reader.get(&key), Ok) {
+        let read_record = || {
+            if let Some(reads) = &mut self.reads {
+                reads.push(get_key_range(&key[self.partition_prefix.len()..]));
+            }
+            self.reader.get(&key)
+        };
+        match self.writes.get(&key).map_or_else(read_record, Ok) {
             Ok(Some(value)) => visit(value.expect_inline()),
             Ok(None) => {}
             Err(error) => self.failure = Some(error),
@@ -53,12 +61,23 @@ impl Host for StopHost<'_, '_> {
 
     fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
         let reader = self.reader.overlay([&*self.writes]).with_gap_cache(self.gaps);
+        let mut range = self.reads.as_ref().map(|_| get_prefix_range(prefix.as_bytes()));
         let visit = |key: &[u8], value: &[u8]| {
             self.scanned_bytes += key.len() + value.len();
-            visit(key, value)
+            let flow = visit(key, value);
+            if flow.is_break()
+                && let Some(range) = &mut range
+            {
+                range.end = keys::get_successor(key);
+            }
+            flow
         };
         if let Err(error) = scan_partition(&reader, self.partition_prefix, prefix, start_after, visit) {
             self.failure = Some(error);
+        }
+        if let (Some(reads), Some(range)) = (&mut self.reads, range) {
+            let start = start_after.map(|key| keys::get_successor(key.as_bytes())).unwrap_or_default().max(range.start);
+            reads.extend(Some(start..range.end).filter(|range| !range.is_empty()));
         }
     }
 

@@ -1,5 +1,5 @@
-//! The execution of one stop, wherever it runs: at the leader of its partition, or at a delegate that has fetched
-//! the partition. Both use this code, so results, gas and log records do not depend on the placement.
+//! The execution of one stop, wherever it runs: at the leader of its partition, or at a delegate that has a copy
+//! of it. Both use this code, so results, gas and log records do not depend on the placement.
 
 mod attempt;
 mod host;
@@ -23,8 +23,10 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Pacer;
 use crate::locks::{Holder, LockTable};
-use crate::store::{GapCache, Key, Memtable, TableReader, keys};
+use crate::store::{GapCache, Key, KeyRange, Memtable, TableReader, keys};
 
+/// The work of a stop outside the interpreter, in gas.
+pub(crate) const STOP_OVERHEAD_GAS: u64 = 4000;
 /// A machine that has grown beyond this is freed instead of reused.
 const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
 
@@ -52,6 +54,8 @@ pub(crate) struct RunningStop {
     /// Whether any slice has used far more gas than it was given.
     pub has_overrun: bool,
     pub scanned_bytes: usize,
+    /// If the caller sets it, the ranges of record keys that the stop has read.
+    pub reads: Option<Vec<KeyRange>>,
 }
 
 impl RunningStop {
@@ -87,6 +91,7 @@ impl RunningStop {
             slice_gas_used: 0,
             has_overrun: false,
             scanned_bytes: 0,
+            reads: None,
         }
     }
 
@@ -107,6 +112,7 @@ impl RunningStop {
             writes: &mut self.writes,
             gaps: &mut self.gaps,
             scanned_bytes: 0,
+            reads: self.reads.as_mut(),
             failure: None,
         };
         let step = if let Some((locks, tracker)) = locking {
@@ -133,6 +139,10 @@ impl RunningStop {
     /// If there is any, the stop cannot continue, and must run again with it.
     pub(crate) fn get_missing_input(&self) -> Option<MissingInput> {
         self.machine.get_missing_input()
+    }
+
+    pub(crate) fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

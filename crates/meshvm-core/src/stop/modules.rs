@@ -30,8 +30,8 @@ pub(crate) struct LoadedJob {
     pub placement: Placement,
     /// What a recent stop of the job has scanned on this node.
     pub scanned_bytes: Rc<Cell<usize>>,
-    /// Whether the job's last stop on this node requested a part of its input.
-    pub has_requested_input: Rc<Cell<bool>>,
+    /// How many parts of its input the job's last delegated stop on this node requested.
+    pub input_request_count: Rc<Cell<usize>>,
     pub max_attempts: Option<NonZeroU32>,
 }
 
@@ -100,7 +100,7 @@ impl ModuleCache {
             budget: definition.budget,
             placement: definition.placement,
             scanned_bytes: Rc::default(),
-            has_requested_input: Rc::default(),
+            input_request_count: Rc::default(),
             max_attempts: definition.max_attempts,
         };
         self.remove(number);

@@ -5,6 +5,7 @@
 
 mod disk;
 mod gaps;
+mod key_range;
 pub(crate) mod keys;
 mod memtable;
 mod partition_copy;
@@ -15,10 +16,11 @@ mod writes;
 
 pub(crate) use self::disk::{Disk, SharedLog, Tables};
 pub(crate) use self::gaps::GapCache;
+pub(crate) use self::key_range::{KeyRange, get_key_range, get_prefix_range, get_whole_range};
 pub(crate) use self::keys::{Key, LinkId};
 pub(crate) use self::memtable::Memtable;
 pub(crate) use self::partition_copy::PartitionCopy;
 pub(crate) use self::reader::TableReader;
 pub(crate) use self::table::{FrozenTable, Table, TableId};
 pub(crate) use self::value::{LogSlice, LoggedValue, UnpackedCommands, Value, ValueRef, unpack_commands};
-pub(crate) use self::writes::{Slice, decode_writes, encode_writes};
+pub(crate) use self::writes::{Slice, decode_writes, encode_write, encode_writes, visit_writes};

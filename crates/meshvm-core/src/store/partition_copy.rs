@@ -1,11 +1,10 @@
 //! All records of one partition in one buffer.
 //!
 //! A scan through the memtables and the store misses the CPU cache several times per record. A scan of a copy reads
-//! consecutive memory. Leaders cache copies, and a fetch sends one.
+//! consecutive memory. Leaders and delegates cache copies.
 
 use std::ops::{ControlFlow, Range};
 
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::TableReader;
@@ -14,10 +13,9 @@ use crate::error::Result;
 type KeyLength = u16;
 const HEADER_BYTES: usize = size_of::<KeyLength>();
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct PartitionCopy {
     /// In key order: the length of the table key, the key, the value.
-    #[serde(with = "serde_bytes")]
     records: Vec<u8>,
     ends: SmallVec<[u32; 20]>,
 }
@@ -61,12 +59,25 @@ impl PartitionCopy {
         size_of::<Self>() + self.records.capacity() + size_of_val(&self.ends[..])
     }
 
-    /// Whether the offsets are consistent. A copy from another node must be checked before it is read.
-    pub(crate) fn is_valid(&self) -> bool {
-        (0..self.ends.len()).all(|index| {
-            let record = self.records.get(self.get_range(index)).and_then(<[u8]>::split_first_chunk);
-            record.is_some_and(|(length, rest)| usize::from(KeyLength::from_le_bytes(*length)) <= rest.len())
-        })
+    /// Returns a copy of the records whose key satisfies `is_kept`.
+    pub(crate) fn filter_keys(&self, is_kept: impl Fn(&[u8]) -> bool) -> Self {
+        let mut copy = Self::default();
+        for index in (0..self.ends.len()).filter(|&index| is_kept(self.get_record(index).0)) {
+            copy.records.extend_from_slice(&self.records[self.get_range(index)]);
+            copy.ends.push(copy.records.len() as u32);
+        }
+        copy
+    }
+
+    /// Deletes the keys from `start` up to, but without, `end`.
+    pub(crate) fn remove_range(&mut self, start: &[u8], end: &[u8]) {
+        let first_index = self.search(0, |key| key < start);
+        let end_index = self.search(first_index, |key| key < end);
+        if first_index < end_index {
+            let removed_bytes = self.records.drain(self.get_start(first_index)..self.get_start(end_index)).len();
+            self.ends.drain(first_index..end_index);
+            self.ends[first_index..].iter_mut().for_each(|end| *end -= removed_bytes as u32);
+        }
     }
 
     fn get_start(&self, index: usize) -> usize {
@@ -168,7 +179,6 @@ mod tests {
                 }
                 expected.insert(&key[..], value.as_deref());
             }
-            prop_assert!(copy.is_valid());
             let reader = TableReader::from_copy(&copy).overlay(&layers);
             for (key, value) in &expected {
                 prop_assert_eq!(reader.get_inline(key).unwrap(), *value);

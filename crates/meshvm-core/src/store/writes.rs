@@ -1,4 +1,4 @@
-//! The encoding of a sequence of writes, as log entries and fetched partitions carry it.
+//! The encoding of a sequence of writes, as log entries and the messages of delegates carry it.
 
 use std::cmp::Reverse;
 
@@ -32,7 +32,7 @@ pub(crate) fn encode_write(key: &[u8], value: Option<&[u8]>, buffer: &mut Vec<u8
     encode_into(&(Slice(key), value.map(Slice)), buffer);
 }
 
-pub(super) fn visit_writes<'a>(mut writes: &'a [u8], mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>)) -> Result<()> {
+pub(crate) fn visit_writes<'a>(mut writes: &'a [u8], mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>)) -> Result<()> {
     while !writes.is_empty() {
         let (key, value) = decode_next(&mut writes)?;
         visit(key, value);

@@ -7,16 +7,16 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::audit::AuditResponse;
-use super::fetch::{FetchMessage, FetchedStop};
+use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
 use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
 use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::state::EntryId;
-use crate::store::{LinkId, PartitionCopy};
+use crate::store::LinkId;
 use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId, measure_state};
 
 /// A generous size for the fixed fields of one item of a message.
-const ITEM_BYTES: usize = 64;
+pub(super) const ITEM_BYTES: usize = 64;
 
 /// The connection that a message takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -64,10 +64,10 @@ pub(crate) enum Body {
     Pong,
     /// For the leader of a shard.
     Custody(ShardId, CustodyMessage),
-    /// Any replica of `shard` answers the leader of `reply_to`, if it has the payload.
+    /// Any replica of `shard` answers the leader of `reply_to`, or else the sender's delegate, if it has the payload.
     PayloadRequest {
         shard: ShardId,
-        reply_to: ShardId,
+        reply_to: Option<ShardId>,
         payload: PayloadId,
     },
     /// From a receiver to a custodian node: committed transfers, and queues that have no room for more states.
@@ -81,12 +81,7 @@ pub(crate) enum Body {
         id: TransferId,
         is_forwarded: bool,
     },
-    /// From the leader of `shard` to the delegate that holds the transfer `id`.
-    Fetch {
-        shard: ShardId,
-        id: TransferId,
-        message: FetchMessage,
-    },
+    Delegate(ShardId, DelegateMessage),
     /// For each home shard, any replica answers with the serials of the programs that have their result.
     FindFinished(Vec<ShardId>),
     Finished(Vec<(ShardId, RangeSet<u64>)>),
@@ -138,23 +133,15 @@ pub(crate) enum GroupMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CustodyMessage {
-    Offer(FencingToken, State),
-    /// Asks for the records of a congested partition, from which the leader of `reply_to` predicts the parts of inputs
-    /// that stops will read.
-    SampleRequest {
-        partition: String,
-        reply_to: ShardId,
+    /// With `may_divert`, a relay may give the offer to a delegate instead.
+    Offer {
+        token: FencingToken,
+        state: State,
+        may_divert: bool,
     },
-    Sample(QueueKey, Box<PartitionCopy>),
     /// Offers without state, all from one source shard and epoch.
     Probe(Vec<FencingToken>),
-    /// Asks for a copy of `partition`, unless it is larger than `bytes_max`.
-    FetchRequest {
-        token: FencingToken,
-        partition: String,
-        bytes_max: usize,
-    },
-    FetchedStop(Box<FetchedStop>),
+    Delegation(Box<DelegateRequest>),
     PayloadResponse {
         payload: PayloadId,
         data: Bytes,
@@ -224,11 +211,10 @@ impl GroupMessage {
 impl CustodyMessage {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Offer(_, state) => measure_state(state),
-            Self::Sample(_, records) => records.len(),
+            Self::Offer { state, .. } => measure_state(state),
             Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
             Self::PayloadResponse { data, .. } => data.len(),
-            Self::FetchedStop(fetched) => fetched.stop.link.len() + fetched.writes.len(),
+            Self::Delegation(request) => request.estimate_bytes(),
             _ => 0,
         }
     }
@@ -246,7 +232,7 @@ impl Body {
                 Body::Consensus { messages, .. } => messages.iter().map(|(_, message)| message.estimate_bytes()).sum(),
                 Body::Custody(_, message) => message.estimate_bytes(),
                 Body::Receipts { acknowledgements, .. } => size_of_val(&acknowledgements[..]),
-                Body::Fetch { message: FetchMessage::Records { records, .. }, .. } => records.len(),
+                Body::Delegate(_, message) => message.estimate_bytes(),
                 Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
                 Body::Gateway(message) => message.estimate_bytes(),
@@ -262,6 +248,11 @@ impl PeerMessage {
     pub fn wrap_test_data(data: Bytes) -> Self {
         let payload = PayloadId::JobDefinition(JobNumber::default());
         Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }).into()
+    }
+
+    /// Returns the node that has created a relayed message.
+    pub fn get_source(&self) -> Option<NodeId> {
+        self.relay.map(|header| header.source)
     }
 
     pub fn lane(&self) -> Lane {
@@ -285,6 +276,17 @@ impl PeerMessage {
         matches!(self.body, Body::Gateway(_))
     }
 
+    /// Whether a partition stands still while the message is on its way (see [`crate::Node::awaits_urgent_message`]).
+    pub fn is_urgent(&self) -> bool {
+        match &self.body {
+            Body::Delegate(_, DelegateMessage::Update(UpdateCause::Grant(_), _)) => true,
+            Body::Custody(_, CustodyMessage::Delegation(request)) => {
+                matches!(&**request, DelegateRequest::Commit(batch) if batch.grant.is_some())
+            }
+            _ => false,
+        }
+    }
+
     /// The approximate encoded size.
     pub fn estimate_bytes(&self) -> usize {
         self.body.estimate_bytes()
@@ -295,14 +297,11 @@ impl PeerMessage {
         match &self.body {
             Body::Consensus { .. } => "consensus",
             Body::Ping | Body::Pong => "ping",
-            Body::Custody(_, CustodyMessage::Offer(..)) => "offer",
-            Body::Custody(_, CustodyMessage::SampleRequest { .. }) => "sample_request",
-            Body::Custody(_, CustodyMessage::Sample(..)) => "sample",
+            Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
             Body::StateRequest { .. } => "state_request",
-            Body::Custody(_, CustodyMessage::FetchRequest { .. }) => "fetch_request",
-            Body::Custody(_, CustodyMessage::FetchedStop(_)) => "fetched_stop",
-            Body::Fetch { .. } => "fetch_answer",
+            Body::Custody(_, CustodyMessage::Delegation(request)) => request.get_kind(),
+            Body::Delegate(_, message) => message.get_kind(),
             Body::PayloadRequest { .. } => "payload_request",
             Body::Custody(_, CustodyMessage::PayloadResponse { .. }) => "payload_response",
             Body::Custody(_, CustodyMessage::DropLink(_)) => "drop_link",

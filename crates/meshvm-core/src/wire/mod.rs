@@ -1,14 +1,17 @@
 //! The messages between nodes.
 
 mod audit;
-mod fetch;
+mod delegation;
 mod gateway;
 mod membership;
 mod message;
 mod raft;
 
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
-pub(crate) use self::fetch::{CopyVersion, FetchMessage, FetchedStop, PreparedStop};
+pub(crate) use self::delegation::{
+    Assignment, Batch, BatchBase, CommittedStop, CopyRequest, CopyUpdate, CopyVersion, DelegateMessage,
+    DelegateRequest, DelegatedStop, PreparedStop, Rejection, UpdateCause,
+};
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
 pub(crate) use self::membership::{MembershipMessage, Report};
 pub(crate) use self::message::{

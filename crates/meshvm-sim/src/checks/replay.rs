@@ -11,7 +11,9 @@ use meshvm_vm::{Budget, Host, Machine, Module, Outcome, RecordVisitor, Status, S
 use super::trail::{Stop, Trails, count_tickets};
 use crate::history::{History, PartitionRecords};
 use crate::violation::require;
-use crate::workload::{MODULE, VERSION_KEY, encode_document, list_initial_records, list_partitions};
+use crate::workload::{
+    FIRST_TICKET, MODULE, TICKET_KEY, VERSION_KEY, encode_document, list_initial_records, list_partitions,
+};
 use crate::{ProgramKind, Scenario, Violation};
 
 #[derive(Clone)]
@@ -159,7 +161,9 @@ impl<'a> Replay<'a> {
         while let Step::Hopped(state) = &program.step {
             let summary = read_summary(&state.image).expect("the state is valid");
             program.cancellable_usages.push(summary.usage);
-            let initial = &self.initial_partitions[summary.partition];
+            let mut initial = self.initial_partitions[summary.partition].clone();
+            // A stop that writes nothing only requires that the ticket is above those that its program has seen.
+            initial.put(TICKET_KEY, &encode_document(&(9 * FIRST_TICKET)));
             let mut partition = initial.clone();
             self.machine.resume(&self.module, program.budget, state).expect("the state is valid");
             let step = finish_stop(&mut self.machine, &mut partition);

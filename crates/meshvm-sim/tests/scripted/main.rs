@@ -3,6 +3,7 @@
 
 mod balancing;
 mod contention;
+mod delegates;
 mod disk_loss;
 mod idle;
 mod placement;

@@ -9,7 +9,7 @@ use meshvm_sim::{JobPlan, ProgramInput, Scenario, run_scenario};
 use crate::{LAUNCH_TIME, build_programs, build_scenario, get_time};
 
 const STATE_BYTES: usize = 512 << 10;
-/// The traffic of one run besides the moves of large states: replication, fetches, inputs and the small programs.
+/// The traffic of one run in which no large state moves: replication, fetches, inputs and the small programs.
 const OTHER_BYTES_MAX: u64 = 6 << 20;
 /// Longer than the large programs take.
 const CONTENTION_DURATION_MS: u32 = 1600;
@@ -105,15 +105,12 @@ fn check_alternating_contention(mode: InputMode) {
     for (period_ms, thread) in measurements {
         let alternating = thread.join().unwrap();
         let case = format!("period {period_ms} ms: {alternating:?}, steady: {steady:?}, moving: {always_moving:?}");
-        assert!(alternating.fetched_stop_count > 0 && alternating.abandoned_fetch_count > 0, "{case}");
+        assert!(alternating.fetched_stop_count > 0, "{case}");
         assert_eq!(alternating.input_part_count > 0, mode == InputMode::Default, "{case}");
         assert!(alternating.peer_message_bytes < steady.peer_message_bytes * 3 / 2, "{case}");
-        // A large state moves only after a failed fetch, never because an estimate has changed.
-        let bytes_max =
-            alternating.abandoned_fetch_count * STATE_BYTES as u64 + mode.get_seed_count() * OTHER_BYTES_MAX;
-        assert!(alternating.peer_message_bytes < bytes_max, "{case}");
-        // One partition of four is contended, and not even every visit to it may move the state.
-        assert!(alternating.abandoned_fetch_count < alternating.hop_count / 4, "{case}");
+        // A fetch waits for its grant, so contention moves no large state.
+        assert_eq!(alternating.abandoned_fetch_count, 0, "{case}");
+        assert!(alternating.peer_message_bytes < mode.get_seed_count() * OTHER_BYTES_MAX, "{case}");
         assert!(alternating.duration < steady.duration * 5 / 4, "{case}");
         // A planner that stopped fetching after a conflict would be equally expensive at every period.
         assert!(alternating.peer_message_bytes < always_moving.peer_message_bytes / 2, "{case}");

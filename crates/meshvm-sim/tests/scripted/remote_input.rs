@@ -46,9 +46,6 @@ fn parts_are_right_whichever_node_fails() {
     let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound];
     let faults = (1..=4).flat_map(|node| kinds.map(|kind| build_fault(30, Target::Node(NodeId(node)), kind, 700)));
     let scenarios = faults.map(|fault| build_congested_scenario([fault]));
-    let counters = check_scenarios(
-        scenarios,
-        &["input_parts_requested", "input_parts_prefetched", "inputs_requested", "states_rebuilt"],
-    );
+    let counters = check_scenarios(scenarios, &["input_parts_requested", "inputs_requested", "states_rebuilt"]);
     assert_eq!(counters["result Completed"], 12 * u64::from(PROGRAM_COUNT));
 }

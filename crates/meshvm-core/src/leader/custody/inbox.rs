@@ -153,6 +153,13 @@ impl WaitingTokens {
     }
 }
 
+/// The progress of a `try_acquire` that has failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Acquisition {
+    AfterStops(usize),
+    Available,
+}
+
 #[derive(Default)]
 struct Queue {
     ready: VecDeque<Arrival>,
@@ -160,8 +167,9 @@ struct Queue {
     /// May include transfers that have stopped waiting.
     waiting: WaitingTokens,
     requested_bytes: usize,
-    /// The queue is in `runnable`, or one of its stops is running.
+    /// The queue is in `runnable`, one of its stops is running, or it is held for a delegate.
     is_active: bool,
+    acquisition: Option<Acquisition>,
 }
 
 impl Queue {
@@ -179,6 +187,8 @@ pub(crate) struct Inbox {
     admissions: FxHashMap<TransferId, Admission>,
     queues: FxHashMap<QueueKey, Queue>,
     runnable: VecDeque<QueueKey>,
+    /// They are never reported as congested, because a state that waits at its sender reaches no delegate.
+    pub delegated_queues: Vec<QueueKey>,
     /// The queues whose `waiting` is not empty.
     starved: VecDeque<QueueKey>,
     request_deadlines: VecDeque<(Timestamp, TransferId)>,
@@ -270,7 +280,8 @@ impl Inbox {
             }
             _ => {
                 context.counters.states_deferred += u64::from(state.is_some());
-                if !has_capacity || self.queues.get(&key).is_some_and(|queue| queue.waiting.len() > 1) {
+                let is_congested = !has_capacity || self.queues.get(&key).is_some_and(|queue| queue.waiting.len() > 1);
+                if is_congested && !self.delegated_queues.contains(&key) {
                     context.report_congestion(holder, key);
                 }
                 // Beyond the limit the token is dropped, and the custodian's next probe brings it back.
@@ -333,9 +344,16 @@ impl Inbox {
         }
     }
 
-    /// Whether a stop is queued or running under `key`.
-    pub(crate) fn is_active(&self, key: QueueKey) -> bool {
-        self.queues.get(&key).is_some_and(|queue| queue.is_active)
+    /// Takes the queue for a delegate, until `release`. If that fails, the queue stops after the stops that are ready now,
+    /// and the caller must try again until it succeeds.
+    pub(crate) fn try_acquire(&mut self, key: QueueKey) -> bool {
+        let queue = self.queues.entry(key).or_default();
+        if queue.is_active && queue.acquisition != Some(Acquisition::Available) {
+            queue.acquisition.get_or_insert(Acquisition::AfterStops(queue.ready.len()));
+            return false;
+        }
+        (queue.is_active, queue.acquisition) = (true, None);
+        true
     }
 
     pub(crate) fn enqueue(&mut self, arrival: Arrival) {
@@ -363,11 +381,18 @@ impl Inbox {
         let queue = self.queues.get_mut(&self.runnable.pop_front()?).expect("runnable queues exist");
         let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");
         queue.ready_bytes -= measure_state(&arrival.state);
+        if let Some(Acquisition::AfterStops(count)) = &mut queue.acquisition {
+            *count -= 1;
+        }
         Some(arrival)
     }
 
     pub(crate) fn release(&mut self, key: QueueKey) {
         let queue = self.queues.get_mut(&key).expect("active queues exist");
+        if queue.acquisition == Some(Acquisition::AfterStops(0)) {
+            queue.acquisition = Some(Acquisition::Available);
+            return;
+        }
         queue.is_active = !queue.ready.is_empty();
         if queue.is_active {
             self.runnable.push_back(key);

@@ -9,6 +9,7 @@ mod stop_record;
 
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, NodeId, ShardId};
+use rustc_hash::FxHashMap;
 
 pub(crate) use self::collector::LinkCollector;
 pub(crate) use self::inbox::{Arrival, Inbox, Origin};
@@ -21,14 +22,16 @@ use super::tail::{Completion, Tail};
 use crate::context::Context;
 use crate::io::{Timestamp, find_earliest};
 use crate::state::{Command, Shard};
-use crate::token::{FencingToken, Transfer};
-use crate::wire::{Body, PayloadId};
+use crate::token::FencingToken;
+use crate::wire::{Body, CommittedStop, PayloadId};
 
 pub(crate) struct Custody {
     shard: ShardId,
     pub inbox: Inbox,
     pub outbox: Outbox,
     rebuilder: Rebuilder,
+    /// By delegate, the stops of the entry that is being completed.
+    delegated_stops: FxHashMap<NodeId, Vec<CommittedStop>>,
 }
 
 impl Custody {
@@ -37,6 +40,7 @@ impl Custody {
             shard: shard.id,
             inbox: Inbox::default(),
             outbox: Outbox::revive(shard, epoch, services, context),
+            delegated_stops: FxHashMap::default(),
             rebuilder: Rebuilder::new(shard.id),
         }
     }
@@ -66,14 +70,15 @@ impl Custody {
         }
     }
 
-    /// Returns the transfer, unless it was already acknowledged.
     pub(crate) fn handle_acknowledgement(
         &mut self,
         key: OutboxKey,
         payloads: &mut PayloadRequests,
         context: &mut Context,
-    ) -> Option<Transfer> {
-        self.outbox.acknowledge(key, context).inspect(|transfer| self.rebuilder.cancel(transfer, payloads))
+    ) {
+        if let Some(transfer) = self.outbox.acknowledge(key, context) {
+            self.rebuilder.cancel(&transfer, payloads);
+        }
     }
 
     /// Starts the rebuilds for which there is memory, and logs the acknowledgements that are due.

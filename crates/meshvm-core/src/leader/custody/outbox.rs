@@ -7,14 +7,14 @@ use std::mem;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId, ShardId};
-use meshvm_vm::{InputPart, State};
+use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::{Timestamp, find_earliest};
 use crate::leader::services::LeaderServices;
-use crate::placement::{FetchPlan, offer_state, send_state};
+use crate::placement::{Destination, offer_state, send_state};
 use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 use crate::wire::CustodyMessage;
@@ -22,7 +22,7 @@ use crate::wire::CustodyMessage;
 // Probes only repair losses: a change of leader is followed by a probe at once. Their delays are multiples of the
 // routing timeout.
 const FIRST_PROBE_FACTOR: u32 = 2;
-/// Also for a transfer that waits in a congested queue. A delegate gets half, as an early probe costs a rebuild.
+/// Also for a transfer that waits in a congested queue.
 const PROBE_FACTOR_MAX: u32 = 8;
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 const TOKENS_PER_PROBE_MAX: usize = 1024;
@@ -35,7 +35,7 @@ pub(crate) type OutboxKey = (ShardId, u64);
 struct Ghost {
     state: State,
     is_waiting: bool,
-    reservation: Reservation,
+    _reservation: Reservation,
 }
 
 impl Ghost {
@@ -45,7 +45,7 @@ impl Ghost {
         let is_waiting = moving.is_none();
         let reservation = moving.or_else(|| memory.waiting_ghosts.try_reserve(bytes));
         context.counters.ghosts_evicted += u64::from(reservation.is_none());
-        Some(Self { state, is_waiting, reservation: reservation? })
+        Some(Self { state, is_waiting, _reservation: reservation? })
     }
 }
 
@@ -120,16 +120,9 @@ impl Outbox {
         self.unacknowledged.get(&key).map(|outbound| outbound.transfer)
     }
 
-    pub(crate) fn get_ghost(&self, key: OutboxKey) -> Option<(&Transfer, &State)> {
-        self.unacknowledged.get(&key).and_then(|outbound| Some((&outbound.transfer, &outbound.ghost.as_ref()?.state)))
-    }
-
-    /// Keeps `part` until the state is requested.
-    pub(crate) fn attach_input_part(&mut self, key: OutboxKey, part: InputPart) {
-        if let Some(ghost) = self.unacknowledged.get_mut(&key).and_then(|outbound| outbound.ghost.as_mut()) {
-            ghost.reservation.grow(part.bytes.len());
-            ghost.state.input_parts.push(part);
-        }
+    /// Yields each unacknowledged transfer with its destination.
+    pub(crate) fn iter_tokens(&self) -> impl Iterator<Item = (ShardId, FencingToken)> {
+        self.unacknowledged.iter().map(|(key, outbound)| (key.0, self.create_token(key.1, outbound.transfer)))
     }
 
     fn create_token(&self, sequence: u64, transfer: Transfer) -> FencingToken {
@@ -151,11 +144,11 @@ impl Outbox {
         context: &mut Context,
     ) {
         let (destination, token) = (key.0, self.create_token(key.1, transfer));
-        if let Some(bytes_max) = services.delegate.plan_fetch(destination, &token, &services.runtime, context) {
+        if services.delegate.plan_fetch(destination, &token, &services.runtime, context) {
             self.delegate(key, transfer, context);
-            return services.delegate.add_plan(FetchPlan { destination, token, state, bytes_max });
+            return services.delegate.begin_fetch(destination, token, state, &mut services.runtime, context);
         }
-        let has_sent_state = offer_state(destination, token, &state, &mut services.runtime, context);
+        let has_sent_state = offer_state(Destination::new(destination), token, &state, &mut services.runtime, context);
         let ghost = Ghost::try_keep(state, !has_sent_state, context);
         let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR } else { PROBE_FACTOR_MAX };
         self.unacknowledged.insert(
@@ -179,7 +172,7 @@ impl Outbox {
 
     /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
     pub(crate) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
-        let outbound = Outbound::without_ghost(transfer, PROBE_FACTOR_MAX / 2, context.now);
+        let outbound = Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now);
         self.unacknowledged.insert(key, outbound);
         self.create_token(key.1, transfer)
     }
@@ -203,7 +196,7 @@ impl Outbox {
         };
         (outbound.last_offer, outbound.probe_factor, outbound.timed_since) = (context.now, FIRST_PROBE_FACTOR, None);
         let transfer = outbound.transfer;
-        send_state(key.0, self.create_token(key.1, transfer), state, &mut services.runtime, context);
+        send_state(Destination::new(key.0), self.create_token(key.1, transfer), state, &mut services.runtime, context);
         true
     }
 

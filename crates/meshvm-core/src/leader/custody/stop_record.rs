@@ -11,7 +11,7 @@ use crate::leader::tail::{Completion, Inbound, Proposal, StopCompletion, Success
 use crate::state::{Command, Shard, StopRecord};
 use crate::store::{LinkId, Memtable};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
-use crate::wire::{Acknowledgement, Body, CustodyMessage, FetchMessage, PreparedStop};
+use crate::wire::{Acknowledgement, Body, CommittedStop, CustodyMessage, DelegateMessage, PreparedStop};
 
 /// A stop that has run to its end, here or at a delegate.
 pub(crate) struct FinishedStop {
@@ -80,21 +80,31 @@ impl Custody {
     ) {
         stop.outbound.link_index = link_index;
         let key = (stop.destination, sequence);
+        let is_delegated = matches!(stop.successor, Successor::Delegate(_));
         match stop.successor {
             Successor::Local(state) => self.outbox.offer(key, stop.outbound, state, services, context),
             Successor::Delegate(Inbound { id, holder, .. }) => {
                 context.counters.fetched_stops_committed += 1;
-                let next_token = self.outbox.delegate(key, stop.outbound, context);
-                let message = FetchMessage::Committed { destination: stop.destination, token: next_token };
-                context.send(holder, Body::Fetch { shard: self.shard, id, message });
+                let token = self.outbox.delegate(key, stop.outbound, context);
+                let committed = CommittedStop { inbound: id, destination: stop.destination, token };
+                self.delegated_stops.entry(holder).or_default().push(committed);
             }
         }
         let Some(inbound) = stop.inbound else { return };
         context.counters.stops_committed += 1;
-        self.acknowledge_inbound(inbound, context);
+        // A delegate gets the next token instead of an acknowledgement.
+        let holder = if is_delegated { context.get_presumed_leader(inbound.id.source) } else { inbound.holder };
+        self.acknowledge_inbound(Inbound { holder, ..inbound }, context);
         if let Some(LinkLocation { shard, index }) = stop.superseded_link {
             let ProgramKey { home, serial, .. } = stop.outbound.program;
             context.send_to_leader(shard, CustodyMessage::DropLink(LinkId { index, home, serial }));
+        }
+    }
+
+    /// Sends each delegate the next tokens of its committed stops.
+    pub(crate) fn confirm_delegated_stops(&mut self, context: &mut Context) {
+        for (delegate, stops) in self.delegated_stops.drain() {
+            context.send(delegate, Body::Delegate(self.shard, DelegateMessage::Committed(stops)));
         }
     }
 

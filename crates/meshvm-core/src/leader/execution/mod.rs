@@ -1,16 +1,13 @@
-//! Runs a leader's stops (`runner`), and requests what they lack: `module_waits`, `remote_input`, `input_prefetch`.
+//! Runs a leader's stops (`runner`), and requests what they lack: `module_waits`, `remote_input`.
 
-mod input_prefetch;
 mod module_waits;
 mod remote_input;
 mod runner;
 
 use std::collections::VecDeque;
 
-use meshvm_protocol::{ShardId, StopWait};
+use meshvm_protocol::StopWait;
 
-use self::input_prefetch::InputPrefetcher;
-pub(crate) use self::input_prefetch::serve_sample;
 use self::module_waits::ModuleWaits;
 pub(crate) use self::remote_input::{RemoteInputs, read_input_part};
 pub(crate) use self::runner::StopRunner;
@@ -34,23 +31,17 @@ pub(super) struct Execution {
     reservation: Option<Reservation>,
 }
 
+#[derive(Default)]
 pub(crate) struct Executor {
-    shard_id: ShardId,
     /// Long stops. Each holds its partition.
     suspended: VecDeque<Execution>,
     /// Long stops that were abandoned because too many others were suspended. They hold no partition.
     postponed: VecDeque<Arrival>,
     pub module_waits: ModuleWaits,
     remote_inputs: RemoteInputs,
-    pub prefetcher: InputPrefetcher,
 }
 
 impl Executor {
-    pub(crate) fn new(shard_id: ShardId) -> Self {
-        let (suspended, postponed, module_waits, remote_inputs, prefetcher) = Default::default();
-        Self { shard_id, suspended, postponed, module_waits, remote_inputs, prefetcher }
-    }
-
     /// Returns the index of the next suspended stop that may continue.
     pub(crate) fn find_resumable_stop(&self, pacer: &Pacer, now: Timestamp) -> Option<usize> {
         self.suspended.iter().position(|execution| !execution.stop.has_overrun || !pacer.is_paused(now))
@@ -67,17 +58,12 @@ impl Executor {
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
         let has_long_stops = !self.suspended.is_empty() || !self.postponed.is_empty();
-        find_earliest([
-            has_long_stops.then_some(NEXT_TICK),
-            self.remote_inputs.get_deadline(),
-            self.prefetcher.get_deadline(),
-        ])
+        find_earliest([has_long_stops.then_some(NEXT_TICK), self.remote_inputs.get_deadline()])
     }
 
     pub(crate) fn handle_timeouts(&mut self, inbox: &mut Inbox, shard: &Shard, context: &Context) {
         self.resume_postponed_stop(inbox, context);
         self.remote_inputs.sweep_cache(shard, context.now);
-        self.prefetcher.expire_samples(context.now);
     }
 
     /// Queues the long stops again whose partition an import has changed.

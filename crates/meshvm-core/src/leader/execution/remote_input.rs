@@ -4,8 +4,7 @@
 //! stop that meets a missing part is abandoned without effect, and runs again when the part has arrived. If that does
 //! not pay, the stop requests the whole input, and the program carries it from then on, so the choice never bounces.
 //!
-//! The input is immutable and committed, so any replica of the home can serve it, at any time. The constants are
-//! explained in journal/remote-input.md.
+//! The input is immutable and committed, so any replica of the home can serve it, at any time.
 
 use std::collections::hash_map::Entry;
 use std::mem;
@@ -21,25 +20,14 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
-use crate::leader::custody::{Arrival, Inbox, Outbox};
+use crate::leader::custody::{Arrival, Inbox};
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
+use crate::placement::{choose_input_range, estimate_input_request_cost};
 use crate::state::{HomeJob, Shard};
 use crate::token::{InputHash, InputReference, ProgramKey, TransferId};
 use crate::wire::{InputRange, PayloadId};
 
-/// Above this many programs in flight per pair of nodes, requests share their system calls.
-const UNBATCHED_PROGRAM_COUNT: f64 = 0.5;
-/// However many requests share a system call, each costs this share of an unbatched one.
-const BATCHED_COST_DIVISOR: usize = 16;
-/// A program must save at least this many batched requests per hop, which also pays for running a short stop again.
-const INPUT_COST_FACTOR_MIN: usize = 2;
-/// Requests are widened to multiples of this, and by this much, because reads tend to be close together.
-const PART_ALIGNMENT: usize = 128;
-/// Bounds the round trips of one stop. On a contended partition, each run may need another part.
-const PART_COUNT_MAX: usize = 7;
-/// Running one unit of gas again costs about as much as carrying this many bytes over one hop.
-const BYTES_PER_GAS: usize = 3;
 const COUNT_INTERVAL: Duration = Duration::from_millis(100);
 /// A launch that waits longer for its start is among many others, which are counted themselves.
 const PLAN_DURATION: Duration = Duration::from_secs(1);
@@ -102,7 +90,7 @@ impl RemoteInputs {
         shard: &Shard,
         context: &Context,
     ) -> InputReference {
-        if input.len() >= estimate_request_cost(self.count_unfinished(program, shard, context.now), context)
+        if input.len() >= estimate_input_request_cost(self.count_unfinished(program, shard, context.now), context)
             && services.runtime.modules.get(program.job).is_some_and(|job| job.placement == Placement::Auto)
             && let Some(reservation) = context.memory.resident_inputs.try_reserve(input.len())
         {
@@ -127,31 +115,6 @@ impl RemoteInputs {
     pub(crate) fn release(&mut self, serial: u64) {
         self.resident.remove(&serial);
     }
-}
-
-/// Returns what one request per hop costs, in bytes that a program could carry instead, if each home has
-/// `unfinished_count` programs.
-fn estimate_request_cost(unfinished_count: u64, context: &Context) -> usize {
-    let program_count = unfinished_count * u64::from(context.map.data_shard_count());
-    // With relays, the requests of all of a node's programs leave in the same rounds, on few connections.
-    let link_count =
-        context.map.members.len().pow(if context.router.has_relays() && unfinished_count > 1 { 1 } else { 2 });
-    let programs_per_link = program_count as f64 / link_count as f64;
-    let unbatched_bytes = context.config.input_request_cost_bytes;
-    let bytes = unbatched_bytes as f64 * (UNBATCHED_PROGRAM_COUNT / programs_per_link).min(1.0);
-    (bytes as usize).max(INPUT_COST_FACTOR_MIN * unbatched_bytes / BATCHED_COST_DIVISOR).max(1)
-}
-
-/// Returns what a stop should request that has received `part_count` parts and meets `missing` after `gas` units of
-/// work.
-pub(crate) fn choose_range(missing: MissingInput, part_count: usize, gas: u64, context: &Context) -> InputRange {
-    let MissingInput { range, input_length } = missing;
-    let request_bytes = context.config.input_request_cost_bytes / BATCHED_COST_DIVISOR + gas as usize * BYTES_PER_GAS;
-    let is_part_cheaper = part_count < PART_COUNT_MAX
-        && range.len() <= input_length / 4
-        && (part_count + 1) * request_bytes <= input_length;
-    let end = (range.end + PART_ALIGNMENT).next_multiple_of(PART_ALIGNMENT).min(input_length);
-    is_part_cheaper.then_some(((range.start / PART_ALIGNMENT * PART_ALIGNMENT) as u32, end as u32))
 }
 
 /// Answers a request at any replica of the home, unless its input has another hash than `expected_hash`. Only the leader
@@ -210,7 +173,7 @@ impl Executor {
         context: &mut Context,
     ) {
         // On a partition with locks, each further round trip could lose the stop its turn, or prolong that turn.
-        let range = choose_range(missing, arrival.input_request_count, gas, context).filter(|_| !is_contended);
+        let range = choose_input_range(missing, arrival.input_request_count, gas, context).filter(|_| !is_contended);
         context.counters.inputs_requested += u64::from(range.is_none());
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
@@ -224,10 +187,9 @@ impl Executor {
         payload: PayloadId,
         bytes: Bytes,
         inbox: &mut Inbox,
-        outbox: &mut Outbox,
         payloads: &mut PayloadRequests,
     ) {
-        let PayloadId::InputPart { home, serial, range, input_hash } = payload else { return };
+        let PayloadId::InputPart { range, .. } = payload else { return };
         payloads.end_request(payload);
         if let Some(mut arrival) = self.remote_inputs.waits.remove(&payload) {
             match range {
@@ -235,8 +197,6 @@ impl Executor {
                 None => arrival.set_input(bytes),
             }
             inbox.enqueue_first(arrival);
-        } else if let Some((start, _)) = range {
-            self.handle_prefetched_part(home, serial, input_hash, InputPart { offset: start as usize, bytes }, outbox);
         }
     }
 }

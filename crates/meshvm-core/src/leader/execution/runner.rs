@@ -3,26 +3,25 @@
 //! A stop has no effect until its record is proposed, and it keeps its arrival state, so it can be abandoned at
 //! any point and run again.
 
-use meshvm_protocol::{Outcome, ProgramError, Status};
+use meshvm_protocol::{Outcome, Placement, ProgramError, Status};
 use meshvm_vm::{State, read_output, read_summary};
 
 use super::{Execution, Executor};
 use crate::context::Context;
 use crate::error::Result;
 use crate::leader::atomic::{AttemptResult, Coordinator, Participant};
-use crate::leader::custody::{Arrival, FinishedStop, Inbox, Origin, Outbox, propose_result, propose_stop};
+use crate::leader::custody::{Arrival, FinishedStop, Inbox, Origin, propose_result, propose_stop};
+use crate::leader::delegation::HotPartitions;
 use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Inbound, Successor, Tail};
 use crate::locks::{Footprint, Owner};
+use crate::placement::estimate_stop_cost;
 use crate::state::{Shard, split_trace, strip_trace};
-use crate::stop::{AccessTracker, Attempt, Ending, RunningStop, Tracer};
+use crate::stop::{AccessTracker, Attempt, Ending, RunningStop, STOP_OVERHEAD_GAS, Tracer};
 use crate::store::Memtable;
-use crate::token::TransferKind;
+use crate::token::{FencingToken, TransferKind};
 use crate::wire::PreparedStop;
-
-/// The work of a stop outside the interpreter, in gas.
-pub(crate) const STOP_OVERHEAD_GAS: u64 = 4000;
 
 fn create_ending(status: Status, error: Option<ProgramError>, state: &State) -> Ending {
     let usage = read_summary(&state.image).map(|summary| summary.usage).unwrap_or_default();
@@ -34,7 +33,7 @@ fn create_ending(status: Status, error: Option<ProgramError>, state: &State) -> 
 pub(crate) struct StopRunner<'a> {
     pub executor: &'a mut Executor,
     pub inbox: &'a mut Inbox,
-    pub outbox: &'a mut Outbox,
+    pub hot_partitions: &'a mut HotPartitions,
     pub participant: &'a mut Participant,
     pub coordinator: &'a mut Coordinator,
     pub payloads: &'a mut PayloadRequests,
@@ -46,7 +45,7 @@ impl StopRunner<'_> {
     /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
         let Some(arrival) = self.inbox.take_next() else {
-            return self.executor.prefetch_next_input(self.outbox, self.services, context);
+            return Ok(0);
         };
 
         let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
@@ -177,8 +176,8 @@ impl StopRunner<'_> {
             return Ok(STOP_OVERHEAD_GAS + gas);
         };
         let Execution { mut arrival, stop, attempt, tracker, job, .. } = execution;
-        if is_at_partition && arrival.state.input.is_empty() {
-            job.has_requested_input.set(arrival.input_request_count > 0);
+        if tracker.is_none() && job.placement != Placement::Move {
+            self.record_delegable_stop(&arrival, &stop, context);
         }
         let mut footprint = tracker.map(|tracker| tracker.footprint).unwrap_or_default();
         footprint.writes = stop.into_writes(&mut self.services.runtime);
@@ -196,6 +195,18 @@ impl StopRunner<'_> {
         }
         let image_bytes = self.propose_ending(arrival, attempt, footprint, ending, shard, context)?;
         Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)
+    }
+
+    /// Counts a finished plain stop toward the load of its partition, unless it needed more than one slice.
+    fn record_delegable_stop(&mut self, arrival: &Arrival, stop: &RunningStop, context: &mut Context) {
+        let gas = stop.gas_used.saturating_sub(stop.initial_gas);
+        if let Origin::Transfer { token: FencingToken { ref transfer, .. }, holder } = arrival.origin
+            && gas <= context.config.slice_gas
+        {
+            let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
+            self.hot_partitions.record_stop(transfer.queue, &stop.partition_prefix, cost, stop.has_writes());
+            self.hot_partitions.inform_node(self.tail.shard, transfer.queue, holder, context);
+        }
     }
 
     /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only

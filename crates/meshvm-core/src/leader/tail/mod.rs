@@ -11,6 +11,7 @@ mod cuts;
 mod job_images;
 mod partition_cache;
 mod proposals;
+mod versions;
 
 use std::time::Duration;
 
@@ -22,13 +23,14 @@ use self::copies::Copies;
 pub(crate) use self::cuts::Cuts;
 pub(crate) use self::job_images::{read_launch, read_unfinished_state};
 use self::proposals::Proposals;
+use self::versions::Versions;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::raft::Group;
 use crate::state::{Command, EntryBuilder, JobFlags, Shard};
-use crate::store::{Key, Memtable, PartitionCopy, Slice, TableReader, encode_writes, keys};
+use crate::store::{Key, Memtable, Slice, TableReader, encode_writes};
 
 /// Keeps every log entry well below the size limit of a message.
 pub(crate) const REQUEST_BYTES_MAX: usize = 24 << 20;
@@ -51,6 +53,7 @@ pub(crate) struct Tail {
     pub shard: ShardId,
     pub epoch: Epoch,
     pub copies: Copies,
+    pub versions: Versions,
     proposals: Proposals,
     cuts: Cuts,
     job_flags: JobFlags,
@@ -65,6 +68,7 @@ impl Tail {
             shard: shard.id,
             epoch,
             copies: Copies::default(),
+            versions: Versions::new(epoch),
             proposals: Proposals::default(),
             cuts: Cuts::load(shard, now)?,
             job_flags: shard.ledger.job_flags.clone(),
@@ -101,19 +105,6 @@ impl Tail {
         self.proposals.read_partition(prefix, scanned_bytes, shard, context)
     }
 
-    /// Copies the records of `partition` as `read` shows them, unless they take more than `bytes_max`.
-    pub(crate) fn copy_partition(
-        &mut self,
-        partition: &str,
-        bytes_max: usize,
-        shard: &Shard,
-        context: &Context,
-    ) -> Result<Option<PartitionCopy>> {
-        let prefix = keys::encode_record(partition, "");
-        let reader = self.read_partition(&prefix, 0, shard, context)?;
-        PartitionCopy::read(&reader, &prefix, bytes_max, &mut PartitionCopy::default())
-    }
-
     /// Adds the command that `build_command` makes of the encoded writes of `proposal`.
     ///
     /// The before-images go into one command. So a caller whose writes can be large logs them in parts first, with
@@ -139,6 +130,7 @@ impl Tail {
             self.log_catalog_images(&proposal.writes, usize::MAX, shard, context)?;
         }
         self.copies.record_writes(&proposal.writes, proposal.decision_clock.is_some());
+        self.versions.record_writes(&proposal.writes, context);
         self.append_command(proposal, context, build_command);
         Ok(())
     }
@@ -231,14 +223,13 @@ impl Tail {
     }
 
     pub(crate) fn get_deadline(&self, context: &Context) -> Option<Timestamp> {
-        if self.cuts.count_stored() > 0 || self.copies.has_versions() {
+        if self.cuts.count_stored() > 0 {
             return Some(NEXT_TICK);
         }
         context.memory.must_await_checkpoint().then_some(self.next_disk_probe)
     }
 
     pub(crate) fn handle_timeouts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
-        self.copies.expire_versions(context.now);
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
         if context.memory.must_await_checkpoint() && self.is_empty() && context.now >= self.next_disk_probe {
             self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;

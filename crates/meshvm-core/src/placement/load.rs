@@ -1,0 +1,43 @@
+//! Compares the stops that a node leads with those of the other nodes, as the shards that it follows show them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_protocol::{ClusterMap, ShardId};
+
+use crate::io::Timestamp;
+use crate::raft::ShardLoad;
+
+/// The interval over which loads are measured.
+pub(crate) const LOAD_INTERVAL: Duration = Duration::from_millis(50);
+/// The weight of the earlier intervals.
+const DECAY: f64 = 0.5;
+
+#[derive(Default)]
+pub(crate) struct NodeLoad {
+    stop_counts: BTreeMap<ShardId, u64>,
+    next_update: Timestamp,
+    /// The recent stops of the shards that this node leads.
+    pub(super) own_stop_count: f64,
+    /// The same for a node that leads an average number of median shards.
+    pub(super) typical_stop_count: f64,
+}
+
+impl NodeLoad {
+    pub(crate) fn update_counts(&mut self, loads: impl Iterator<Item = ShardLoad>, map: &ClusterMap, now: Timestamp) {
+        if now < self.next_update {
+            return;
+        }
+        self.next_update = now + LOAD_INTERVAL;
+        let (mut led_count, mut followed_counts) = (0, Vec::new());
+        for ShardLoad { shard, stop_count, is_led } in loads.filter(|load| load.shard != ShardId::METADATA) {
+            let count = stop_count.saturating_sub(self.stop_counts.insert(shard, stop_count).unwrap_or(stop_count));
+            if is_led { led_count += count } else { followed_counts.push(count) }
+        }
+        followed_counts.sort_unstable();
+        let median = followed_counts.get(followed_counts.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let shards_per_node = f64::from(map.data_shard_count()) / map.members.len() as f64;
+        self.own_stop_count = DECAY * self.own_stop_count + led_count as f64;
+        self.typical_stop_count = DECAY * self.typical_stop_count + median as f64 * shards_per_node;
+    }
+}

@@ -1,0 +1,115 @@
+//! One hot partition on a grid of 120 nodes.
+
+use std::collections::BTreeMap;
+
+use meshvm_sim::{Fault, FaultKind, ProgramInput, Scenario, Target};
+
+use crate::{build_fault, build_programs, build_scenario, check_scenarios, get_time};
+
+const NODE_COUNT: u32 = 120;
+const PROGRAM_COUNT: u32 = 600;
+const STOP_COUNT: u32 = 3;
+const BATCH_SIZE: usize = 10;
+const BATCH_INTERVAL_MS: u32 = 25;
+
+/// Programs from all homes make 1,200 stops per second on `p0`.
+fn build_hot_scenario(faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    let mut scenario = build_scenario(0, faults);
+    let mut programs = build_programs(PROGRAM_COUNT, ProgramInput { stop_count: STOP_COUNT, ..Default::default() });
+    programs.iter_mut().for_each(|program| program.partition_count = 1);
+    let batches = (0..).zip(programs.chunks(BATCH_SIZE));
+    scenario.jobs[0].batches =
+        batches.map(|(index, batch)| (get_time(BATCH_INTERVAL_MS * index), batch.to_vec())).collect();
+    (scenario.config.spans_hosts, scenario.config.relay_threshold, scenario.config.delegate_core_share) =
+        (true, 100, 0.01);
+    Scenario { node_count: NODE_COUNT, data_shard_count: NODE_COUNT, partition_count: 1, ..scenario }
+}
+
+fn iter_programs(scenario: &mut Scenario) -> impl Iterator<Item = &mut ProgramInput> {
+    scenario.jobs[0].batches.iter_mut().flat_map(|(_, programs)| programs)
+}
+
+/// Only one program in 150 writes.
+fn make_read_mostly(mut scenario: Scenario) -> Scenario {
+    let readers = iter_programs(&mut scenario).filter(|program| program.seed % 150 != 100);
+    readers.for_each(|program| program.read_only_hops = (1..=STOP_COUNT).collect());
+    scenario
+}
+
+fn check_completion(scenario: Scenario, expected_counters: &[&str]) -> BTreeMap<String, u64> {
+    let counters = check_scenarios([scenario], expected_counters);
+    assert_eq!(counters["result Completed"], u64::from(PROGRAM_COUNT));
+    counters
+}
+
+/// Requires that delegates have run the stops after the first 150 ms, and that no state was sent twice.
+fn check_offload(counters: &BTreeMap<String, u64>) {
+    let stop_count = u64::from(PROGRAM_COUNT * STOP_COUNT);
+    assert!(counters["fetched_stops_committed"] > stop_count * 9 / 10, "{counters:?}");
+    let transfer_count = stop_count + u64::from(PROGRAM_COUNT);
+    assert!(counters["states_sent"] <= transfer_count + counters["fetches_abandoned"], "{counters:?}");
+    assert_eq!((counters["states_requested"], counters["states_rebuilt"]), (0, 0), "{counters:?}");
+}
+
+#[test]
+fn relays_run_the_stops_of_a_hot_partition_in_batches() {
+    let counters = check_completion(build_hot_scenario([]), &["messages_relayed"]);
+    check_offload(&counters);
+    assert!(counters["fetched_stops_committed"] > 2 * counters["grants_issued"], "{counters:?}");
+    assert_eq!(counters["fetches_abandoned"], 0, "{counters:?}");
+    // Only the simulator's imports outdate a batch.
+    assert!(50 * counters["delegated_stops_rejected"] < counters["fetched_stops_committed"], "{counters:?}");
+}
+
+#[test]
+fn large_hot_partition_is_granted_by_keys_and_ranges() {
+    let mut scenario = build_hot_scenario([]);
+    // A whole copy may have 4 KB, and the trail grows to 50 KB.
+    scenario.config.memory_budget_bytes = 2 << 20;
+    let counters = check_completion(scenario, &["trial_runs"]);
+    check_offload(&counters);
+    assert!(counters["copy_bytes_sent"] < 1000 * counters["grants_issued"], "{counters:?}");
+}
+
+#[test]
+fn read_mostly_partition_is_cached_where_the_states_are() {
+    let scenario = make_read_mostly(build_hot_scenario([]));
+    let counters = check_completion(scenario, &["delegated_stops_rejected"]);
+    check_offload(&counters);
+    // A delegate requests a grant only for a state that overtakes its assignment.
+    assert!(100 * counters["grants_issued"] < counters["parallel_stops_proposed"], "{counters:?}");
+    // At most the first hop and the result of a program leave a node, apart from the stops before the assignment.
+    assert!(counters["states_sent"] < u64::from(PROGRAM_COUNT) * 9 / 4, "{counters:?}");
+}
+
+#[test]
+fn lost_confirmations_are_repeated_instead_of_rebuilt() {
+    let mut scenario = build_hot_scenario([]);
+    (scenario.node_count, scenario.data_shard_count, scenario.heal_time) = (8, 8, get_time(2000));
+    let fault = |index: u32| build_fault(200 * index, Target::SenderOf { kind: "batch" }, FaultKind::CutInbound, 20);
+    scenario.faults = (1..=5).map(fault).collect();
+    let counters = check_completion(scenario, &["batches_repeated"]);
+    assert_eq!(counters["states_rebuilt"], 0, "{counters:?}");
+}
+
+fn check_faults(transform: fn(Scenario) -> Scenario, expected_counters: &[&str]) {
+    let [delegate, leader] = ["batch", "committed"].map(|kind| Target::SenderOf { kind });
+    let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound, FaultKind::CutOutbound];
+    let scenarios = kinds.map(|kind| {
+        let faults = [(200, delegate), (500, leader), (1200, delegate)];
+        transform(build_hot_scenario(faults.map(|(time_ms, target)| build_fault(time_ms, target, kind, 600))))
+    });
+    let counters = check_scenarios(scenarios, expected_counters);
+    assert_eq!(counters["result Completed"], 4 * u64::from(PROGRAM_COUNT));
+    assert!(counters["hot_partitions_detected"] >= 8, "the next leaders did not delegate: {counters:?}");
+}
+
+#[test]
+fn hot_partition_survives_faults_of_its_leader_and_its_delegates() {
+    check_faults(|scenario| scenario, &["grants_expired", "batches_repeated", "states_rebuilt", "renewal"]);
+}
+
+#[test]
+fn cached_partition_survives_faults_of_its_leader_and_its_delegates() {
+    check_faults(make_read_mostly, &["parallel_stops_proposed", "batches_repeated", "states_rebuilt"]);
+}
