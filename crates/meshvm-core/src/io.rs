@@ -47,6 +47,11 @@ pub trait Log: LogReader {
     /// byte of `header`. The driver writes and syncs it soon, then reports [`crate::Input::LogSynced`].
     fn append(&mut self, header: &[u8], payload: Bytes) -> LogPosition;
 
+    /// Like [`Log::append`], for a record that is unlikely to be read soon, so that the driver need not cache it.
+    fn append_uncached(&mut self, header: &[u8], payload: Bytes) -> LogPosition {
+        self.append(header, payload)
+    }
+
     /// A position after every appended record and not after any future record.
     fn end(&self) -> LogPosition;
 

@@ -30,6 +30,10 @@ impl Log for SharedLog {
         self.0.borrow_mut().append(header, payload)
     }
 
+    fn append_uncached(&mut self, header: &[u8], payload: Bytes) -> LogPosition {
+        self.0.borrow_mut().append_uncached(header, payload)
+    }
+
     fn end(&self) -> LogPosition {
         self.0.borrow().end()
     }

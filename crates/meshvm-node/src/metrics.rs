@@ -38,6 +38,8 @@ impl Metrics {
             ("peer_connections_opened", &self.peer_connections_opened.0),
             ("checkpoint_bytes_written", &self.checkpoint_bytes_written.0),
             ("log_bytes_written", &log.bytes_written),
+            ("log_direct_bytes_written", &log.direct_bytes_written),
+            ("log_zero_bytes_written", &log.zero_bytes_written),
             ("log_syncs", &log.sync_count),
         ];
         status.counters.extend(counters.map(|(name, counter)| (name.to_owned(), counter.load(Relaxed))));

@@ -69,3 +69,32 @@ pub(crate) fn restrict_to_owner(path: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn disable_read_ahead(file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
+}
+
+/// Starts reading `length` bytes at `offset` into the page cache, and does not wait for them.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn request_read_ahead(file: &File, offset: u64, length: u64) {
+    #[cfg(target_os = "linux")]
+    if let Some(length) = std::num::NonZeroU64::new(length) {
+        let _ = rustix::fs::fadvise(file, offset, Some(length), rustix::fs::Advice::WillNeed);
+    }
+}
+
+/// Fills `content`, which is empty and has the capacity `length`, from `offset` as far as the page cache has the bytes.
+/// Returns whether it has all of them.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn read_if_cached(file: &File, offset: u64, length: usize, content: &mut Vec<u8>) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        content.resize(length, 0);
+        let buffers = &mut [io::IoSliceMut::new(content)];
+        let result = rustix::io::preadv2(file, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT);
+        content.truncate(result.unwrap_or(0));
+    }
+    content.len() == length
+}

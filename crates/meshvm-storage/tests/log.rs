@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 
 use bytes::Bytes;
@@ -22,10 +23,14 @@ struct TestLog {
 
 impl TestLog {
     fn open(directory: &Path, position: u64) -> Self {
+        Self::open_with_segment_size(directory, position, SEGMENT_BYTES)
+    }
+
+    fn open_with_segment_size(directory: &Path, position: u64, segment_bytes: u64) -> Self {
         let mut replay = LogReplay::open(directory, position).unwrap();
         let records = std::iter::from_fn(|| replay.read_record().unwrap()).collect();
         let (sender, syncs) = mpsc::channel();
-        Self { appender: replay.finish(SEGMENT_BYTES, move |sync| drop(sender.send(sync))).unwrap(), syncs, records }
+        Self { appender: replay.finish(segment_bytes, move |sync| drop(sender.send(sync))).unwrap(), syncs, records }
     }
 
     fn append(&mut self, content: Bytes) {
@@ -64,8 +69,14 @@ fn parse_start(path: &Path) -> u64 {
 fn inline_and_background_syncs_keep_the_order_of_records_and_reports() {
     let directory = TempDir::new().unwrap();
     let mut log = TestLog::open(directory.path(), 0);
-    log.append(Bytes::from_static(b"a new log is idle"));
-    assert!(log.appender.can_submit_inline());
+    log.append(Bytes::from_static(b"writes zeros"));
+    assert!(!log.appender.can_submit_inline());
+    log.sync();
+    log.append(Bytes::from_static(b"overwrites zeros"));
+    assert!((0..60_000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        log.appender.can_submit_inline()
+    }));
     log.appender.submit_inline();
     assert_eq!(log.syncs.try_recv().unwrap().unwrap(), log.appender.end());
 
@@ -177,4 +188,55 @@ fn a_write_error_is_reported_and_nothing_is_synced_after_it() {
     }
     assert!(log.syncs.recv().unwrap().unwrap_err().to_string().contains(".log"));
     assert!(log.syncs.recv().is_err());
+}
+
+#[test]
+fn small_syncs_zero_a_bounded_range_ahead_and_large_syncs_none() {
+    for (record_bytes, expected_zero_bytes) in [(100, 1..=256 << 10), (28_000, 560_000..=2 << 20), (1 << 20, 0..=0)] {
+        let directory = TempDir::new().unwrap();
+        let mut log = TestLog::open_with_segment_size(directory.path(), 0, 64 << 20);
+        for _ in 0..24 {
+            log.append(vec![1; record_bytes].into());
+            log.sync();
+        }
+        let zero_bytes = log.appender.statistics().zero_bytes_written.load(Relaxed);
+        assert!(expected_zero_bytes.contains(&zero_bytes), "{zero_bytes} zeros for records of {record_bytes} bytes");
+        let file_bytes = list_segments(directory.path())[0].metadata().unwrap().len();
+        assert!(file_bytes <= 2 * log.appender.end() + (1 << 20), "{file_bytes}");
+        drop(log.appender);
+        assert!(TestLog::open(directory.path(), 0).records == log.records);
+    }
+}
+
+#[test]
+fn cached_and_uncached_records_of_any_length_are_read_and_replayed() {
+    let (directory, mut random) = (TempDir::new().unwrap(), StdRng::seed_from_u64(2));
+    let mut content = vec![0; 4 << 20];
+    random.fill(&mut content[..]);
+    let content = Bytes::from(content);
+    let mut log = TestLog::open_with_segment_size(directory.path(), 0, 8 << 20);
+    for round in 0..120 {
+        // Phases of large and of small records switch zeroing off and on.
+        let length_max = if round % 60 < 15 { 900_000 } else { 9000 };
+        let first_index = log.records.len();
+        for _ in 0..random.random_range(1..6) {
+            let record = content.slice(random.random_range(0..3 << 20)..).slice(..random.random_range(0..length_max));
+            let append = if random.random_ratio(1, 3) { LogAppender::append } else { LogAppender::append_uncached };
+            log.records.push((append(&mut log.appender, &[], record.clone()), record));
+        }
+        log.sync();
+        for (position, record) in &log.records[first_index..] {
+            assert!(log.appender.reader().read(*position, record.len()).unwrap() == record, "position {position}");
+        }
+    }
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::unix::fs::OpenOptionsExt;
+        let path = &list_segments(directory.path())[0];
+        let supports_direct_io = fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(path).is_ok();
+        let direct_bytes = log.appender.statistics().direct_bytes_written.load(Relaxed);
+        assert_eq!(direct_bytes > log.appender.end() / 3, supports_direct_io, "{direct_bytes}");
+    }
+    drop(log.appender);
+    assert!(TestLog::open(directory.path(), 0).records == log.records);
 }

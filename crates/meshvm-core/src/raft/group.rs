@@ -446,7 +446,8 @@ impl Group {
 
     fn log_entry(&self, id: EntryId, data: Bytes, context: &Context) -> LogPosition {
         let committed_index = self.raw.raft.raft_log.committed.min(id.index);
-        LogRecord::Entry { shard: self.shard, id, committed_index }.append_to(&context.disk.log, data)
+        let (record, log) = (LogRecord::Entry { shard: self.shard, id, committed_index }, &context.disk.log);
+        if self.is_leader() { record.append_to(log, data) } else { record.append_uncached_to(log, data) }
     }
 
     pub(crate) fn record_applied(&mut self, applied: EntryId) {

@@ -53,4 +53,10 @@ impl LogRecord {
         let header = encode(self);
         log.0.borrow_mut().append(&header, data) + header.len() as u64
     }
+
+    /// Like `append_to`, for `data` that is unlikely to be read soon.
+    pub(crate) fn append_uncached_to(&self, log: &SharedLog, data: Bytes) -> LogPosition {
+        let header = encode(self);
+        log.0.borrow_mut().append_uncached(&header, data) + header.len() as u64
+    }
 }

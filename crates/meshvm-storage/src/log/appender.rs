@@ -46,9 +46,18 @@ impl LogAppender {
     /// Queues the record `header` followed by `payload`, and returns the position of the first byte of `header`.
     /// The caller bounds the unsynced bytes.
     pub fn append(&mut self, header: &[u8], payload: Bytes) -> u64 {
+        self.queue_record(header, payload, true)
+    }
+
+    /// Like [`Self::append`], for a record that is unlikely to be read. It may bypass the page cache.
+    pub fn append_uncached(&mut self, header: &[u8], payload: Bytes) -> u64 {
+        self.queue_record(header, payload, false)
+    }
+
+    fn queue_record(&mut self, header: &[u8], payload: Bytes, is_cached: bool) -> u64 {
         let length = PREFIX_BYTES + header.len() + payload.len();
         assert!(length <= RECORD_BYTES_MAX, "a log record of {length} bytes exceeds {RECORD_BYTES_MAX} bytes");
-        self.batch.push(header, payload);
+        self.batch.push(header, payload, is_cached);
         let position = self.end + PREFIX_BYTES as u64;
         self.end += length as u64;
         position

@@ -7,6 +7,8 @@
 //! [`LogReplay`] reads the log at start and turns into a [`LogAppender`], whose thread does the writing.
 
 mod appender;
+mod direct;
+mod preallocation;
 mod replay;
 mod segments;
 mod writer;

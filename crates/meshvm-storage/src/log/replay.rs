@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
@@ -109,6 +110,7 @@ impl LogReplay {
         sync_directory(&self.reader.directory)?;
         segment.file.set_len(position - segment.start).add_context("truncate", &segment.path)?;
         segment.sync()?;
-        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes)?, report_sync)
+        self.reader.synced_end.store(position, Ordering::Relaxed);
+        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes), report_sync)
     }
 }

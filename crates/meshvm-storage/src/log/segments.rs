@@ -4,14 +4,19 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 
-use crate::files::{IoContext, build_write_options, create_directory, report_corruption, sync_directory};
+use crate::files::{
+    IoContext, build_write_options, create_directory, disable_read_ahead, read_if_cached, report_corruption,
+    request_read_ahead, sync_directory,
+};
 
 const EXTENSION: &str = ".log";
+const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 pub(super) struct Segment {
     pub(super) start: u64,
@@ -22,8 +27,10 @@ pub(super) struct Segment {
 impl Segment {
     fn open(directory: &Path, start: u64) -> io::Result<Arc<Self>> {
         let path = directory.join(format!("{start:020}{EXTENSION}"));
-        let file = build_write_options().read(true).open(&path);
-        Ok(Arc::new(Self { start, file: file.add_context("open", &path)?, path }))
+        let file = build_write_options().read(true).open(&path).add_context("open", &path)?;
+        // The kernel would read beyond the end of the log, concurrently with a direct write there.
+        disable_read_ahead(&file);
+        Ok(Arc::new(Self { start, file, path }))
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -49,6 +56,7 @@ pub struct LogReader {
     segments: Arc<RwLock<BTreeMap<u64, Arc<Segment>>>>,
     /// The start of the first segment that existed when the log was opened.
     initial_start: u64,
+    pub(super) synced_end: Arc<AtomicU64>,
 }
 
 impl LogReader {
@@ -62,7 +70,12 @@ impl LogReader {
             }
         }
         let initial_start = segments.keys().next().copied().unwrap_or(0);
-        Ok(Self { directory: directory.into(), segments: Arc::new(RwLock::new(segments)), initial_start })
+        Ok(Self {
+            directory: directory.into(),
+            segments: Arc::new(RwLock::new(segments)),
+            initial_start,
+            synced_end: Arc::default(),
+        })
     }
 
     /// Reads a byte range within one synced record. The record's checksum is not verified.
@@ -75,6 +88,14 @@ impl LogReader {
             io::Error::new(io::ErrorKind::NotFound, format!("log position {position} was already discarded"))
         })?;
         let mut content = Vec::with_capacity(length);
+        if !read_if_cached(&segment.file, position - segment.start, length, &mut content) {
+            let synced_bytes = self.synced_end.load(Ordering::Relaxed).saturating_sub(position);
+            request_read_ahead(
+                &segment.file,
+                position - segment.start,
+                synced_bytes.min(length as u64 + READ_AHEAD_BYTES),
+            );
+        }
         while content.len() < length {
             let offset = position - segment.start + content.len() as u64;
             let read = || rustix::io::pread(&segment.file, spare_capacity(&mut content), offset);

@@ -1,20 +1,21 @@
 //! The thread that checksums, writes and syncs records: one `fdatasync` for all that arrived during the previous one.
 
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use super::direct::{DIRECT_BYTES_MIN, DirectWriter};
+use super::preallocation::Preallocator;
 use super::segments::{LogReader, Segment};
 use super::{PREFIX_BYTES, compute_prefix};
 use crate::files::IoContext;
 
 /// Once a group commit has this many bytes, later batches wait for the next one.
 const GROUP_BYTES_MAX: usize = 8 << 20;
-const PREALLOCATION_BYTES_MIN: u64 = 1 << 20;
-const PREALLOCATION_BYTES_MAX: u64 = 16 << 20;
 /// The longest batch that the appender's own thread may write.
 const INLINE_BYTES_MAX: usize = 64 << 10;
 /// A slower sync of such a batch suspends inline syncs for `SUSPENSION_FACTOR` times its duration.
@@ -24,36 +25,57 @@ const SUSPENSION_FACTOR: u32 = 50;
 #[derive(Debug, Default)]
 pub struct LogStatistics {
     pub bytes_written: AtomicU64,
+    /// The part of `bytes_written` that has bypassed the page cache.
+    pub direct_bytes_written: AtomicU64,
+    /// Written ahead of the records.
+    pub zero_bytes_written: AtomicU64,
     pub sync_count: AtomicU64,
     pub last_sync_microseconds: AtomicU64,
+}
+
+struct QueuedRecord {
+    /// Its length in `Batch::heads`.
+    head_length: usize,
+    payload: Bytes,
+    is_cached: bool,
+}
+
+/// Consecutive records with the same `is_cached`.
+struct Run<'a> {
+    positions: Range<u64>,
+    slices: Vec<IoSlice<'a>>,
+    is_cached: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Batch {
     /// For each record, room for its prefix, then its header.
     heads: Vec<u8>,
-    /// For each record, its length in `heads` and its payload.
-    records: Vec<(usize, Bytes)>,
+    records: Vec<QueuedRecord>,
     pub(super) length: usize,
 }
 
 impl Batch {
-    pub(super) fn push(&mut self, header: &[u8], payload: Bytes) {
+    pub(super) fn push(&mut self, header: &[u8], payload: Bytes, is_cached: bool) {
         self.heads.extend_from_slice(&[0; PREFIX_BYTES]);
         self.heads.extend_from_slice(header);
         self.length += PREFIX_BYTES + header.len() + payload.len();
-        self.records.push((PREFIX_BYTES + header.len(), payload));
+        self.records.push(QueuedRecord { head_length: PREFIX_BYTES + header.len(), payload, is_cached });
     }
 
-    /// Fills in the prefixes, advances `position` past the batch, and appends the batch's bytes to `slices`.
-    fn encode<'a>(&'a mut self, position: &mut u64, slices: &mut Vec<IoSlice<'a>>) {
+    /// Fills in the prefixes, advances `position` past the batch, and appends the batch's bytes to `runs`.
+    fn encode<'a>(&'a mut self, position: &mut u64, runs: &mut Vec<Run<'a>>) {
         let mut heads = &mut self.heads[..];
-        for (head_length, payload) in &self.records {
-            let head = heads.split_off_mut(..*head_length).expect("`heads` has a head for each record");
+        for &QueuedRecord { head_length, ref payload, is_cached } in &self.records {
+            let head = heads.split_off_mut(..head_length).expect("`heads` has a head for each record");
             let (prefix, header) = head.split_at_mut(PREFIX_BYTES);
             prefix.copy_from_slice(&compute_prefix(*position, header, payload));
+            let empty_run = Run { positions: *position..*position, slices: Vec::new(), is_cached };
+            let mut run = runs.pop_if(|run| run.is_cached == is_cached).unwrap_or(empty_run);
             *position += (head_length + payload.len()) as u64;
-            slices.extend([IoSlice::new(head), IoSlice::new(payload)]);
+            run.positions.end = *position;
+            run.slices.extend([IoSlice::new(head), IoSlice::new(payload)]);
+            runs.push(run);
         }
     }
 }
@@ -72,20 +94,26 @@ impl Committer {
         Self { writer: Some((writer, Box::new(report_sync))), inline_allowed_at: Instant::now() }
     }
 
-    /// Whether the bytes from `start` to `end` are few, are the next to be written, and meet an idle, fast disk.
+    /// Whether the bytes from `start` to `end` are few, are the next to be written, overwrite zeros, and meet an
+    /// idle, fast disk.
     pub(super) fn allows_inline_commit(&self, start: u64, end: u64) -> bool {
         end - start <= INLINE_BYTES_MAX as u64
-            && self.writer.as_ref().is_some_and(|(writer, _)| writer.position == start)
+            && self
+                .writer
+                .as_ref()
+                .is_some_and(|(writer, _)| writer.position == start && end <= writer.preallocator.get_written_end())
             && Instant::now() >= self.inline_allowed_at
     }
 
     pub(super) fn commit_batches(&mut self, group: &mut [Batch]) {
         let Some((mut writer, mut report_sync)) = self.writer.take() else { return };
         let (start, length) = (Instant::now(), group.iter().map(|batch| batch.length).sum::<usize>());
+        let written_end = writer.preallocator.get_written_end();
         let result = writer.commit_group(group, length as u64).map(|()| writer.position);
         let duration = start.elapsed();
         writer.statistics.last_sync_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
-        let is_slow = length <= INLINE_BYTES_MAX && duration > INLINE_DURATION_MAX;
+        let is_small = length <= INLINE_BYTES_MAX && writer.preallocator.get_written_end() == written_end;
+        let is_slow = is_small && duration > INLINE_DURATION_MAX;
         self.inline_allowed_at = start + duration + if is_slow { duration * SUSPENSION_FACTOR } else { duration / 2 };
         let is_synced = result.is_ok();
         report_sync(result);
@@ -118,59 +146,72 @@ pub(super) struct Writer {
     pub(super) position: u64,
     segment: Arc<Segment>,
     segment_bytes: u64,
-    /// The position up to which the current segment is preallocated.
-    allocated_end: u64,
-    initial_position: u64,
+    preallocator: Preallocator,
+    direct_writer: DirectWriter,
 }
 
 impl Writer {
-    pub(super) fn new(reader: LogReader, segment: Arc<Segment>, position: u64, segment_bytes: u64) -> io::Result<Self> {
-        (&segment.file).seek(SeekFrom::Start(position - segment.start)).add_context("seek in", &segment.path)?;
+    pub(super) fn new(reader: LogReader, segment: Arc<Segment>, position: u64, segment_bytes: u64) -> Self {
+        let mut direct_writer = DirectWriter::default();
+        direct_writer.open_segment(&segment.path);
         let statistics = Arc::default();
-        Ok(Self {
+        Self {
             reader,
             statistics,
             position,
             segment,
             segment_bytes,
-            allocated_end: position,
-            initial_position: position,
-        })
+            preallocator: Preallocator::new(position),
+            direct_writer,
+        }
     }
 
     fn commit_group(&mut self, group: &mut [Batch], length: u64) -> io::Result<()> {
         if self.position - self.segment.start >= self.segment_bytes {
             self.segment = self.reader.create_segment(self.position)?;
-            self.allocated_end = self.position;
+            self.preallocator.begin_segment(self.position);
+            self.direct_writer.open_segment(&self.segment.path);
         }
-        self.preallocate(self.position + length);
-        let mut slices = Vec::with_capacity(group.iter().map(|batch| 2 * batch.records.len()).sum());
+        let (start, segment_end) = (self.position, self.segment.start + self.segment_bytes);
+        self.preallocator.allocate_blocks(&self.segment, start, start + length, segment_end);
+        let mut runs = Vec::new();
         for batch in group {
-            batch.encode(&mut self.position, &mut slices);
+            batch.encode(&mut self.position, &mut runs);
         }
-        write_slices(&self.segment.file, &mut slices).add_context("write", &self.segment.path)?;
+        self.write_runs(start, runs).add_context("write", &self.segment.path)?;
+        let zero_bytes = self.preallocator.zero_next_blocks(&self.segment, self.position, segment_end);
         self.segment.sync()?;
+        self.reader.synced_end.store(self.position, Ordering::Relaxed);
         self.statistics.bytes_written.fetch_add(length, Ordering::Relaxed);
+        self.statistics.zero_bytes_written.fetch_add(zero_bytes, Ordering::Relaxed);
         self.statistics.sync_count.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Allocates blocks ahead of the writes, which shortens each sync (journal/storage.md). The step grows with the
-    /// bytes written, so that hundreds of quiet nodes do not reserve a segment each.
-    fn preallocate(&mut self, required_end: u64) {
-        if required_end <= self.allocated_end {
-            return;
+    fn write_runs(&mut self, start: u64, runs: Vec<Run<'_>>) -> io::Result<()> {
+        let Segment { file, start: segment_start, .. } = &*self.segment;
+        let (mut buffered_start, mut buffered_slices) = (start, Vec::new());
+        for Run { positions, mut slices, is_cached } in runs {
+            // Zeroed blocks are in the page cache already.
+            if is_cached
+                || positions.end - positions.start < DIRECT_BYTES_MIN
+                || positions.start < self.preallocator.get_written_end()
+            {
+                buffered_slices.append(&mut slices);
+                continue;
+            }
+            write_slices(file, buffered_start - segment_start, &mut buffered_slices)?;
+            buffered_slices.clear();
+            buffered_start = positions.end;
+            let direct_bytes = self.direct_writer.write_run(file, positions.start - segment_start, &mut slices)?;
+            self.statistics.direct_bytes_written.fetch_add(direct_bytes, Ordering::Relaxed);
         }
-        let step = (self.position - self.initial_position).clamp(PREALLOCATION_BYTES_MIN, PREALLOCATION_BYTES_MAX);
-        let end = (self.position + step).min(self.segment.start + self.segment_bytes).max(required_end);
-        let (offset, length) = (self.allocated_end - self.segment.start, end - self.allocated_end);
-        // Some file systems do not support this, and the write reports a full disk.
-        let _ = rustix::fs::fallocate(&self.segment.file, rustix::fs::FallocateFlags::empty(), offset, length);
-        self.allocated_end = end;
+        write_slices(file, buffered_start - segment_start, &mut buffered_slices)
     }
 }
 
-fn write_slices(mut output: impl Write, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+fn write_slices(mut output: impl Write + Seek, offset: u64, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+    output.seek(SeekFrom::Start(offset))?;
     while !slices.is_empty() {
         match output.write_vectored(slices) {
             Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
