@@ -42,6 +42,8 @@ class Priority(enum.IntEnum):
         ("import", _options.ImportOptions.__annotations__),
         ("export", _options.ExportOptions.__annotations__),
         ("job results", _options.ResultsOptions.__annotations__),
+        ("job list", _options.ListOptions.__annotations__),
+        ("job retry", _options.RetryOptions.__annotations__),
         ("scan", list(inspect.signature(Client.scan).parameters)[2:]),
     ],
 )

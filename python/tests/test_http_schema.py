@@ -148,6 +148,11 @@ def test_every_operation_matches_its_schema(api: Api) -> None:
     for status in statuses:
         assert api.send_request(f"GET /v1/jobs/all/trace?program={status}")["status"] == status
     api.send_request("GET /v1/record?partition=p&key=k")
+    assert api.send_request("POST /v1/jobs/all/retry", {"repeat_writes": True, "max_hops": 4})["new_count"] == 3
+    call = {"job_id": "calls", "source": SOURCE, "id": "1", "input": "completed"}
+    assert api.send_request("POST /v1/call", call)["value"] == ["NaN", "-Infinity"]
+    api.send_request("PUT /v1/retention", {"retention_seconds": None})
+    assert api.send_request("DELETE /v1/jobs?older_than=30d")["deleted"] == []
     for method, path in sorted(api.operations.keys() - api.succeeded_operations):
         if method == "get":
             api.send_request(f"GET {path.replace('{id}', 'all')}")

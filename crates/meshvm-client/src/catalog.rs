@@ -2,9 +2,12 @@
 
 use std::time::{Duration, SystemTime};
 
-use meshvm_protocol::{JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, Response, ShardId, ShardRequest};
+use futures_util::future::try_join_all;
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use meshvm_protocol::{
+    JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, JobSource, RequestError, Response, ShardId, ShardRequest,
+};
 use rand::Rng;
-use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::{Client, ClientError, Result};
@@ -14,15 +17,6 @@ pub(crate) const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A client is presumed dead after this many polls without a sign of life. Counting polls rather than time excludes
 /// outages of the metadata shard, during which no heartbeat can arrive.
 pub(crate) const SILENT_POLL_COUNT: u32 = 15;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct JobListing {
-    pub id: String,
-    pub phase: JobPhase,
-    pub created_at_ms: u64,
-    /// `None` until the launches of every submission are acknowledged.
-    pub program_count: Option<u64>,
-}
 
 impl Client {
     /// Creates the job `job_id`, or returns it if it exists with the same definition.
@@ -46,35 +40,58 @@ impl Client {
         self.request_job(ShardRequest::UpdateJob { name: job_id.to_owned(), event }).await
     }
 
-    /// Returns the jobs that are not deleted, oldest first.
-    pub async fn list_jobs(&self) -> Result<Vec<JobListing>> {
-        let describe_job =
-            |JobRecord { name, phase, created_at_ms, program_count, open_submission_count, .. }| JobListing {
-                id: name,
-                phase,
-                created_at_ms,
-                program_count: program_count.filter(|_| open_submission_count == 0),
-            };
-        Ok(self.list_job_records().await?.into_iter().map(describe_job).collect())
+    /// Returns the files and parameters with which the job was created.
+    pub async fn get_job_source(&self, job_id: &str) -> Result<JobSource> {
+        let source = self.find_source(refuse_deleted(self.get_job(job_id).await?)?.number).await?;
+        source.ok_or_else(|| ClientError::SourceNotFound(job_id.to_owned()))
     }
 
-    pub(crate) async fn list_job_records(&self) -> Result<Vec<JobRecord>> {
-        let mut jobs: Vec<JobRecord> = Vec::new();
-        loop {
-            let request = ShardRequest::ListJobs { start_after: jobs.last().map(|job| job.name.clone()) };
-            match self.send_request(ShardId::METADATA, request).await? {
-                Response::Jobs(page) if page.is_empty() => break,
-                Response::Jobs(page) => jobs.extend(page),
-                _ => return Err(ClientError::unexpected_response("a list of jobs")),
+    pub(crate) async fn find_source(&self, job: JobNumber) -> Result<Option<JobSource>> {
+        match self.send_request(ShardId::METADATA, ShardRequest::GetJobSource { job }).await? {
+            Response::JobSource(source) => Ok(source),
+            _ => Err(ClientError::unexpected_response("the source of a job")),
+        }
+    }
+
+    /// Returns the records of the retries of `job`, oldest first.
+    pub(crate) async fn get_retries(&self, job: &JobRecord) -> Result<Vec<JobRecord>> {
+        try_join_all(job.retries.iter().map(|link| self.get_job(&link.name))).await
+    }
+
+    /// Returns the jobs and retries that are not deleted, oldest first.
+    pub async fn list_job_records(&self) -> Result<Vec<JobRecord>> {
+        let mut jobs: Vec<_> = self.stream_job_records(None).try_collect().await?;
+        jobs.reverse();
+        Ok(jobs)
+    }
+
+    /// Yields the jobs and retries that are not deleted, newest first.
+    pub(crate) fn stream_job_records(&self, before: Option<JobNumber>) -> BoxStream<'_, Result<JobRecord>> {
+        let pages = stream::try_unfold(before, move |before| async move {
+            match self.send_request(ShardId::METADATA, ShardRequest::ListJobs { before }).await? {
+                Response::Jobs(page) => Ok(page.last().map(|job| job.number).map(|last| (page, Some(last)))),
+                _ => Err(ClientError::unexpected_response("a list of jobs")),
+            }
+        });
+        pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
+    }
+
+    /// Waits until heartbeats show that a client is working on `job`, or their absence that none is.
+    pub(crate) async fn has_live_client(&self, job: &JobRecord) -> Result<bool> {
+        for _ in 0..SILENT_POLL_COUNT {
+            sleep(JOB_POLL_INTERVAL).await;
+            let current = self.get_job(&job.name).await?;
+            // One heartbeat proves nothing: it may have been in flight when its client died.
+            if current.heartbeat_count > job.heartbeat_count + 1 || current.run_phase != job.run_phase {
+                return Ok(true);
             }
         }
-        jobs.sort_by_key(|job| job.number);
-        Ok(jobs)
+        Ok(false)
     }
 
     async fn request_job(&self, request: ShardRequest) -> Result<JobRecord> {
         match self.send_request(ShardId::METADATA, request).await? {
-            Response::Job(job) => Ok(job),
+            Response::Job(job) => Ok(*job),
             _ => Err(ClientError::unexpected_response("a job")),
         }
     }
@@ -93,6 +110,13 @@ impl Client {
 
 pub(crate) fn refuse_deleted(job: JobRecord) -> Result<JobRecord> {
     if job.phase >= JobPhase::Deleting { Err(RequestError::JobDeleted.into()) } else { Ok(job) }
+}
+
+/// For the operations that would make the retried job launch a program again although this retry has run it.
+pub(crate) fn refuse_retry(job: &JobRecord) -> Result<()> {
+    job.retried_job.as_ref().map_or(Ok(()), |name| {
+        Err(ClientError::InvalidArgument(format!("{:?} is a retry of job {name:?}; name that job instead", job.name)))
+    })
 }
 
 pub(crate) fn check_owner(job: JobRecord, owner: Option<u64>) -> Result<()> {

@@ -31,10 +31,14 @@ pub enum ClientError {
     JobOverlap { job_id: String, reason: crate::OverlapReason },
     #[error("job {job_id:?} has no program {program_id:?}")]
     ProgramNotFound { job_id: String, program_id: String },
+    #[error("the source of job {0:?} is not stored, because release 0.1.0 or a caller without source has created it")]
+    SourceNotFound(String),
     #[error("the cluster sent an invalid response: {0}")]
     InvalidResponse(String),
     #[error("{0}")]
     InvalidArgument(String),
+    #[error("{message}")]
+    Compile { message: String, errors: meshvm_compiler::CompileErrors },
     #[error("{file_name}, line {line_number}: {message}")]
     InvalidLine { file_name: String, line_number: u64, message: String },
     #[error("{file_name}: {message}")]

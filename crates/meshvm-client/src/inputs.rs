@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indexmap::IndexSet;
-use meshvm_protocol::{INPUT_BYTES_MAX, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
+use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
 use twox_hash::XxHash3_128;
 
@@ -42,6 +42,8 @@ enum Storage {
     Memory(Vec<Launch>),
     /// The partitions with this prefix. They are not in `ids`.
     Partitions(String),
+    /// At the homes of this job.
+    Retained(JobNumber),
     /// Read a second time for launching. `chunk_hashes` exposes a change in between.
     File {
         file: JsonLinesFile,
@@ -106,6 +108,11 @@ impl Inputs {
         Self::new(IdSet::default(), Storage::Partitions(prefix.into()))
     }
 
+    /// The stored inputs of the unsuccessful programs of `job`. Only for a run with `RetryOptions`, which selects the ids.
+    pub fn from_retained(job: JobNumber) -> Self {
+        Self::new(IdSet::default(), Storage::Retained(job))
+    }
+
     fn from_launches(launches: Vec<Launch>) -> Result<Self> {
         let mut ids = IdSet::default();
         for Launch { program_id, .. } in &launches {
@@ -119,7 +126,9 @@ impl Inputs {
 
     /// Keeps only the programs `ids`, all of which must be present.
     pub(crate) fn select_programs(self, ids: BTreeSet<String>) -> Result<Self> {
-        if let Some(id) = ids.iter().find(|id| !self.contains(id)) {
+        if !matches!(self.storage, Storage::Retained(_))
+            && let Some(id) = ids.iter().find(|id| !self.contains(id))
+        {
             return Err(ClientError::InvalidArgument(format!("the inputs have no program {id:?}")));
         }
         match self.storage {
@@ -182,6 +191,9 @@ impl Inputs {
             Storage::Memory(mut launches) => {
                 launches.retain(|launch| self.ids.contains(&launch.program_id));
                 sender.try_send(launches).expect("a new channel has room");
+            }
+            Storage::Retained(job) => {
+                stream.spawn(client.clone().send_retained_inputs(job, self.ids.iter().cloned().collect(), sender))
             }
             Storage::Partitions(prefix) => {
                 let mut lister = PartitionLister::new(client, &prefix);

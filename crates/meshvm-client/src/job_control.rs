@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use meshvm_protocol::{
-    JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait, RequestError, Response,
-    ShardId, ShardRequest, Status,
+    JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait, RequestError,
+    Response, ShardId, ShardRequest, Status, Submission, TraceRequest, TraceResponse,
 };
 use serde::Serialize;
 use tokio::time::sleep;
 
-use crate::catalog::{JOB_POLL_INTERVAL, refuse_deleted};
+use crate::catalog::{JOB_POLL_INTERVAL, refuse_deleted, refuse_retry};
 use crate::{Client, ClientError, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -17,18 +17,11 @@ pub struct JobStatus {
     pub id: String,
     pub phase: JobPhase,
     pub created_at_ms: u64,
-    /// Whether every program of every submission is launched.
-    pub is_launch_complete: bool,
-    pub launched_count: u64,
-    pub queued_count: u64,
-    pub running_count: u64,
-    pub finished_count: u64,
-    /// The programs that a recovery has abandoned without a result, as far as their launches are known, and those
-    /// that were running at the cut of a restored backup. They do not count as finished.
-    pub unknown_count: u64,
-    pub status_counts: BTreeMap<Status, u64>,
-    /// The attempts of atomic programs that were rolled back and started again.
-    pub retry_count: u64,
+    /// Of the latest program of each id.
+    #[serde(flatten)]
+    pub counts: JobCounts,
+    /// The ids of the job's retries, oldest first.
+    pub retries: Vec<String>,
     /// The locks for which most of the job's programs are waiting.
     pub lock_waits: Vec<LockWaitStatus>,
 }
@@ -44,40 +37,18 @@ pub struct LockWaitStatus {
     pub holder_jobs: Vec<String>,
 }
 
-impl JobStatus {
-    fn new(job: JobRecord, JobSnapshot { shards, is_launch_complete, unknown_count }: JobSnapshot) -> Self {
-        let sum = |get_count: fn(&JobProgress) -> u64| shards.iter().map(|(_, shard)| get_count(shard)).sum::<u64>();
-        let launched_count = sum(|shard| shard.launched_count);
-        let queued_count = sum(|shard| shard.queued_count);
-        let finished_count = sum(JobProgress::finished_count);
-        let result_count = sum(JobProgress::get_final_result_count);
-        let mut status_counts = BTreeMap::new();
-        for (&status, count) in shards.iter().flat_map(|(_, shard)| &shard.finished_counts) {
-            *status_counts.entry(status).or_default() += count;
-        }
-        let restored_count = status_counts.remove(&Status::Unknown).unwrap_or(0);
-        Self {
-            id: job.name,
-            phase: job.phase,
-            created_at_ms: job.created_at_ms,
-            is_launch_complete,
-            launched_count,
-            queued_count,
-            running_count: result_count.saturating_sub(queued_count + finished_count),
-            finished_count: finished_count - restored_count,
-            unknown_count: unknown_count + restored_count,
-            status_counts,
-            retry_count: sum(|shard| shard.retry_count),
-            lock_waits: Vec::new(),
-        }
-    }
-}
-
 /// What the homes have of a job, compared with its submissions.
 pub(crate) struct JobSnapshot {
     pub(crate) shards: Vec<(ShardId, JobProgress)>,
     pub(crate) is_launch_complete: bool,
     pub(crate) unknown_count: u64,
+    incomplete_submission: Option<Submission>,
+}
+
+impl JobSnapshot {
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.shards.iter().any(|(_, shard)| shard.is_abandoned)
+    }
 }
 
 pub(crate) fn count_launches(shards: &[(ShardId, JobProgress)]) -> u64 {
@@ -90,9 +61,58 @@ impl Client {
         if job.phase == JobPhase::Deleted {
             return Err(RequestError::JobDeleted.into());
         }
-        let snapshot = self.read_job_snapshot(&job).await?;
+        let mut snapshot = self.read_job_snapshot(&job).await?;
+        let mut counts = self.count_programs(&job, &snapshot).await?;
+        for (link, retry) in job.retries.iter().zip(self.get_retries(&job).await?) {
+            let retry_snapshot = self.read_job_snapshot(&retry).await?;
+            counts.apply_retry(link, &self.count_programs(&retry, &retry_snapshot).await?);
+            snapshot.shards.extend(retry_snapshot.shards);
+        }
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
-        Ok(JobStatus { lock_waits, ..JobStatus::new(job, snapshot) })
+        let retries = job.retries.into_iter().map(|link| link.name).collect();
+        Ok(JobStatus { id: job.name, phase: job.phase, created_at_ms: job.created_at_ms, counts, retries, lock_waits })
+    }
+
+    /// Sums `snapshot`, which excludes the retries of `job`.
+    pub(crate) async fn count_programs(&self, job: &JobRecord, snapshot: &JobSnapshot) -> Result<JobCounts> {
+        let shards = &snapshot.shards;
+        let sum = |get_count: fn(&JobProgress) -> u64| shards.iter().map(|(_, shard)| get_count(shard)).sum::<u64>();
+        let (launched_count, queued_count) = (count_launches(shards), sum(|shard| shard.queued_count));
+        let finished_count = sum(JobProgress::finished_count);
+        let mut status_counts = BTreeMap::new();
+        for (&status, count) in shards.iter().flat_map(|(_, shard)| &shard.finished_counts) {
+            *status_counts.entry(status).or_default() += count;
+        }
+        let restored_count = status_counts.remove(&Status::Unknown).unwrap_or(0);
+        let planned_count = match &snapshot.incomplete_submission {
+            None => snapshot.is_launch_complete.then_some(launched_count.max(job.program_count.unwrap_or(0))),
+            Some(submission) if !job.has_other_launches() => submission.ids.map(|ids| ids.program_count),
+            Some(_) => self.count_unlaunched_ids(job).await?.map(|count| launched_count + count),
+        };
+        Ok(JobCounts {
+            is_launch_complete: snapshot.is_launch_complete,
+            planned_count,
+            launched_count,
+            queued_count,
+            running_count: sum(JobProgress::get_final_result_count).saturating_sub(queued_count + finished_count),
+            finished_count: finished_count - restored_count,
+            unknown_count: snapshot.unknown_count + restored_count,
+            status_counts,
+            retry_count: sum(|shard| shard.retry_count),
+            last_result_at_ms: self.find_last_result_time_ms(job.number, shards).await?,
+        })
+    }
+
+    async fn find_last_result_time_ms(&self, job: JobNumber, shards: &[(ShardId, JobProgress)]) -> Result<Option<u64>> {
+        let homes =
+            shards.iter().filter(|(_, progress)| progress.finished_count() > 0).map(|(shard, _)| *shard).collect();
+        let responses =
+            self.broadcast_request(homes, ShardRequest::Trace(job, TraceRequest::GetLastResultTime)).await?;
+        let times = responses.into_iter().filter_map(|(_, response)| match response {
+            Response::Trace(TraceResponse::Time(time_us)) => Some(time_us / 1000),
+            _ => None,
+        });
+        Ok(times.max())
     }
 
     pub(crate) async fn read_job_snapshot(&self, job: &JobRecord) -> Result<JobSnapshot> {
@@ -111,7 +131,7 @@ impl Client {
             unknown_count = launched_count.max(planned_count.max(job.program_count).unwrap_or(0)) - result_count;
         }
         let is_launch_complete = incomplete_submission.is_none() && !has_unrecorded_launches;
-        Ok(JobSnapshot { shards, is_launch_complete, unknown_count })
+        Ok(JobSnapshot { shards, is_launch_complete, unknown_count, incomplete_submission })
     }
 
     async fn describe_lock_waits(
@@ -136,20 +156,35 @@ impl Client {
     /// Ends each unfinished program of the job at its next stop. Returns without waiting for their results.
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobStatus> {
         let job = refuse_deleted(self.update_job(job_id, JobEvent::Advance(JobPhase::Cancelled)).await?)?;
+        for link in job.retries.iter().rev() {
+            Box::pin(self.cancel_job(&link.name)).await?;
+        }
         let request = ShardRequest::CancelJob { job: job.number };
         self.collect_progress(self.map().data_shards().collect(), request).await?;
-        let snapshot = self.read_job_snapshot(&job).await?;
-        Ok(JobStatus::new(job, snapshot))
+        self.get_job_status(job_id).await
     }
 
-    /// Cancels the job, waits for its programs to end, and removes its launches and results. If it is interrupted,
-    /// another call completes it.
+    /// Cancels the job, waits for its programs to end, and removes its launches, results and retries. If it is
+    /// interrupted, another call completes it.
     pub async fn delete_job(&self, job_id: &str) -> Result<()> {
-        let job = match self.update_job(job_id, JobEvent::Advance(JobPhase::Deleting)).await {
-            Ok(job) if job.phase == JobPhase::Deleting => job.number,
-            Ok(_) | Err(ClientError::Refused(RequestError::JobDeleted)) => return Ok(()),
-            Err(error) => return Err(error),
-        };
+        refuse_retry(&self.get_job(job_id).await?)?;
+        self.delete_job_after(job_id, JobEvent::Advance(JobPhase::Deleting)).await.map(drop)
+    }
+
+    /// Returns false if `event` has not begun the deletion.
+    pub(crate) async fn delete_job_after(&self, job_id: &str, event: JobEvent) -> Result<bool> {
+        let job = self.update_job(job_id, event).await?;
+        if job.phase == JobPhase::Deleting {
+            for link in &job.retries {
+                self.purge_job(&self.update_job(&link.name, JobEvent::Advance(JobPhase::Deleting)).await?).await?;
+            }
+            self.purge_job(&job).await?;
+        }
+        Ok(job.phase >= JobPhase::Deleting)
+    }
+
+    async fn purge_job(&self, record: &JobRecord) -> Result<()> {
+        let (job_id, job) = (&record.name, record.number);
         let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
         loop {
             let mut shards = self.collect_progress(unfinished_shards, ShardRequest::CloseJob { job }).await?;

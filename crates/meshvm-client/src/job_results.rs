@@ -1,16 +1,17 @@
 //! The results of a job that any client launched.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use meshvm_protocol::JobRecord;
+use meshvm_protocol::{JobNumber, JobProgress, JobRecord, ShardId};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
 use crate::job_control::JobSnapshot;
 use crate::result_cursor::ResultCursor;
-use crate::{Client, Result, ResultBatch, ResultCounts, TaskStream};
+use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStream};
 
 /// Yields the result of each program that was launched when it was opened, once.
 pub struct JobResults {
@@ -31,15 +32,93 @@ impl JobResults {
     }
 }
 
+fn count_final_results(shards: &[(ShardId, JobProgress)]) -> u64 {
+    shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum()
+}
+
 impl Client {
-    /// Waits until no client is launching programs of `job_id`, then starts to read its results.
+    /// Waits until no client is launching programs of `job_id`, then starts to read the latest result of each id.
     pub async fn open_results(&self, job_id: &str) -> Result<JobResults> {
-        let record = self.wait_until_launched(job_id).await?;
-        let job = record.number;
-        let JobSnapshot { shards, is_launch_complete, unknown_count } = self.read_job_snapshot(&record).await?;
+        let job = self.wait_until_launched(job_id).await?;
+        let (mut retries, mut is_launch_complete, mut unknown_count) = (Vec::new(), true, 0);
+        for link in job.retries.iter().rev() {
+            let retry = self.wait_until_launched(&link.name).await?;
+            let snapshot = self.read_job_snapshot(&retry).await?;
+            is_launch_complete &= snapshot.is_launch_complete;
+            unknown_count += snapshot.unknown_count;
+            retries.push((retry, snapshot));
+        }
+        let snapshot = self.read_job_snapshot(&job).await?;
         // A purged shard reports no programs, which must not pass for a complete answer.
-        refuse_deleted(self.get_job(&record.name).await?)?;
-        let program_count = shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum();
+        refuse_deleted(self.get_job(&job.name).await?)?;
+        let program_count = count_final_results(&snapshot.shards).saturating_sub(unknown_count);
+        is_launch_complete &= snapshot.is_launch_complete;
+        unknown_count += snapshot.unknown_count;
+        let batches = if retries.is_empty() {
+            self.stream_results(job.number, snapshot.shards)
+        } else {
+            self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect())
+        };
+        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
+    }
+
+    /// Takes the retries of a job, newest first, and then the job.
+    fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
+        let (client, (sender, mut latest_batches)) = (self.clone(), TaskStream::new());
+        latest_batches.spawn(async move {
+            let mut replaced_ids = HashSet::new();
+            for (job, snapshot) in jobs {
+                let is_retry = job.retried_job.is_some();
+                let mut batches = client.stream_results(job.number, snapshot.shards);
+                while let Some(batch) = batches.next().await? {
+                    let batch = batch.select_programs(|FinishedProgram { program_id: id, .. }| {
+                        if is_retry { replaced_ids.insert(id.clone()) } else { !replaced_ids.contains(id) }
+                    });
+                    if !batch.programs.is_empty() && sender.send(batch).await.is_err() {
+                        return Ok(());
+                    }
+                }
+                if is_retry && snapshot.unknown_count > 0 {
+                    replaced_ids.extend(client.read_recorded_ids(&job).await?);
+                }
+            }
+            Ok(())
+        });
+        latest_batches
+    }
+
+    /// Waits for `own_batches`, the results of a run of `job`, and sends the latest result of each of their ids instead.
+    /// If `job` is a retry, it sends those of all ids of the retried job.
+    pub(crate) async fn send_latest_results(
+        self,
+        job: JobRecord,
+        mut own_batches: mpsc::Receiver<ResultBatch>,
+        output: mpsc::Sender<ResultBatch>,
+    ) -> Result<()> {
+        let mut ids = HashSet::new();
+        while let Some(batch) = own_batches.recv().await {
+            ids.extend(batch.programs.into_iter().map(|program| program.program_id));
+        }
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let mut results = self.open_results(job.retried_job.as_ref().unwrap_or(&job.name)).await?;
+        while let Some(batch) = results.next_batch().await? {
+            let batch = batch.select_programs(|program| job.retried_job.is_some() || ids.contains(&program.program_id));
+            if output.send(batch).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for as many results of `job` as `shards` have launches.
+    pub(crate) fn stream_results(
+        &self,
+        job: JobNumber,
+        shards: Vec<(ShardId, JobProgress)>,
+    ) -> TaskStream<ResultBatch> {
+        let program_count = count_final_results(&shards);
         let unread_count = Arc::new(AtomicU64::new(program_count));
         let client = self.prepare_fan_out(program_count);
         let (sender, mut batches) = TaskStream::new();
@@ -62,10 +141,10 @@ impl Client {
                 Ok(())
             });
         }
-        Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
+        batches
     }
 
-    async fn wait_until_launched(&self, job_id: &str) -> Result<JobRecord> {
+    pub(crate) async fn wait_until_launched(&self, job_id: &str) -> Result<JobRecord> {
         let mut job = refuse_deleted(self.get_job(job_id).await?)?;
         let mut silent_poll_count = 0;
         while (job.program_count.is_none() || job.open_submission_count > 0) && silent_poll_count < SILENT_POLL_COUNT {

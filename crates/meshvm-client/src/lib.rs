@@ -19,9 +19,9 @@
 //! | Topic | Modules |
 //! |---|---|
 //! | Reaching a shard's leader | `routing` |
-//! | Running a job | `inputs`, `partitions`, `run`, `launcher`, `window`, `result_cursor`, `results`; `dry_run` runs it in this process |
+//! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `result_cursor`, `results`; `dry_run` runs it in this process |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
-//! | Existing jobs | `catalog`, `job_control`, `job_results`, `trace` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `retention`, `trace`, `profile` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `recovery`, `backup`, `restore` |
 //! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
@@ -30,6 +30,7 @@
 mod arguments;
 mod backup;
 mod batching;
+mod call;
 mod catalog;
 mod code_hash;
 mod cut;
@@ -39,18 +40,22 @@ mod files;
 mod import;
 mod inputs;
 mod job_control;
+mod job_inputs;
+mod job_list;
 mod job_results;
 mod json;
 mod launcher;
 mod membership;
 mod output;
 mod partitions;
+mod profile;
 mod program_file;
 mod records;
 mod recovery;
 mod restore;
 mod result_cursor;
 mod results;
+mod retention;
 mod retry;
 mod routing;
 mod run;
@@ -60,9 +65,12 @@ mod task_stream;
 mod trace;
 mod window;
 
-pub use arguments::{ExportArguments, ResultsArguments, RunCommandArguments, ScanArguments, add_url_checks};
+pub use arguments::{
+    CallArguments, DefinitionArguments, ExportArguments, ResultsArguments, RetryArguments, RunCommandArguments,
+    ScanArguments, add_url_checks,
+};
 pub use backup::BackupBlock;
-pub use catalog::JobListing;
+pub use call::CallOptions;
 pub use error::{ClientError, Result};
 pub use files::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
@@ -71,17 +79,21 @@ pub use files::{
 pub use import::{ImportProgress, ImportSummary};
 pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
+pub use job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
 pub use job_results::JobResults;
+pub use meshvm_protocol::Status;
 pub use meshvm_transport::Credentials;
 pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind};
-pub use program_file::compile_file;
+pub use profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes};
+pub use program_file::{DEFAULT_FILE_NAME, compile_file};
 pub use records::write_record_line;
 pub use recovery::RecoveryClient;
 pub use restore::StoredBackup;
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
-pub use retry::{RetryOptions, RetrySelection};
+pub use retention::{Retention, enforce_retention, parse_duration};
+pub use retry::{JobRetry, RetryOptions};
 pub use routing::{Client, ClientOptions, query_node_status};
-pub use run::{JobRun, RunOptions, RunProgress, RunSummary, find_percentile_ms};
+pub use run::{JobRun, RunOptions, RunPlan, RunProgress, RunSummary, find_percentile_ms};
 pub use run_arguments::RunArguments;
 pub use submission::OverlapReason;
 pub use task_stream::TaskStream;

@@ -83,8 +83,11 @@ impl Client {
                     JobEntry::Summary(_) | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
                     JobEntry::Program(program, state) => {
                         let result = create_result(&program, state)?;
-                        let result_bytes =
-                            result.as_ref().map_or(0, |result| result.packed_outcome.len() + result.trace.len());
+                        let result_bytes = result.as_ref().map_or(0, |result| {
+                            result.packed_outcome.len()
+                                + result.trace.len()
+                                + result.retained_input.as_ref().map_or(0, Bytes::len)
+                        });
                         let byte_count = size_of::<JobEntry>() + program.program_id.len() + result_bytes;
                         let home = self.map().locate_program(program.job, &program.program_id);
                         programs.push((home, byte_count, (program, result)));
@@ -153,12 +156,13 @@ async fn load_shard_programs(
 
 fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Option<RestoredResult>> {
     Ok(match state {
-        ProgramState::Finished { packed_outcome, trace } => {
+        ProgramState::Finished { packed_outcome, trace, retained_input } => {
             let result = ProgramResult { program_id: program.program_id.clone(), packed_outcome };
             Some(RestoredResult {
                 status: result.unpack_outcome()?.status,
                 packed_outcome: result.packed_outcome,
                 trace,
+                retained_input,
             })
         }
         ProgramState::Running => {
@@ -176,6 +180,7 @@ fn create_result(program: &LaunchedProgram, state: ProgramState) -> Result<Optio
                 status: outcome.status,
                 packed_outcome: ProgramResult::pack_outcome(&outcome),
                 trace: Bytes::new(),
+                retained_input: None,
             })
         }
         ProgramState::Queued { .. } | ProgramState::Abandoned => None,

@@ -20,6 +20,13 @@ pub struct FinishedProgram {
     pub latency: Option<Duration>,
 }
 
+impl FinishedProgram {
+    /// Whether the program did not complete, but its writes up to that point are applied.
+    pub(crate) fn has_partial_writes(&self) -> bool {
+        self.outcome.status != Status::Completed && self.outcome.usage.write_count > 0 && !self.outcome.is_aborted()
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ResultBatch {
     pub programs: Vec<FinishedProgram>,
@@ -48,11 +55,10 @@ impl ResultCounts {
     }
 
     pub fn add_batch(&mut self, batch: &ResultBatch) {
-        for FinishedProgram { outcome: outcome @ Outcome { status, usage, .. }, .. } in &batch.programs {
+        for program @ FinishedProgram { outcome: outcome @ Outcome { status, usage, .. }, .. } in &batch.programs {
             self.result_count += 1;
             *self.status_counts.entry(*status).or_default() += 1;
-            let has_written = usage.write_count > 0 && !outcome.is_aborted();
-            self.partial_write_count += u64::from(*status != Status::Completed && has_written);
+            self.partial_write_count += u64::from(program.has_partial_writes());
             self.aborted_count += u64::from(outcome.is_aborted());
             self.retry_count += outcome.attempts.map_or(0, |attempts| attempts.attempt_count.saturating_sub(1).into());
             self.hop_count += u64::from(usage.hop_count);
@@ -76,9 +82,13 @@ impl ResultBatch {
         if statuses.is_empty() {
             return self.json_lines;
         }
-        let lines = self.programs.iter().zip(self.json_lines.split_inclusive(|&byte| byte == b'\n'));
-        let selected = lines.filter(|(program, _)| statuses.contains(&program.outcome.status));
-        selected.flat_map(|(_, line)| line).copied().collect()
+        self.select_programs(|program| statuses.contains(&program.outcome.status)).json_lines
+    }
+
+    pub(crate) fn select_programs(self, mut is_selected: impl FnMut(&FinishedProgram) -> bool) -> Self {
+        let lines = self.programs.into_iter().zip(self.json_lines.split_inclusive(|&byte| byte == b'\n'));
+        let (programs, lines): (_, Vec<_>) = lines.filter(|(program, _)| is_selected(program)).unzip();
+        Self { programs, json_lines: lines.concat() }
     }
 
     /// Takes results, each with its latency, until the batch is full. They are compressed, so the results of one

@@ -1,11 +1,15 @@
-//! Selects the inputs whose programs did not complete in an earlier job.
+//! Selects the programs of a job whose latest result is final and unsuccessful, and plans the run that launches them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::PathBuf;
 
-use meshvm_protocol::Status;
+use meshvm_protocol::{JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RetryClaim, RunPhase, Status};
 
-use crate::{Client, ClientError, Inputs, Result};
+use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
+use crate::code_hash::are_equivalent;
+use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RunOptions, RunPlan};
 
+/// For a retry as an independent job.
 #[derive(Clone, Debug)]
 pub struct RetryOptions {
     /// The earlier job.
@@ -14,10 +18,11 @@ pub struct RetryOptions {
     pub may_repeat_writes: bool,
 }
 
-pub struct RetrySelection {
-    pub inputs: Inputs,
+pub(crate) struct RetrySelection {
+    pub(crate) inputs: Inputs,
     /// The programs of the earlier job whose outcome is unknown. They may have run, so they are not retried.
-    pub unknown_count: u64,
+    pub(crate) unknown_count: u64,
+    pub(crate) claim: RetryClaim,
 }
 
 impl RetryOptions {
@@ -32,35 +37,43 @@ impl RetryOptions {
     }
 }
 
-impl Client {
-    /// Waits for the results of the earlier job, and keeps those of `inputs` whose programs ended unsuccessfully.
-    pub async fn select_failed_inputs(&self, inputs: Inputs, retry: &RetryOptions) -> Result<RetrySelection> {
-        let job_id = &retry.job_id;
-        let refuse = |message: String| Err(ClientError::InvalidArgument(message + "\nNo program was launched."));
-        let mut results = self.open_results(job_id).await?;
-        // A job that a recovery has abandoned cannot be resumed.
-        if !results.is_launch_complete && results.unknown_count == 0 {
-            return refuse(format!("launching job {job_id} was interrupted; resume it before a retry"));
-        }
-        let (mut ids, mut unknown_count) = (BTreeSet::new(), results.unknown_count);
-        while let Some(batch) = results.next_batch().await? {
-            for program in batch.programs {
-                match program.outcome.status {
-                    Status::Completed => {}
-                    Status::Unknown => unknown_count += 1,
-                    _ => _ = ids.insert(program.program_id),
-                }
-            }
-        }
-        let partial_write_count = results.counts.partial_write_count;
-        if partial_write_count > 0 && !retry.may_repeat_writes {
+/// A retry whose results replace those of its job. What it does not set is that of the job's latest retry, or of the job.
+#[derive(Clone, Debug, Default)]
+pub struct JobRetry {
+    pub job_id: String,
+    pub source: Option<JobSource>,
+    /// Names `source` in compile errors.
+    pub source_path: Option<PathBuf>,
+    pub definition: DefinitionArguments,
+    pub may_repeat_writes: bool,
+    /// Counts the job's retries from 1. If that retry exists, it is resumed and no other begins.
+    pub number: Option<std::num::NonZeroUsize>,
+    /// Its `is_detached`, `rate` and `submitter` apply.
+    pub options: RunOptions,
+}
+
+#[derive(Default)]
+struct Failures {
+    statuses: BTreeMap<String, Status>,
+    partial_write_count: u64,
+    unknown_count: u64,
+}
+
+fn refuse<T>(message: String) -> Result<T> {
+    Err(ClientError::InvalidArgument(message + "\nNo program was launched."))
+}
+
+impl Failures {
+    fn confirm_retry(&self, job_id: &str, may_repeat_writes: bool) -> Result<()> {
+        let Self { partial_write_count, unknown_count, .. } = *self;
+        if partial_write_count > 0 && !may_repeat_writes {
             return refuse(format!(
                 "{partial_write_count} of the programs of job {job_id} ended early after writing, and a retry would \
                  apply those writes a second time. Pass --repeat-writes if that is harmless, or undo them first. A \
                  program with @atomic leaves none."
             ));
         }
-        let (program_count, inputs) = (ids.len(), inputs.select_programs(ids)?);
+        let program_count = self.statuses.len();
         tracing::info!(
             "retrying {program_count} of the programs of job {job_id}; {partial_write_count} had already written"
         );
@@ -69,6 +82,176 @@ impl Client {
                 "not retrying {unknown_count} of the programs of job {job_id}, because their outcome is unknown"
             );
         }
-        Ok(RetrySelection { inputs, unknown_count })
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Waits for the results of the earlier job, and keeps those of `inputs` whose programs ended unsuccessfully.
+    pub(crate) async fn select_failed_inputs(&self, inputs: Inputs, retry: &RetryOptions) -> Result<RetrySelection> {
+        let job = self.wait_until_launched(&retry.job_id).await?;
+        refuse_retry(&job)?;
+        let retries = self.get_retries(&job).await?;
+        for record in retries.iter().chain([&job]) {
+            if self.is_resumable(record).await? {
+                return refuse(format!("launching job {} was interrupted; resume it before a retry", record.name));
+            }
+        }
+        let failures = self.find_failures(&job, &retries, true).await?;
+        failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
+        let inputs = inputs.select_programs(failures.statuses.into_keys().collect())?;
+        self.check_retained_inputs(&job, &inputs).await?;
+        let claim = RetryClaim { job_name: job.name, earlier_retry_count: retries.len(), replaced_counts: None };
+        Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, claim })
+    }
+
+    /// Whether `job` has unlaunched programs, and no recovery has abandoned it.
+    async fn is_resumable(&self, job: &JobRecord) -> Result<bool> {
+        let snapshot = self.read_job_snapshot(job).await?;
+        Ok(!snapshot.is_launch_complete && !snapshot.is_abandoned())
+    }
+
+    /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
+    async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
+        let (mut failures, mut replaced_ids) = (Failures::default(), HashSet::new());
+        for record in retries.iter().rev().chain([job]) {
+            let mut snapshot = self.read_job_snapshot(record).await?;
+            failures.unknown_count += snapshot.unknown_count;
+            for (_, progress) in snapshot.shards.iter_mut().filter(|_| !waits && record.phase == JobPhase::Open) {
+                progress.launched_count = progress.finished_count();
+            }
+            snapshot
+                .shards
+                .retain(|(_, shard)| shard.finished_counts.get(&Status::Completed) != Some(&shard.launched_count));
+            let mut batches = self.stream_results(record.number, snapshot.shards);
+            while let Some(batch) = batches.next().await? {
+                for program in batch.programs.into_iter().filter(|program| !replaced_ids.contains(&program.program_id))
+                {
+                    match program.outcome.status {
+                        Status::Completed => {}
+                        Status::Unknown => failures.unknown_count += 1,
+                        status => {
+                            failures.partial_write_count += u64::from(program.has_partial_writes());
+                            failures.statuses.insert(program.program_id, status);
+                        }
+                    }
+                }
+            }
+            if record.retried_job.is_some() {
+                replaced_ids.extend(self.read_recorded_ids(record).await?);
+            }
+        }
+        Ok(failures)
+    }
+
+    /// Plans the run that resumes the job's interrupted retry, or else begins the next. Returns `None` if no program
+    /// needs one.
+    pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
+        let job = refuse_deleted(self.get_job(&request.job_id).await?)?;
+        refuse_retry(&job)?;
+        // Format version 1 did not record its retries.
+        if job.program.is_none()
+            && job.retries.is_empty()
+            && self.find_job(&format!("{}-retry", job.name)).await?.is_some()
+        {
+            return refuse(format!("job {0} was retried as job {0}-retry; retry that job instead", job.name));
+        }
+        let retries = self.get_retries(&job).await?;
+        let index = request.number.map(|number| number.get() - 1);
+        if index > Some(retries.len()) {
+            return refuse(format!("the next retry of job {} has the number {}", job.name, retries.len() + 1));
+        }
+        let numbered_retry = index.and_then(|index| retries.get(index));
+        let base = numbered_retry.or(retries.last()).unwrap_or(&job);
+        let Some(stored) = self.find_definition(base.number).await? else { return Ok(None) };
+        let (definition, source) = self.derive_definition(base, &stored, request).await?;
+        if let Some(base_index) = retries.iter().position(|retry| retry.number == base.number) {
+            let snapshot = self.read_job_snapshot(base).await?;
+            let plan_resumption = |options| self.plan_resumption(&job, &retries, base_index, stored.clone(), options);
+            let is_cancelled = base.phase == JobPhase::Cancelled;
+            let is_unfinished = base.run_phase == RunPhase::Working && !is_cancelled && !snapshot.is_abandoned();
+            let is_repeat = numbered_retry.is_some() || (is_unfinished && index.is_none());
+            if is_repeat && are_equivalent(&stored, &definition) {
+                return plan_resumption(request.options.clone()).await.map(Some);
+            } else if numbered_retry.is_some() {
+                return Err(meshvm_protocol::RequestError::JobConflict(base.name.clone()).into());
+            } else if !snapshot.is_launch_complete && is_unfinished {
+                return refuse(format!(
+                    "retry {} has not launched all its programs; resume it with `meshvm job retry {1}`, or end it with \
+                     `meshvm job cancel {1}`",
+                    base_index + 1,
+                    job.name
+                ));
+            } else if !snapshot.is_launch_complete && !snapshot.is_abandoned() {
+                // Its remaining programs end as cancelled, which gives each id a final result.
+                self.cancel_job(&base.name).await?;
+                let plan = plan_resumption(RunOptions { is_detached: true, ..Default::default() }).await?;
+                self.start_run(plan.definition, plan.inputs, plan.options).await?.finish().await?;
+            }
+        }
+        let failures = self.find_failures(&job, &retries, !request.options.is_detached).await?;
+        failures.confirm_retry(&job.name, request.may_repeat_writes)?;
+        if failures.statuses.is_empty() {
+            return Ok(None);
+        }
+        let mut replaced_counts = BTreeMap::new();
+        failures.statuses.values().for_each(|status| *replaced_counts.entry(*status).or_default() += 1);
+        let inputs = Inputs::from_retained(job.number).select_programs(failures.statuses.into_keys().collect())?;
+        self.check_retained_inputs(&job, &inputs).await?;
+        // The random part keeps two simultaneous retries, which may have selected different programs, apart.
+        let suffix = format!("-retry-{}{}", retries.len() + 1, generate_job_id().trim_start_matches("job"));
+        let job_id = Some(job.name[..job.name.floor_char_boundary(NAME_BYTES_MAX - suffix.len())].to_owned() + &suffix);
+        let claim = RetryClaim {
+            job_name: job.name,
+            earlier_retry_count: retries.len(),
+            replaced_counts: Some(replaced_counts),
+        };
+        let options = RunOptions { job_id, source, retry_claim: Some(claim), ..request.options.clone() };
+        Ok(Some(RunPlan { definition, inputs, options }))
+    }
+
+    async fn plan_resumption(
+        &self,
+        job: &JobRecord,
+        retries: &[JobRecord],
+        index: usize,
+        definition: JobDefinition,
+        options: RunOptions,
+    ) -> Result<RunPlan> {
+        tracing::info!("resuming retry {} of job {}", index + 1, job.name);
+        let mut ids = BTreeSet::from_iter(self.read_recorded_ids(&retries[index]).await?);
+        if ids.is_empty() {
+            ids.extend(self.find_failures(job, &retries[..index], false).await?.statuses.into_keys());
+        }
+        if ids.len() as u64 != job.retries[index].replaced_counts.values().sum::<u64>() {
+            return refuse(format!(
+                "retry {} of job {} was interrupted before it had recorded its ids, and more programs have failed since",
+                index + 1,
+                job.name
+            ));
+        }
+        let replaced_counts = Some(job.retries[index].replaced_counts.clone());
+        let claim = RetryClaim { job_name: job.name.clone(), earlier_retry_count: index, replaced_counts };
+        let options = RunOptions { job_id: Some(retries[index].name.clone()), retry_claim: Some(claim), ..options };
+        Ok(RunPlan { definition, inputs: Inputs::from_retained(job.number).select_programs(ids)?, options })
+    }
+
+    /// Applies the changes of `request` to the definition and the source of `base`.
+    async fn derive_definition(
+        &self,
+        base: &JobRecord,
+        stored: &JobDefinition,
+        request: &JobRetry,
+    ) -> Result<(JobDefinition, Option<JobSource>)> {
+        let (mut definition, mut source) = (stored.clone(), self.find_source(base.number).await?);
+        if request.source.is_some() || request.definition.parameters.is_some() {
+            let parameters = source.as_ref().and_then(|source| source.parameters.clone());
+            let files =
+                request.source.clone().or(source).ok_or_else(|| ClientError::SourceNotFound(base.name.clone()))?;
+            let compiled =
+                request.definition.compile_job(JobSource { parameters, ..files }, request.source_path.clone()).await?;
+            (definition.module, source) = (compiled.0.module, Some(compiled.1));
+        }
+        Ok((request.definition.apply_to(definition), source))
     }
 }

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use meshvm_protocol::{JobDefinition, JobEvent, JobRecord, Launch, RequestError, RunPhase, SubmissionKey};
+use meshvm_protocol::{
+    JobDefinition, JobEvent, JobRecord, JobSource, Launch, RequestError, RetryClaim, RunPhase, SubmissionKey,
+};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
 use crate::batching::{SendLimit, ShardQueues, group_by_shard};
 use crate::catalog::check_owner;
 use crate::launcher::{RunState, run_shard};
+use crate::retry::RetrySelection;
 use crate::submission::RecordedSubmission;
-use crate::{Client, ClientError, Inputs, Result, ResultBatch, ResultCounts, RetryOptions, RetrySelection, TaskStream};
+use crate::{Client, ClientError, Inputs, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -22,14 +25,33 @@ pub struct RunOptions {
     pub job_id: Option<String>,
     /// Creates a job although another one shares program ids with the run.
     pub is_new_job: bool,
-    /// The program's file name without its directory, by which a job is recognized after the program was edited.
-    pub program_name: Option<String>,
+    /// Stored with a new job. By its file name, a job is recognized after the program was edited.
+    pub source: Option<JobSource>,
+    /// Stored with a new job.
+    pub submitter: Option<String>,
+    /// Makes a run over no partition a success.
+    pub allows_empty: bool,
+    /// Set by `Client::plan_retry`.
+    pub retry_claim: Option<RetryClaim>,
     /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
     pub retry: Option<RetryOptions>,
     /// Ends the run when every launch is acknowledged, without reading results.
     pub is_detached: bool,
     /// The maximum number of launches per second.
     pub rate: Option<NonZeroU32>,
+}
+
+/// The arguments of `Client::start_run`.
+pub struct RunPlan {
+    pub definition: JobDefinition,
+    pub inputs: Inputs,
+    pub options: RunOptions,
+}
+
+impl RunOptions {
+    pub(crate) fn get_file_name(&self) -> Option<&str> {
+        self.source.as_ref()?.file_name.as_deref()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +68,8 @@ pub struct RunSummary {
     pub new_count: u64,
     /// For a retry, the programs of the earlier job that were left out because their outcome is unknown.
     pub unknown_count: u64,
+    #[serde(skip)]
+    is_retried_job_interrupted: bool,
     #[serde(flatten)]
     pub counts: ResultCounts,
     /// Since the reading of the inputs began, like the next two.
@@ -59,7 +83,7 @@ pub struct RunSummary {
 
 impl RunSummary {
     pub fn is_success(&self) -> bool {
-        self.unknown_count == 0 && self.counts.is_all_completed()
+        self.unknown_count == 0 && !self.is_retried_job_interrupted && self.counts.is_all_completed()
     }
 }
 
@@ -89,6 +113,8 @@ pub struct JobRun {
     /// Whether a run without a job id has taken over an interrupted job.
     pub is_resumed: bool,
     pub program_count: u64,
+    /// Whether this is a retry of a job that has unlaunched programs, and so cannot succeed.
+    pub is_retried_job_interrupted: bool,
     unknown_count: u64,
     /// `None` if the run names its job.
     owner: Option<u64>,
@@ -116,12 +142,23 @@ impl Client {
         let mut unknown_count = 0;
         if let Some(retry) = &options.retry {
             options.job_id = Some(retry.derive_job_id(options.job_id)?);
-            RetrySelection { inputs, unknown_count } = self.select_failed_inputs(inputs, retry).await?;
+            let selection = Box::pin(self.select_failed_inputs(inputs, retry)).await?;
+            RetrySelection { inputs, unknown_count, .. } = selection;
+            options.retry_claim = Some(selection.claim).filter(|_| inputs.count_programs() != Some(0));
         }
         let (started_at, run_id) = (Instant::now() - inputs.read_duration, rand::random());
         let launch_client = self.prepare_fan_out(inputs.count_programs().unwrap_or(u64::MAX));
         let RecordedSubmission { job, definition, key, ids, is_resumed } =
             Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
+        let is_retried_job_interrupted = match &job.retried_job {
+            Some(job_id) => self.find_incomplete_submission(&self.get_job(job_id).await?).await?.is_some(),
+            None => false,
+        };
+        if is_retried_job_interrupted {
+            tracing::warn!(
+                "launching the retried job was interrupted, so programs are missing; repeat its `meshvm run`"
+            );
+        }
         if is_resumed {
             tracing::warn!("resuming job {}, which was interrupted", job.name);
         }
@@ -147,7 +184,15 @@ impl Client {
             Some(_) => self.stream_recorded_partitions(&job.name, ids),
             None => inputs.into_launches(self),
         };
-        let (sender, mut batches) = TaskStream::new();
+        let (mut sender, mut batches) = TaskStream::new();
+        if job.retried_job.is_some() || !job.retries.is_empty() {
+            let (own_sender, own_batches) = mpsc::channel(1);
+            batches.spawn(self.clone().send_latest_results(
+                job.clone(),
+                own_batches,
+                std::mem::replace(&mut sender, own_sender),
+            ));
+        }
         batches.spawn(launch_inputs(
             state.clone(),
             launches,
@@ -159,10 +204,11 @@ impl Client {
 
         // Only a run without a job id releases finished detached jobs. A service that names all its jobs and has no
         // program file would accumulate them.
-        let stays_unreleased = options.is_detached && (owner.is_some() || options.program_name.is_some());
+        let stays_unreleased = options.is_detached && (owner.is_some() || options.get_file_name().is_some());
         Ok(JobRun {
             job,
             is_resumed,
+            is_retried_job_interrupted,
             program_count: ids.program_count,
             unknown_count,
             owner,
@@ -192,6 +238,11 @@ impl JobRun {
             }
         }
         Ok(batch)
+    }
+
+    /// For a retry whose results replace those of a job, the id of that job.
+    pub fn get_job_id(&self) -> &str {
+        self.job.retried_job.as_ref().unwrap_or(&self.job.name)
     }
 
     pub fn get_progress(&self) -> RunProgress {
@@ -266,7 +317,8 @@ impl JobRun {
             last_acknowledgement_seconds: times.map(|(_, last)| (last - self.started_at).as_secs_f64()),
             latency_p50_ms: find_percentile_ms(&mut self.latencies.latencies, 50),
             latency_p99_ms: find_percentile_ms(&mut self.latencies.latencies, 99),
-            job_id: self.job.name.clone(),
+            job_id: self.get_job_id().to_owned(),
+            is_retried_job_interrupted: self.is_retried_job_interrupted,
             program_count: self.program_count,
             new_count: self.state.new_count.load(Relaxed),
             unknown_count: self.unknown_count,

@@ -18,6 +18,8 @@ use crate::{Client, ClientError, Result};
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A program can move on while it is being located.
 const SEARCH_COUNT_MAX: u32 = 50;
+/// 1 gas takes 1.5 to 5 ns.
+const GAS_PER_MICROSECOND: u64 = 400;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ProgramTrace {
@@ -29,7 +31,7 @@ pub struct ProgramTrace {
     pub error: Option<ProgramError>,
     /// For an atomic program, the attempt to which `stops` belong.
     pub attempt: Option<u32>,
-    /// The committed stops. A long chain lacks its middle, which `index` shows.
+    /// The committed stops. A long chain lacks its middle except for the slowest stops, which `index` shows.
     pub stops: Vec<TracedStop>,
     /// When the home shard stored the result, in Unix microseconds.
     pub finished_at_us: Option<u64>,
@@ -50,6 +52,10 @@ pub struct TracedStop {
     pub write_count: u64,
     /// When the stop ended, in Unix microseconds by the clock of `node`.
     pub time_us: u64,
+    /// Since the end of the previous stop; 0 for stop 0.
+    pub elapsed_us: u64,
+    /// The part of `elapsed_us` in which the stop was executing: measured for a long stop, else estimated from its gas.
+    pub running_us: u64,
     /// If the shard changed its leader before the program had left it, the epoch of the leader that handed it on.
     pub revived_in_epoch: Option<Epoch>,
 }
@@ -65,8 +71,13 @@ pub struct Position {
 }
 
 impl ProgramTrace {
+    pub(crate) fn new(job_id: String, program_id: String, home_shard: ShardId) -> Self {
+        let (status, error, attempt, finished_at_us, position) = Default::default();
+        Self { job_id, program_id, home_shard, status, error, attempt, stops: Vec::new(), finished_at_us, position }
+    }
+
     /// Sets `stops` and `finished_at_us`.
-    fn add_stops(&mut self, trace: &[u8], map: &ClusterMap) {
+    pub(crate) fn add_stops(&mut self, trace: &[u8], map: &ClusterMap) {
         let entries: Vec<_> = read_trace(trace).collect();
         for (position, &(time_us, entry)) in entries.iter().enumerate() {
             let get_neighbor = |offset: i32| {
@@ -84,13 +95,17 @@ impl ProgramTrace {
                 // The first entry after a gap only tells where the next stop began.
                 _ => continue,
             };
+            let gas_used = entry.gas_used.saturating_sub(previous.map_or(0, |previous| previous.gas_used));
+            let elapsed_us = previous.map_or(0, |_| time_us.saturating_sub(entries[position - 1].0));
             self.stops.push(TracedStop {
+                elapsed_us,
+                running_us: (gas_used / GAS_PER_MICROSECOND).min(elapsed_us),
                 index: entry.stop_index,
                 partition: partition.map(str::to_owned),
                 shard: partition.map_or(self.home_shard, |partition| map.locate_partition(partition)),
                 epoch: entry.epoch,
                 node: entry.node,
-                gas_used: entry.gas_used.saturating_sub(previous.map_or(0, |previous| previous.gas_used)),
+                gas_used,
                 write_count: entry.write_count.saturating_sub(previous.map_or(0, |previous| previous.write_count)),
                 time_us,
                 revived_in_epoch: get_neighbor(1).map(|next| next.source_epoch).filter(|&epoch| epoch > entry.epoch),
@@ -100,9 +115,19 @@ impl ProgramTrace {
 }
 
 impl Client {
-    /// Returns the committed stops of a program and, unless it has finished, where it is.
+    /// Returns the committed stops of a program and, unless it has finished, where it is. If it was retried, the latest
+    /// retry counts.
     pub async fn trace_program(&self, job_id: &str, program_id: &str) -> Result<ProgramTrace> {
         let job = refuse_deleted(self.get_job(job_id).await?)?;
+        for retry in self.get_retries(&job).await?.into_iter().rev() {
+            if !self.find_launches(retry.number, vec![program_id.to_owned()]).await?.is_empty() {
+                return self.trace_launch(retry, program_id).await;
+            }
+        }
+        self.trace_launch(job, program_id).await
+    }
+
+    pub(crate) async fn trace_launch(&self, job: JobRecord, program_id: &str) -> Result<ProgramTrace> {
         let home = self.map().locate_program(job.number, program_id);
         let search = Search { client: self, job, program_id, home };
         for _ in 0..SEARCH_COUNT_MAX {
@@ -125,17 +150,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn create_trace(&self) -> ProgramTrace {
-        ProgramTrace {
-            job_id: self.job.name.clone(),
-            program_id: self.program_id.to_owned(),
-            home_shard: self.home,
-            status: None,
-            error: None,
-            attempt: None,
-            stops: Vec::new(),
-            finished_at_us: None,
-            position: None,
-        }
+        ProgramTrace::new(self.job.name.clone(), self.program_id.to_owned(), self.home)
     }
 
     async fn send_request(&self, shard: ShardId, request: TraceRequest) -> Result<TraceResponse> {

@@ -30,9 +30,14 @@ pub fn compile(source: &str) -> Result<Vec<u8>, CompileError> {
 /// # Errors
 /// The syntax errors if there are any, and otherwise every construct that is invalid, outside the subset or over a limit.
 pub fn compile_with_modules(source: &str, modules: &Modules) -> Result<Vec<u8>, CompileErrors> {
+    compile_with_parameters(source, modules, "null")
+}
+
+/// Like [`compile_with_modules`], and makes `get_parameters()` return the value of the JSON text `parameters`.
+pub fn compile_with_parameters(source: &str, modules: &Modules, parameters: &str) -> Result<Vec<u8>, CompileErrors> {
     parse::run_on_large_stack(|| {
         let files = files::parse_files(source, &mut |path| modules.get(path).cloned());
-        compile_files(&files).map_err(|mut refusals| {
+        compile_files(&files, parameters).map_err(|mut refusals| {
             refusals.sort();
             CompileErrors::new(
                 refusals.into_iter().map(|refusal| files[refusal.file].locate_refusal(refusal)).collect(),
@@ -41,7 +46,7 @@ pub fn compile_with_modules(source: &str, modules: &Modules) -> Result<Vec<u8>, 
     })
 }
 
-fn compile_files(files: &[files::SourceFile]) -> Result<Vec<u8>, Vec<source::Refusal>> {
+fn compile_files(files: &[files::SourceFile], parameters: &str) -> Result<Vec<u8>, Vec<source::Refusal>> {
     let syntax_errors = files
         .iter()
         .enumerate()
@@ -50,5 +55,5 @@ fn compile_files(files: &[files::SourceFile]) -> Result<Vec<u8>, Vec<source::Ref
     if !syntax_errors.is_empty() {
         return Err(syntax_errors);
     }
-    codegen::generate_program(&lower::lower_program(files)?).map_err(|refusal| vec![refusal])
+    codegen::generate_program(&lower::lower_program(files, parameters)?).map_err(|refusal| vec![refusal])
 }

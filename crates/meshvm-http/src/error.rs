@@ -56,14 +56,15 @@ impl From<ClientError> for ApiError {
             | ClientError::Refused(RequestError::CutClosed(_) | RequestError::ImportClosed(_)) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
             }
-            ClientError::Refused(RequestError::JobNotFound(_)) | ClientError::ProgramNotFound { .. } => {
-                Self::new(StatusCode::NOT_FOUND, "not_found", message)
-            }
+            ClientError::Refused(RequestError::JobNotFound(_))
+            | ClientError::ProgramNotFound { .. }
+            | ClientError::SourceNotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", message),
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),
             ClientError::Refused(RequestError::JobAbandoned) => Self::new(StatusCode::GONE, "job_abandoned", message),
             ClientError::Refused(RequestError::JobConflict(_) | RequestError::LaunchConflict(_))
             | ClientError::JobOverlap { .. }
             | ClientError::JobTakenOver(_) => Self::new(StatusCode::CONFLICT, "conflict", message),
+            ClientError::Compile { errors, .. } => errors.into(),
             ClientError::InvalidResponse(_) | ClientError::RuntimeShutdown => Self::internal(message),
             ClientError::InvalidLine { line_number, .. } => Self::invalid(message).with_field("line", line_number),
             ClientError::ImportInterrupted => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message),

@@ -1,57 +1,32 @@
-//! `/v1/check` and `/v1/jobs`.
-
-use std::num::NonZeroU32;
+//! Existing jobs: `/v1/jobs` and `/v1/retention`.
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{FromRequest, Path, Query, Request, State};
+use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
-use meshvm_client::{Inputs, JobStatus, OutputFormat, ProgramTrace, RunOptions, TableKind, parse_variant};
-use meshvm_compiler::{Modules, compile_with_modules};
-use meshvm_protocol::{Budget, JobDefinition, Placement};
+use meshvm_client::{
+    JobFilter, JobList, JobProfile, JobStatus, OutputFormat, ProgramTrace, Retention, TableKind, parse_variant,
+};
+use meshvm_protocol::JobSource;
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::ApiState;
 use crate::download::stream_rows;
 use crate::error::ApiError;
-use crate::{Api, ApiState};
+use crate::records::parse_arguments;
 
-type JobId = Result<Path<String>, PathRejection>;
+pub(crate) type JobId = Result<Path<String>, PathRejection>;
+type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct CheckRequest {
-    source: String,
-    #[serde(default)]
-    modules: Modules,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct LaunchRequest<'a> {
-    source: String,
-    #[serde(default)]
-    modules: Modules,
-    #[serde(borrow)]
-    inputs: Vec<InputRow<'a>>,
-    /// Required, because a caller whose response is lost could not otherwise repeat the request safely.
-    job_id: String,
-    gas: Option<u64>,
-    max_hops: Option<u32>,
-    max_attempts: Option<NonZeroU32>,
-    #[serde(default)]
-    placement: Placement,
-    rate: Option<NonZeroU32>,
-}
-
-#[derive(Deserialize)]
-struct InputRow<'a> {
-    id: String,
-    #[serde(borrow)]
-    input: &'a RawValue,
+#[derive(clap::Args)]
+struct DeletionQuery {
+    #[command(flatten)]
+    filter: JobFilter,
+    #[arg(long)]
+    dry_run: bool,
 }
 
 #[derive(Deserialize)]
@@ -69,47 +44,38 @@ pub(crate) struct TraceQuery {
     program: String,
 }
 
-/// Reads a JSON body of any content type and passes it to the CPU-bound `process`, as one of the admitted uploads.
-async fn process_body<T: Send + 'static>(
-    api: &Api,
-    request: Request,
-    process: fn(&[u8]) -> Result<T, ApiError>,
-) -> Result<(T, tokio::sync::SemaphorePermit<'_>), ApiError> {
-    let permit = api.admit_upload().await;
-    let body = Bytes::from_request(request, &()).await?;
-    Ok((tokio::task::spawn_blocking(move || process(&body)).await.map_err(ApiError::internal)??, permit))
+pub(crate) async fn list_jobs(State(api): ApiState, query: Parameters) -> Result<Json<JobList>, ApiError> {
+    let query = parse_arguments(query?.0).map_err(ApiError::invalid)?;
+    Ok(Json(api.get_client().await?.list_jobs(&query).await?))
 }
 
-pub(crate) async fn check_program(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
-    let compile_body = |body: &[u8]| {
-        let request: CheckRequest = serde_json::from_slice(body).map_err(ApiError::invalid)?;
-        Ok(compile_with_modules(&request.source, &request.modules)?)
-    };
-    let (module, _) = process_body(&api, request, compile_body).await?;
-    Ok(Json(json!({"module_bytes": module.len()})))
+pub(crate) async fn delete_old_jobs(State(api): ApiState, query: Parameters) -> Result<Json<Value>, ApiError> {
+    let DeletionQuery { filter, dry_run } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
+    let client = api.get_client().await?;
+    let jobs = client.list_expired_jobs(&filter).await?;
+    let ids =
+        if dry_run { jobs.into_iter().map(|job| job.id).collect() } else { client.delete_expired_jobs(jobs).await? };
+    Ok(Json(json!({"deleted": ids, "is_dry_run": dry_run})))
 }
 
-pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
-    let ((definition, inputs, options), _permit) = process_body(&api, request, prepare_run).await?;
-    let run = api.get_client().await?.start_run(definition, inputs, options).await?;
-    let job_id = run.job.name.clone();
-    let summary = run.finish().await.map_err(|error| ApiError::from(error).with_field("job_id", job_id.clone()))?;
-    Ok(Json(json!({"job_id": job_id, "program_count": summary.program_count, "new_count": summary.new_count})))
+pub(crate) async fn get_retention(State(api): ApiState) -> Result<Json<Retention>, ApiError> {
+    Ok(Json(api.get_client().await?.get_retention().await?))
 }
 
-fn prepare_run(body: &[u8]) -> Result<(JobDefinition, Inputs, RunOptions), ApiError> {
-    let LaunchRequest { source, modules, inputs, job_id, gas, max_hops, max_attempts, placement, rate } =
-        serde_json::from_slice(body).map_err(ApiError::invalid)?;
-    let defaults = Budget::default();
-    let budget = Budget { gas: gas.unwrap_or(defaults.gas), hops: max_hops.unwrap_or(defaults.hops) };
-    let definition =
-        JobDefinition { module: compile_with_modules(&source, &modules)?.into(), budget, placement, max_attempts };
-    let inputs = Inputs::from_json(inputs.into_iter().map(|row| (row.id, row.input.get())))?;
-    Ok((definition, inputs, RunOptions { job_id: Some(job_id), is_detached: true, rate, ..Default::default() }))
+pub(crate) async fn set_retention(
+    State(api): ApiState,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<Retention>, ApiError> {
+    let retention = serde_json::from_slice(&body?).map_err(ApiError::invalid)?;
+    Ok(Json(api.get_client().await?.set_retention(retention).await?))
 }
 
-pub(crate) async fn list_jobs(State(api): ApiState) -> Result<Json<Value>, ApiError> {
-    Ok(Json(json!({"jobs": api.get_client().await?.list_jobs().await?})))
+pub(crate) async fn get_job_source(State(api): ApiState, id: JobId) -> Result<Json<JobSource>, ApiError> {
+    Ok(Json(api.get_client().await?.get_job_source(&id?).await?))
+}
+
+pub(crate) async fn profile_job(State(api): ApiState, id: JobId) -> Result<Json<JobProfile>, ApiError> {
+    Ok(Json(api.get_client().await?.profile_job(&id?).await?))
 }
 
 pub(crate) async fn get_job_status(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {

@@ -5,6 +5,7 @@ mod dashboard;
 mod download;
 mod error;
 mod jobs;
+mod launches;
 mod metrics;
 mod non_finite;
 mod records;
@@ -56,6 +57,8 @@ struct Api {
     client: OnceCell<Client>,
     uploads: Arc<Semaphore>,
     imports: Semaphore,
+    /// Bounds the bodies of the calls that wait for their results.
+    call_bytes: Semaphore,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -86,7 +89,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
     };
     let uploads = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX));
     let imports = Semaphore::new(CONCURRENT_IMPORT_COUNT_MAX);
-    let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads, imports });
+    let call_bytes = Semaphore::new(JSON_BODY_BYTES_MAX);
+    let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads, imports, call_bytes });
     let router = Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .route("/metrics", get(metrics::get_metrics))
@@ -95,10 +99,15 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
         .route("/v1/cluster", get(get_cluster))
         .route("/v1/record", get(records::get_record))
         .route("/v1/records", get(records::read_records).post(records::import_records))
-        .route("/v1/check", post(jobs::check_program))
-        .route("/v1/jobs", get(jobs::list_jobs).post(jobs::launch_job))
+        .route("/v1/check", post(launches::check_program))
+        .route("/v1/call", post(launches::call_program))
+        .route("/v1/retention", get(jobs::get_retention).put(jobs::set_retention))
+        .route("/v1/jobs", get(jobs::list_jobs).post(launches::launch_job).delete(jobs::delete_old_jobs))
         .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
+        .route("/v1/jobs/{id}/retry", post(launches::retry_job))
+        .route("/v1/jobs/{id}/source", get(jobs::get_job_source))
+        .route("/v1/jobs/{id}/profile", get(jobs::profile_job))
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
         .route("/v1/jobs/{id}/trace", get(jobs::trace_program))
         .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /openapi.json"))

@@ -87,7 +87,7 @@ pub(crate) async fn import_records(
 }
 
 /// Reads query parameters as the options of the command line, with `_` for `-`. A parameter may repeat.
-fn parse_arguments<T: clap::Args>(parameters: Vec<(String, String)>) -> Result<T, String> {
+pub(crate) fn parse_arguments<T: clap::Args>(parameters: Vec<(String, String)>) -> Result<T, String> {
     let command = T::augment_args(clap::Command::new("query").no_binary_name(true).args_override_self(true));
     let mut words = Vec::new();
     for (name, value) in parameters {

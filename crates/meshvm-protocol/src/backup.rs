@@ -12,7 +12,7 @@ pub struct BackupId(pub u64);
 /// An item of the jobs of a cut. None depends on the number of shards.
 ///
 /// Backups store this type, so variants are only appended. Every key of the metadata shard is a `Catalog` entry. New
-/// per-job data on the data shards needs a variant, a section in `leader/backup/pages.rs` of `meshvm-core`, and an arm
+/// per-job data on the data shards needs a variant, a section in `leader/export/job_pages.rs` of `meshvm-core`, and an arm
 /// in `restore.rs` of `meshvm-client`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobEntry {
@@ -53,7 +53,7 @@ pub enum ProgramState {
     /// A plain program. The cut has any number of its stops.
     Running,
     /// The cut has all of its writes.
-    Finished { packed_outcome: Bytes, trace: Bytes },
+    Finished { packed_outcome: Bytes, trace: Bytes, retained_input: Option<Bytes> },
     /// Its job is older than a recovery. It has no result, unless an earlier entry says `Finished`.
     Abandoned,
 }
@@ -104,6 +104,8 @@ pub struct RestoredResult {
     pub status: Status,
     pub packed_outcome: Bytes,
     pub trace: Bytes,
+    /// The packed input of a program that has not completed.
+    pub retained_input: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,10 +3,12 @@
 //! A job consists of submissions. A submission is a set of program ids that is recorded before the first of them is
 //! launched. Runs with the same set share one submission, so repeating a command adds nothing to the catalog.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BATCH_BYTES, JobDefinition, JobNumber, RequestError, pack, unpack};
+use crate::{BATCH_BYTES, JobDefinition, JobNumber, RequestError, Status, pack, unpack};
 
 /// The maximum length of an [`IdBlock`], packed or unpacked. Clients close a block at `BATCH_BYTES`.
 pub const ID_BLOCK_BYTES_MAX: usize = 2 * BATCH_BYTES;
@@ -36,6 +38,88 @@ pub struct JobRecord {
     pub heartbeat_count: u64,
     /// The run without a job id for which the job counts. `None` if a user has named the job.
     pub owner: Option<u64>,
+    /// The name of the token that created the job.
+    pub submitter: Option<String>,
+    /// Oldest first. Each has a record of its own, which is not listed.
+    pub retries: Vec<RetryLink>,
+    /// The job in whose `retries` this record is.
+    pub retried_job: Option<String>,
+    /// The latest independent job that has taken over the unsuccessful programs.
+    pub separate_retry: Option<String>,
+    /// Calls launch programs without the catalog, so such a job is never known to be finished.
+    pub accepts_calls: bool,
+    /// What the homes had when no program was running. Every heartbeat clears it.
+    pub cached_counts: Option<JobCounts>,
+}
+
+/// The maximum length of `JobRecord::retries`.
+pub const RETRY_COUNT_MAX: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryLink {
+    pub name: String,
+    /// The earlier results that the retry replaces.
+    pub replaced_counts: BTreeMap<Status, u64>,
+}
+
+/// The programs of a job, summed over its homes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobCounts {
+    /// Whether every program of every submission is launched.
+    pub is_launch_complete: bool,
+    /// The distinct ids of all submissions; `None` while a run is recording its ids.
+    pub planned_count: Option<u64>,
+    pub launched_count: u64,
+    pub queued_count: u64,
+    pub running_count: u64,
+    pub finished_count: u64,
+    /// The programs that a recovery has abandoned without a result, as far as their launches are known, and those
+    /// that were running at the cut of a restored backup. They do not count as finished.
+    pub unknown_count: u64,
+    pub status_counts: BTreeMap<Status, u64>,
+    /// The attempts of atomic programs that were rolled back and started again.
+    pub retry_count: u64,
+    /// When the latest result was stored, in milliseconds since the Unix epoch by the clock of its home.
+    pub last_result_at_ms: Option<u64>,
+}
+
+impl JobCounts {
+    pub fn has_unfinished_programs(&self) -> bool {
+        self.queued_count + self.running_count > 0
+    }
+
+    /// Replaces the results that `link` names with the programs of that retry.
+    pub fn apply_retry(&mut self, link: &RetryLink, retry: &Self) {
+        for (status, replaced_count) in &link.replaced_counts {
+            self.status_counts.entry(*status).and_modify(|count| *count = count.saturating_sub(*replaced_count));
+            self.launched_count = self.launched_count.saturating_sub(*replaced_count);
+        }
+        for (status, count) in &retry.status_counts {
+            *self.status_counts.entry(*status).or_default() += count;
+        }
+        self.status_counts.retain(|_, count| *count > 0);
+        self.finished_count = self.status_counts.values().sum();
+        self.is_launch_complete &= retry.is_launch_complete;
+        self.launched_count += retry.launched_count;
+        self.queued_count += retry.queued_count;
+        self.running_count += retry.running_count;
+        self.unknown_count += retry.unknown_count;
+        self.retry_count += retry.retry_count;
+        self.last_result_at_ms = self.last_result_at_ms.max(retry.last_result_at_ms);
+    }
+}
+
+/// What a module was compiled from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSource {
+    /// The name of the main file, without its directory.
+    pub file_name: Option<String>,
+    /// The text of the main file.
+    pub source: String,
+    /// The text of the imported files, by their path from the main file's directory.
+    pub modules: BTreeMap<String, String>,
+    /// The value of `get_parameters()` as JSON text.
+    pub parameters: Option<String>,
 }
 
 /// Two jobs have the same program if either field is equal.
@@ -72,7 +156,7 @@ pub enum RunPhase {
 }
 
 /// A change to a [`JobRecord`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobEvent {
     Heartbeat,
     /// Raises `run_phase`, unless `owner` is given and is no longer the job's owner.
@@ -86,6 +170,16 @@ pub enum JobEvent {
     },
     /// Moves to this phase unless the job is already past it.
     Advance(JobPhase),
+    AcceptCalls,
+    /// Sets `cached_counts`, unless a client has worked on the job since it had `heartbeat_count`.
+    CacheCounts {
+        heartbeat_count: u64,
+        counts: Box<JobCounts>,
+    },
+    /// Moves to `JobPhase::Deleting`, under the same condition.
+    Expire {
+        heartbeat_count: u64,
+    },
 }
 
 /// A job's number and its `submission_count`, which together determine its program ids.
@@ -94,7 +188,15 @@ pub type JobVersion = (JobNumber, u64);
 impl JobRecord {
     pub fn apply_event(&mut self, event: JobEvent) {
         match event {
-            JobEvent::Heartbeat => self.heartbeat_count += 1,
+            JobEvent::Heartbeat | JobEvent::AcceptCalls => {
+                self.accepts_calls |= event == JobEvent::AcceptCalls;
+                self.heartbeat_count += 1;
+                self.cached_counts = None;
+            }
+            JobEvent::CacheCounts { heartbeat_count, .. } | JobEvent::Expire { heartbeat_count }
+                if heartbeat_count != self.heartbeat_count => {}
+            JobEvent::CacheCounts { counts, .. } => self.cached_counts = Some(*counts),
+            JobEvent::Expire { .. } => self.phase = self.phase.max(JobPhase::Deleting),
             JobEvent::AdvanceRun { owner, phase } if self.accepts_owner(owner) => {
                 self.run_phase = self.run_phase.max(phase)
             }
@@ -115,7 +217,14 @@ impl JobRecord {
 
     /// Whether the job may be running or interrupted.
     pub fn is_unreleased(&self) -> bool {
-        self.phase < JobPhase::Deleting && (self.run_phase < RunPhase::Released || self.open_submission_count > 0)
+        self.phase < JobPhase::Deleting
+            && self.retried_job.is_none()
+            && (self.run_phase < RunPhase::Released || self.open_submission_count > 0)
+    }
+
+    /// Whether the homes may have programs that are not in the first submission.
+    pub fn has_other_launches(&self) -> bool {
+        self.submission_count > 1 || self.program.is_none() || self.accepts_calls
     }
 
     pub fn get_version(&self) -> JobVersion {
@@ -144,8 +253,7 @@ impl JobRecord {
 
     /// See [`SubmissionRequest::Close`].
     pub fn close_submission(&mut self, submission: &mut Submission, launched_count: Option<u64>) {
-        let has_other_launches = self.submission_count > 1 || self.program.is_none();
-        let own_count = submission.ids.filter(|_| !has_other_launches).map(|ids| ids.program_count);
+        let own_count = submission.ids.filter(|_| !self.has_other_launches()).map(|ids| ids.program_count);
         if let Some(count) = launched_count.or(own_count)
             && submission.ids.is_some()
         {
@@ -217,11 +325,27 @@ pub struct SubmissionOpening {
     pub created_at_ms: u64,
     pub key: SubmissionKey,
     pub partition_prefix: Option<String>,
+    /// Whether `partition_prefix` may match nothing.
+    pub allows_empty: bool,
     pub single_input_hash: Option<[u8; 16]>,
     /// `None` if the submission is known to have its ids.
     pub first_upload: Option<IdUpload>,
     /// `None` if a user has named the job.
     pub claim: Option<JobClaim>,
+    /// Stored if the job is new, like `submitter`.
+    pub source: Option<JobSource>,
+    pub submitter: Option<String>,
+    pub retry_claim: Option<RetryClaim>,
+}
+
+/// Claims the unsuccessful programs of another job. Of two simultaneous retries of that job, one is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryClaim {
+    pub job_name: String,
+    /// The length of that job's `retries` when the programs were selected.
+    pub earlier_retry_count: usize,
+    /// See [`RetryLink`]. `None` makes the retry an independent job.
+    pub replaced_counts: Option<BTreeMap<Status, u64>>,
 }
 
 /// The conditions under which a run without a job id creates or resumes a job.

@@ -23,9 +23,9 @@ pub use backup::{
     RestoreRequest, RestoreStatus, RestoredResult,
 };
 pub use catalog::{
-    ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobEvent, JobPhase, JobRecord, JobVersion,
-    LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RunPhase, Submission, SubmissionKey, SubmissionOpening,
-    SubmissionRequest,
+    ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord, JobSource,
+    JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetryClaim, RetryLink, RunPhase,
+    Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
 pub use cut::{
@@ -49,8 +49,8 @@ pub use recovery::{
 pub use recovery_procedure::{RecoveryError, RecoveryPlan, RecoveryTransport, Survivor};
 pub use replica_set::{Configuration, Joiner, ReplicaSet};
 pub use request::{
-    BATCH_BYTES, FORWARDED_PAGE_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor, RecordQuery,
-    Request, RequestError, Response, ShardRequest, WIRE_VERSION,
+    BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor,
+    RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{

@@ -1,5 +1,6 @@
 //! Client requests and their responses. Every request is safe to repeat.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupId, CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, IdBlock, Incarnation,
-    Initialization, JobDefinition, JobEvent, JobNumber, JobPage, JobProgress, JobRecord, Launch, LaunchSelection,
-    Member, NodeId, NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep,
-    RestoreRequest, RestoreStatus, ShardId, ShardOverride, Submission, SubmissionRequest, TraceRequest, TraceResponse,
+    Initialization, JobDefinition, JobEvent, JobNumber, JobPage, JobProgress, JobRecord, JobSource, Launch,
+    LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress,
+    RecoveryStep, RestoreRequest, RestoreStatus, ShardId, ShardOverride, Submission, SubmissionRequest, TraceRequest,
+    TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -66,10 +68,18 @@ pub enum ShardRequest {
         name: String,
         event: JobEvent,
     },
-    /// Metadata shard. Returns `Jobs`: a page of the jobs that are not deleted, in name order; empty at the end.
+    /// Metadata shard. Returns `Jobs`: a page of the jobs that are not deleted, newest first; empty at the end.
     ListJobs {
-        start_after: Option<String>,
+        before: Option<JobNumber>,
     },
+    /// Metadata shard. Returns `JobSource`.
+    GetJobSource {
+        job: JobNumber,
+    },
+    /// Metadata shard. Returns `Retention`.
+    GetRetention,
+    /// Metadata shard. Returns `Retention`.
+    SetRetention(Option<Duration>),
     /// Metadata shard.
     Submission {
         job_name: String,
@@ -102,6 +112,15 @@ pub enum ShardRequest {
     ReadResults {
         job: JobNumber,
         first_index: u64,
+    },
+    /// Launches one program unless the shard has it, and returns `Results` with its result. It waits like
+    /// `ReadResults`, and then returns `CallPending`.
+    Call(Box<Call>),
+    /// Returns `Inputs` for as many of the first `program_ids` as fill a page. A home keeps the input of each program
+    /// that has not completed.
+    ReadRetainedInputs {
+        job: JobNumber,
+        program_ids: Vec<String>,
     },
     /// Returns `JobProgress`, confirmed by a quorum.
     GetJobProgress {
@@ -161,7 +180,22 @@ pub enum ShardRequest {
     },
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub job: JobNumber,
+    pub launch: Launch,
+    /// If neither the request nor the shard has it, the response is `JobDefinition(None)`.
+    pub definition: Option<JobDefinition>,
+    /// From the last `CallPending`.
+    pub searched_indexes: Option<Range<u64>>,
+}
+
 impl ShardRequest {
+    /// Whether a healthy leader may hold the request for `ClusterMap::get_result_poll_timeout`.
+    pub fn is_long_poll(&self) -> bool {
+        matches!(self, Self::ReadResults { .. } | Self::Call(_))
+    }
+
     /// The approximate size of the launches or records in the request.
     pub fn estimate_batch_bytes(&self) -> usize {
         match self {
@@ -169,6 +203,7 @@ impl ShardRequest {
                 let module_bytes = definition.iter().map(|definition| definition.module.len());
                 launches.iter().map(Launch::estimate_bytes).chain(module_bytes).sum()
             }
+            Self::Call(call) => call.launch.estimate_bytes(),
             Self::Import { records, .. } | Self::Merge { records, .. } => {
                 records.iter().map(Record::estimate_bytes).sum()
             }
@@ -236,12 +271,15 @@ pub struct RecordCursor {
 pub enum Response {
     ClusterMap(ClusterMap),
     NodeStatus(NodeStatus),
-    Job(JobRecord),
+    Job(Box<JobRecord>),
     Jobs(Vec<JobRecord>),
     Submission(Box<(JobRecord, Submission)>),
     Submissions(Vec<Submission>),
     IdBlock(IdBlock),
     JobDefinition(Option<JobDefinition>),
+    JobSource(Option<JobSource>),
+    /// How long a finished job is kept; `None` is for ever.
+    Retention(Option<Duration>),
     /// Pairs of a program id and the hash of its input.
     Launches(Vec<(String, [u8; 16])>),
     Launched {
@@ -252,6 +290,12 @@ pub enum Response {
         sync_time: Duration,
     },
     Results(Vec<ProgramResult>),
+    /// These indexes of the shard's result list are not the call's.
+    CallPending {
+        searched_indexes: Range<u64>,
+    },
+    /// `None` for an input that is not retained.
+    Inputs(Vec<Option<Launch>>),
     JobProgress(JobProgress),
     /// With `has_more`, continue after the last record.
     Records {
@@ -289,6 +333,7 @@ impl Response {
             Self::Records { records, .. } | Self::CutPage { records, .. } => {
                 records.iter().map(Record::estimate_bytes).sum()
             }
+            Self::Inputs(launches) => launches.iter().flatten().map(Launch::estimate_bytes).sum(),
             Self::Jobs(jobs) => jobs.iter().map(|job| size_of_val(job) + job.name.len()).sum(),
             _ => 0,
         }
@@ -307,11 +352,11 @@ pub enum RequestError {
     JobNotFound(String),
     #[error("the job was deleted, and its id cannot be used again")]
     JobDeleted,
-    #[error("job {0:?} already exists with another program, budget or placement")]
+    #[error("job {0:?} already exists with another program, parameters, budget or placement")]
     JobConflict(String),
     #[error("program {0:?} was already launched in this job with another input")]
     LaunchConflict(String),
-    #[error("no stored partition starts with {0:?}\nNo program was launched.")]
+    #[error("no stored partition starts with {0:?}\nNo program was launched. Pass --allow-empty if that is a success.")]
     NoPartition(String),
     #[error("{0}")]
     Invalid(String),

@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, LockWait, NodeId, ShardId};
 
-/// A trace that exceeds this length loses its middle.
+/// A trace that exceeds this length loses its middle, except for the slowest stops there.
 const TRACE_BYTES_MAX: usize = 4096;
 /// The length of the beginning and of the end that then remain, at least.
 const KEPT_BYTES: usize = 1024;
+const SLOWEST_STOP_COUNT: usize = 8;
+/// Fits one stop between the longest partition names.
+const SLOWEST_STOP_BYTES_MAX: usize = 1200;
 const MICROSECONDS_PER_TICK: i64 = 100;
 const START_TIME_BYTES: usize = size_of::<u64>();
 
@@ -52,14 +55,35 @@ pub fn append_trace_entry(buffer: &mut Vec<u8>, start: usize, unix_microseconds:
     let offset = unix_microseconds.wrapping_sub(start_time) as i64 / MICROSECONDS_PER_TICK;
     postcard::to_io(&(offset, entry), &mut *buffer).expect("an entry is serializable");
     if buffer.len() - start > TRACE_BYTES_MAX {
-        let length = buffer.len() - start;
-        let ends: Vec<_> = iterate_entries(&buffer[start..]).map(|(.., rest_length)| length - rest_length).collect();
-        let gap_start = ends.iter().find(|&&end| end >= KEPT_BYTES);
-        let gap_end = ends.iter().rfind(|&&end| length - end >= KEPT_BYTES);
-        if let Some((gap_start, gap_end)) = gap_start.zip(gap_end).filter(|(gap_start, gap_end)| gap_start < gap_end) {
-            buffer.drain(start + gap_start..start + gap_end);
+        let shortened = shorten_trace(&buffer[start..]);
+        buffer.splice(start.., shortened);
+    }
+}
+
+/// Keeps the beginning, the end and the slowest stops. A stop needs the entry before it, which has its partition and start.
+fn shorten_trace(trace: &[u8]) -> Vec<u8> {
+    let mut end = START_TIME_BYTES;
+    let locate_entry = |(time, entry, rest_length): (u64, TraceEntry<'_>, usize)| {
+        (time, entry.stop_index, std::mem::replace(&mut end, trace.len() - rest_length)..end)
+    };
+    let entries: Vec<_> = iterate_entries(trace).map(locate_entry).collect();
+    let mut is_kept: Vec<_> =
+        entries.iter().map(|(.., range)| range.start < KEPT_BYTES || trace.len() - range.end < KEPT_BYTES).collect();
+    let kept_bytes: usize =
+        entries.iter().zip(&is_kept).filter(|(_, is_kept)| **is_kept).map(|((.., range), _)| range.len()).sum();
+    let mut free_bytes = TRACE_BYTES_MAX.saturating_sub(START_TIME_BYTES + kept_bytes).min(SLOWEST_STOP_BYTES_MAX);
+    let mut stops: Vec<_> = (1..entries.len()).filter(|&index| entries[index - 1].1 + 1 == entries[index].1).collect();
+    stops.sort_by_key(|&index| std::cmp::Reverse(entries[index].0.saturating_sub(entries[index - 1].0)));
+    for index in stops.into_iter().take(SLOWEST_STOP_COUNT) {
+        let added_bytes: usize =
+            (index - 1..=index).filter(|&index| !is_kept[index]).map(|index| entries[index].2.len()).sum();
+        if added_bytes <= free_bytes {
+            free_bytes -= added_bytes;
+            is_kept[index - 1..=index].fill(true);
         }
     }
+    let kept_entries = entries.into_iter().zip(is_kept).filter(|(_, is_kept)| *is_kept);
+    trace[..START_TIME_BYTES].iter().chain(kept_entries.flat_map(|((.., range), _)| &trace[range])).copied().collect()
 }
 
 /// Returns the entries of `trace` with their Unix times in microseconds, up to the first malformed one.
@@ -95,6 +119,12 @@ pub enum TraceRequest {
     ReadLink { home: ShardId, serial: u64, index: u64 },
     /// To the destination of a transfer. Returns `Wait`, or `NotFound` if the shard has committed it.
     DescribeWait { source: ShardId, sequence: u64 },
+    /// To a home shard. Returns `Time` with that of the job's latest result, or `NotFound`.
+    GetLastResultTime,
+    /// To a home shard. Returns `Traces`: a page of the results from `first_index`; empty at the end.
+    ReadTraces { first_index: u64 },
+    /// To a home shard. Returns `Running`: the first few launches that have started and have no result.
+    ListRunning,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +148,11 @@ pub enum TraceResponse {
         suffix: Bytes,
     },
     Wait(StopWait),
+    /// In Unix microseconds.
+    Time(u64),
+    /// Pairs of a program id and its trace.
+    Traces(Vec<(String, Bytes)>),
+    Running(Vec<String>),
     NotFound,
 }
 
@@ -160,20 +195,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn long_trace_is_bounded_and_keeps_its_beginning_and_its_end() {
+    fn long_trace_is_bounded_and_keeps_its_beginning_its_end_and_its_slowest_stop() {
         for partition in ["p".to_owned(), "p".repeat(crate::PARTITION_BYTES_MAX)] {
             let mut buffer = b"image".to_vec();
+            // The clock runs backwards, except in stop 400.
+            let get_time = |index: u32| 900_000 - 100 * u64::from(index) + if index >= 400 { 5000 } else { 0 };
             for stop_index in 0..1000 {
                 let (node, epoch, exit) = (NodeId(1), Epoch(2), StopExit::Hop(&partition));
                 let entry =
                     TraceEntry { stop_index, node, epoch, source_epoch: epoch, gas_used: 5, write_count: 0, exit };
-                append_trace_entry(&mut buffer, 5, 900_000 - 100 * u64::from(stop_index), &entry);
+                append_trace_entry(&mut buffer, 5, get_time(stop_index), &entry);
                 assert!(buffer.len() - 5 <= TRACE_BYTES_MAX && buffer.starts_with(b"image"));
             }
-            let entries: Vec<_> = read_trace(&buffer[5..]).map(|(time, entry)| (time, entry.stop_index)).collect();
-            assert!(entries.starts_with(&[(900_000, 0), (899_900, 1)]));
-            assert!(entries.ends_with(&[(800_200, 998), (800_100, 999)]));
-            assert_eq!(entries.windows(2).filter(|pair| pair[1].1 != pair[0].1 + 1).count(), 1);
+            let entries: Vec<_> = read_trace(&buffer[5..]).map(|(time, entry)| (entry.stop_index, time)).collect();
+            assert!(entries.is_sorted());
+            for index in [0, 1, 399, 400, 998, 999] {
+                assert!(entries.contains(&(index, get_time(index))), "stop {index} is missing");
+            }
         }
     }
 }

@@ -8,8 +8,9 @@ use anyhow::{Result, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
-    Client, ExportArguments, ImportArguments, ImportProgress, ResultsArguments, RunCommandArguments, ScanArguments,
-    Source, TaskStream, add_url_checks, compile_file,
+    CallArguments, Client, ExportArguments, ImportArguments, ImportProgress, JobFilter, JobQuery, ResultsArguments,
+    Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, Status, TaskStream, add_url_checks,
+    compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -32,7 +33,25 @@ pub(crate) enum Command {
     Export(ExportArguments),
     Scan(ScanArguments),
     Run(Box<RunCommandArguments>),
-    ListJobs,
+    Call(CallArguments),
+    RetryJob(RetryArguments),
+    ListJobs(JobQuery),
+    DeleteJobs {
+        #[command(flatten)]
+        filter: JobFilter,
+        #[arg(long)]
+        dry_run: bool,
+    },
+    GetRetention,
+    SetRetention {
+        retention: Retention,
+    },
+    GetSource {
+        job_id: String,
+    },
+    GetProfile {
+        job_id: String,
+    },
     GetStatus {
         job_id: String,
     },
@@ -94,9 +113,33 @@ impl Command {
             }
             Self::Scan(arguments) => send_records(arguments.start_scan(&client.await?), output.open_sink(None)?).await,
             Self::Run(arguments) => crate::run::execute(&arguments, connection, rows, output).await,
-            Self::ListJobs => output.send_summary(json!({"jobs": client.await?.list_jobs().await?})).await,
+            Self::Call(arguments) => {
+                let mut sink = output.open_sink(None)?;
+                sink.send_rows(arguments.call_program(&client.await?).await?.json_lines).await?;
+                sink.finish()
+            }
+            Self::RetryJob(arguments) => crate::run::retry_job(arguments, &client.await?, output).await,
+            Self::ListJobs(query) => output.send_summary(client.await?.list_jobs(&query).await?).await,
+            Self::DeleteJobs { filter, dry_run } => {
+                let client = client.await?;
+                let jobs = client.list_expired_jobs(&filter).await?;
+                let ids = if dry_run {
+                    jobs.into_iter().map(|job| job.id).collect()
+                } else {
+                    client.delete_expired_jobs(jobs).await?
+                };
+                output.send_summary(json!({"deleted": ids})).await
+            }
+            Self::GetRetention => output.send_summary(client.await?.get_retention().await?).await,
+            Self::SetRetention { retention } => {
+                output.send_summary(client.await?.set_retention(retention).await?).await
+            }
+            Self::GetSource { job_id } => output.send_summary(client.await?.get_job_source(&job_id).await?).await,
+            Self::GetProfile { job_id } => output.send_summary(client.await?.profile_job(&job_id).await?).await,
             Self::GetStatus { job_id } => output.send_summary(client.await?.get_job_status(&job_id).await?).await,
-            Self::ReadResults(arguments) => send_results(&client.await?, arguments, output).await,
+            Self::ReadResults(ResultsArguments { id, output: path, status }) => {
+                send_results(&client.await?, &id, &status, output.open_sink(path.as_deref())?, output).await
+            }
             Self::TraceProgram { job_id, program_id } => {
                 output.send_summary(client.await?.trace_program(&job_id, &program_id).await?).await
             }
@@ -116,12 +159,16 @@ async fn send_records(mut blocks: TaskStream<Vec<u8>>, mut sink: RowSink<'_>) ->
     sink.finish()
 }
 
-async fn send_results(client: &Client, arguments: ResultsArguments, output: &Output) -> Result<()> {
-    let job_id = &arguments.id;
+pub(crate) async fn send_results(
+    client: &Client,
+    job_id: &str,
+    statuses: &[Status],
+    mut sink: RowSink<'_>,
+    output: &Output,
+) -> Result<()> {
     let mut results = client.open_results(job_id).await?;
-    let mut sink = output.open_sink(arguments.output.as_deref())?;
     while let Some(batch) = results.next_batch().await? {
-        sink.send_rows(batch.select_lines(&arguments.status)).await?;
+        sink.send_rows(batch.select_lines(statuses)).await?;
     }
     sink.finish()?;
     ensure!(results.is_launch_complete, "the launch of job {job_id:?} was interrupted: repeat it to run every program");

@@ -1,12 +1,13 @@
-//! `Client.run`, `Client.launch` and `Client.dry_run`.
+//! `Client.run`, `Client.launch`, `Client.dry_run` and `Job.retry`.
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use meshvm_client::{JobRun, ResultCounts, RunCommandArguments, Source, compile_file};
+use anyhow::{Result, ensure};
+use meshvm_client::{Client, JobRun, ResultCounts, RetryArguments, RunCommandArguments, RunPlan, Source};
 use serde_json::json;
 
 use crate::call::{Output, RowSink};
+use crate::commands::send_results;
 use crate::connection::Connection;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
@@ -17,20 +18,13 @@ pub(crate) async fn execute(
     rows: Option<Source>,
     output: &Output,
 ) -> Result<()> {
-    let definition = arguments.run.create_definition(tokio::task::block_in_place(|| compile_file(&arguments.program))?);
-    let options = arguments.run.create_options(Some(&arguments.program));
-    let read_inputs =
-        async { arguments.read_inputs(rows).await.map_err(|error| anyhow!("{error}\nNo program was launched.")) };
-    let (mut inputs, client) = tokio::try_join!(read_inputs, connection.get_client())?;
+    let (client, plan) = arguments.plan_run(rows, connection.get_client()).await?;
     let mut sink = output.open_sink(arguments.output.as_deref())?;
     if let RowSink::File(file) = &sink {
         arguments.inputs.iter().chain([&arguments.program]).try_for_each(|path| file.refuse_to_overwrite(path))?;
     }
     if arguments.run.dry_run {
-        if let Some(retry) = &options.retry {
-            inputs = client.select_failed_inputs(inputs, retry).await?.inputs;
-        }
-        let (mut batches, mut counts) = (client.start_dry_run(&definition, inputs)?, ResultCounts::default());
+        let (mut batches, mut counts) = (client.start_dry_run(&plan.definition, plan.inputs)?, ResultCounts::default());
         while let Some(batch) = batches.next().await? {
             counts.add_batch(&batch);
             sink.send_rows(batch.json_lines).await?;
@@ -38,7 +32,26 @@ pub(crate) async fn execute(
         sink.finish()?;
         return output.send_summary(counts).await;
     }
-    let mut run = client.start_run(definition, inputs, options).await?;
+    execute_plan(&client, plan, sink, output).await
+}
+
+pub(crate) async fn retry_job(arguments: RetryArguments, client: &Client, output: &Output) -> Result<()> {
+    let plan = arguments.plan_retry(client).await?;
+    let sink = output.open_sink(arguments.output.as_deref())?;
+    if let (RowSink::File(file), Some(path)) = (&sink, &arguments.program) {
+        file.refuse_to_overwrite(path)?;
+    }
+    if let Some(plan) = plan {
+        return execute_plan(client, plan, sink, output).await;
+    }
+    let summary = json!({"job_id": arguments.id, "program_count": 0, "new_count": 0, "unknown_count": 0});
+    output.send_summary(summary).await?;
+    output.send_summary(json!({"is_launch_complete": true})).await?;
+    if arguments.detach { Ok(()) } else { send_results(client, &arguments.id, &[], sink, output).await }
+}
+
+async fn execute_plan(client: &Client, plan: RunPlan, sink: RowSink<'_>, output: &Output) -> Result<()> {
+    let mut run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
     deliver_results(&mut run, sink, output).await.map_err(|error| {
         match run.describe_interruption(error.downcast_ref()) {
             Some(description) => error.context(description),
@@ -46,12 +59,13 @@ pub(crate) async fn execute(
         }
     })?;
     run.release(std::future::pending()).await;
+    ensure!(!run.is_retried_job_interrupted, "the launch of job {:?} was interrupted: repeat it", run.get_job_id());
     Ok(())
 }
 
 /// Succeeds only if Python has handled every result and the cluster has recorded that.
 async fn deliver_results(run: &mut JobRun, mut sink: RowSink<'_>, output: &Output) -> Result<()> {
-    output.send_summary(json!({"job_id": run.job.name})).await?;
+    output.send_summary(json!({"job_id": run.get_job_id()})).await?;
     let mut is_launch_reported = false;
     loop {
         if let Ok(batch) = tokio::time::timeout(PROGRESS_INTERVAL, run.next_batch()).await {

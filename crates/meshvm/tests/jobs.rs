@@ -1,7 +1,15 @@
 //! `run`, `job` and `check` against a real cluster.
 
+#[path = "jobs/calls.rs"]
+mod calls;
+#[path = "jobs/listing.rs"]
+mod listing;
+#[path = "jobs/pipelines.rs"]
+mod pipelines;
 #[path = "jobs/repeats.rs"]
 mod repeats;
+#[path = "jobs/retries.rs"]
+mod retries;
 mod support;
 
 use std::process::Child;

@@ -5,9 +5,9 @@ mod support;
 
 use std::io::Read;
 
-use clap::{Args, FromArgMatches};
-use meshvm_client::{Client, RunArguments};
+use meshvm_client::{Client, DefinitionArguments, Inputs};
 use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_protocol::JobSource;
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
@@ -107,11 +107,10 @@ fn successful_run_whose_release_is_lost_is_not_resumed() {
     let addresses: Vec<_> = test.cluster.nodes().iter().map(|node| node.address.clone()).collect();
     let summary = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&addresses, Default::default()).await.unwrap();
-        let matches = RunArguments::augment_args(clap::Command::new("run")).get_matches_from(["run", "--input=0"]);
-        let arguments = RunArguments::from_arg_matches(&matches).unwrap();
-        let definition = arguments.create_definition(meshvm_compiler::compile(PROGRAM).unwrap());
-        let inputs = arguments.read_inputs(None, &Default::default()).await.unwrap();
-        let mut run = client.start_run(definition, inputs, arguments.create_options(None)).await.unwrap();
+        let source = JobSource { source: PROGRAM.to_owned(), ..Default::default() };
+        let (definition, _) = DefinitionArguments::default().compile_job(source, None).await.unwrap();
+        let inputs = Inputs::from_single("0".to_owned(), "0").unwrap();
+        let mut run = client.start_run(definition, inputs, Default::default()).await.unwrap();
         let summary = run.summarize().await.unwrap();
         run.confirm_delivery().await.map(|()| summary).unwrap()
     });

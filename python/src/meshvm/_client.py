@@ -7,17 +7,24 @@ import sys
 import weakref
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import timedelta
 from types import FrameType
 from typing import Any, TypedDict, Unpack, cast
 
 from meshvm._error import MeshvmError
 from meshvm._options import (
+    DefinitionOptions,
     DryRunOptions,
+    Duration,
     ExportOptions,
     ImportOptions,
+    JobFilterOptions,
     LaunchOptions,
+    ListOptions,
     ResultsOptions,
+    RetryOptions,
     RunOptions,
+    format_duration,
     format_options,
 )
 from meshvm._result import Result
@@ -120,9 +127,37 @@ class Client:
         """Return a handle for the job `job_id`, without checking that it exists."""
         return Job(self, job_id)
 
-    def list_jobs(self) -> list[dict[str, Any]]:
-        """Return the jobs that are not deleted, as `meshvm job list --json` describes them."""
-        return list(self._start_call("list-jobs").read_summary()["jobs"])
+    def call(
+        self, job_id: str, program: FilePath | None = None, *, id: str, input: Any, **options: Unpack[DefinitionOptions]
+    ) -> Result:
+        """Launch one program in the job `job_id` and return its result. A call with the same `id` returns it again.
+
+        `program` and `options` are needed only to create the job.
+        """
+        operands = [job_id] if program is None else [job_id, program]
+        reader = self._start_call("call", *operands, options={"id": id, "input": input, **options})
+        (result,) = Stream(reader, Result.from_json)
+        return result
+
+    def list_jobs(self, **options: Unpack[ListOptions]) -> list[dict[str, Any]]:
+        """Return the matching jobs, oldest first, as `meshvm job list --json` describes them.
+
+        `limit` selects the newest ones. For the next page, pass the id of the first as `before`.
+        """
+        return list(self._start_call("list-jobs", options=options).read_summary()["jobs"])
+
+    def delete_jobs(self, *, dry_run: bool = False, **options: Unpack[JobFilterOptions]) -> list[str]:
+        """Delete the finished jobs that match `options`, which must include `older_than`, and return their ids."""
+        return list(self._start_call("delete-jobs", options={"dry_run": dry_run, **options}).read_summary()["deleted"])
+
+    def get_retention(self) -> timedelta | None:
+        """Return how long the cluster keeps a finished job, or `None` if it deletes none."""
+        seconds = self._start_call("get-retention").read_summary()["retention_seconds"]
+        return None if seconds is None else timedelta(seconds=seconds)
+
+    def set_retention(self, retention: Duration | None) -> None:
+        """Make the cluster delete each finished job `retention` after its last result, or never if it is `None`."""
+        self._start_call("set-retention", "off" if retention is None else format_duration(retention)).read_summary()
 
     def _start_run(self, mode: str, program: FilePath, inputs: Inputs, options: Mapping[str, Any]) -> CallReader:
         modes, rows = {"detach": mode == "launch", "dry_run": mode == "dry-run"}, None
@@ -183,6 +218,25 @@ class Job:
     def get_status(self) -> dict[str, Any]:
         """Return the output of `meshvm job status --json`."""
         return self.client._start_call("get-status", self.id).read_summary()
+
+    def retry(self, program: FilePath | None = None, **options: Unpack[RetryOptions]) -> Run:
+        """Launch the unsuccessful programs again, optionally with new source, and stream the latest result of every id.
+
+        It is resumed and ended like `Client.run`.
+        """
+        operands = [self.id] if program is None else [self.id, program]
+        run = Run(self.client, self.client._start_call("retry-job", *operands, options=options))
+        if _is_return_value_discarded(sys._getframe().f_back):
+            _check_success(run.wait())
+        return run
+
+    def get_source(self) -> dict[str, Any]:
+        """Return the output of `meshvm job source --json`: `file_name`, `source`, `modules` and `parameters`."""
+        return self.client._start_call("get-source", self.id).read_summary()
+
+    def get_profile(self) -> dict[str, Any]:
+        """Return the output of `meshvm job profile --json`."""
+        return self.client._start_call("get-profile", self.id).read_summary()
 
     def trace_program(self, program_id: str) -> dict[str, Any]:
         """Return the output of `meshvm program trace --json`."""

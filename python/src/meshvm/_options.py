@@ -6,10 +6,15 @@ The classes serve only type checkers and editors. A test compares them with the 
 import json
 import os
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
 from typing import Any, Literal, TypedDict
 
 from meshvm._result import Status
 from meshvm._rows import FilePath
+
+Duration = str | timedelta
+"""Text has a unit, as in `"90s"`, `"12h"` or `"30d"`."""
+JobOutcome = Literal["running", "completed", "failed", "cancelled", "interrupted", "deleting", "unavailable"]
 
 JSON_OPTIONS = {"input", "parameters"}
 RENAMED_OPTIONS = {"column_types": "column_type"}
@@ -48,16 +53,42 @@ class ResultsOptions(OutputOptions, total=False):
     status: Status | Sequence[Status] | None
 
 
-class ProgramOptions(FileOptions, total=False):
+class JobFilterOptions(TypedDict, total=False):
+    outcome: JobOutcome | Sequence[JobOutcome] | None
+    prefix: str | None
+    program: str | None
+    submitter: str | None
+    newer_than: Duration | None
+    older_than: Duration | None
+
+
+class ListOptions(JobFilterOptions, total=False):
+    limit: int | None
+    before: str | None
+
+
+class DefinitionOptions(TypedDict, total=False):
+    parameters: Any
+    gas: int | None
+    max_hops: int | None
+    max_attempts: int | None
+    placement: Literal["auto", "move", "fetch"] | None
+
+
+class RetryOptions(DefinitionOptions, OutputOptions, total=False):
+    repeat_writes: bool
+    retry_number: int | None
+    rate: int | None
+
+
+class ProgramOptions(FileOptions, DefinitionOptions, total=False):
     input: Any
     id: str | None
     partitions: str | None
     id_column: str | None
     id_template: str | None
-    gas: int | None
-    max_hops: int | None
-    max_attempts: int | None
-    placement: Literal["auto", "move", "fetch"] | None
+    inputs_from: str | None
+    allow_empty: bool
     retry_failed: str | None
     repeat_writes: bool
 
@@ -90,7 +121,13 @@ def format_options(options: Mapping[str, Any]) -> list[str]:
     return arguments
 
 
+def format_duration(duration: Duration) -> str:
+    return duration if isinstance(duration, str) else f"{duration.total_seconds():f}s"
+
+
 def _list_values(value: object) -> list[object]:
+    if isinstance(value, timedelta):
+        return [format_duration(value)]
     if isinstance(value, str | os.PathLike):
         return [os.fspath(value)]
     if isinstance(value, Mapping):

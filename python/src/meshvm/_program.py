@@ -30,6 +30,7 @@ class Execution:
     partitions: dict[str, dict[str, str]]
     """Maps a partition and a key to JSON text."""
     max_hops: int
+    parameters: Any = None
     partition: str | None = None
     hop_count: int = 0
     write_count: int = 0
@@ -101,6 +102,11 @@ def atomic(main: Main) -> Main:
     """Make the whole program one serializable transaction: unless `main` returns, none of its writes is applied."""
     setattr(main, ATOMIC_ATTRIBUTE, True)
     return main
+
+
+def get_parameters() -> Any:
+    """Return the job's parameters, or `None` if it has none. Every call of one program returns the same object."""
+    return _get_execution().parameters
 
 
 def hop(partition: str) -> None:

@@ -48,12 +48,14 @@ class Store:
             if records
         }
 
-    def run(self, program: Program, request: Any = None, *, max_hops: int = DEFAULT_MAX_HOPS) -> Result:
+    def run(
+        self, program: Program, request: Any = None, *, parameters: Any = None, max_hops: int = DEFAULT_MAX_HOPS
+    ) -> Result:
         """Run one program to its end. If it ends early, its writes remain unless it is `@atomic`.
 
         `program` is the path of a program file or its `main` function. Only a path gives each run fresh globals.
         """
-        execution = Execution(self._partitions, max_hops)
+        execution = Execution(self._partitions, max_hops, json.loads(encode_value(parameters)))
         request = json.loads(encode_value(request))
         output = io.StringIO()
         value = None

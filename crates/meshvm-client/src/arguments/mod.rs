@@ -1,17 +1,30 @@
 //! The arguments of the commands that both the command line and the Python package have.
 
+mod definition;
+mod jobs;
 mod paths;
 
 use std::path::PathBuf;
 
 use clap::{ArgGroup, Args};
 use meshvm_protocol::Status;
+use tokio::sync::SetOnce;
 
+pub use self::definition::DefinitionArguments;
+pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::add_url_checks;
-use crate::{Client, CsvOptions, FileArguments, Inputs, Result, RunArguments, Source, TaskStream, parse_variant};
+use crate::partitions::PartitionLister;
+use crate::program_file::read_program;
+use crate::{
+    Client, ClientError, CsvOptions, FileArguments, Inputs, Result, RunArguments, RunPlan, Source, TaskStream,
+    parse_variant,
+};
+
+const INPUT_OPTIONS: [&str; 4] = ["inputs", "input", "partitions", "inputs_from"];
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("source").args(["inputs", "input", "partitions"]).required(true))]
+#[command(group = ArgGroup::new("source").args(INPUT_OPTIONS))]
+#[command(group = ArgGroup::new("selection").args(INPUT_OPTIONS).arg("retry_failed").multiple(true).required(true))]
 pub struct RunCommandArguments {
     #[arg(value_name = "PROGRAM.py")]
     pub program: PathBuf,
@@ -34,15 +47,41 @@ pub struct RunCommandArguments {
 }
 
 impl RunCommandArguments {
-    /// `source` replaces the file that `--inputs` names.
-    pub async fn read_inputs(&self, source: Option<Source>) -> Result<Inputs> {
+    /// Compiles the program, then reads the inputs while `connect` runs. `rows` replaces the file of `--inputs`.
+    pub async fn plan_run<E: From<ClientError>>(
+        &self,
+        rows: Option<Source>,
+        connect: impl Future<Output = Result<Client, E>>,
+    ) -> Result<(Client, RunPlan), E> {
+        let (definition, source) =
+            self.run.definition.compile_job(read_program(&self.program)?, Some(self.program.clone())).await?;
+        let (options, connection) = (self.run.create_options(source), SetOnce::new());
+        let read_inputs = async {
+            let inputs = Box::pin(self.read_inputs(rows, &connection)).await;
+            inputs.map_err(|error| ClientError::InvalidArgument(format!("{error}\nNo program was launched.")).into())
+        };
+        let connect = async { connect.await.inspect(|client| drop(connection.set(client.clone()))) };
+        let (mut inputs, client) = tokio::try_join!(read_inputs, connect)?;
+        if self.run.dry_run {
+            if let Some(retry) = &options.retry {
+                inputs = Box::pin(client.select_failed_inputs(inputs, retry)).await?.inputs;
+            } else if let Some(prefix) = inputs.partition_prefix().filter(|_| options.allows_empty)
+                && PartitionLister::new(&client, prefix).read_names().await?.is_empty()
+            {
+                inputs = inputs.select_programs(Default::default())?;
+            }
+        }
+        Ok((client, RunPlan { definition, inputs, options }))
+    }
+
+    async fn read_inputs(&self, source: Option<Source>, client: &SetOnce<Client>) -> Result<Inputs> {
         let source = source.map(Ok).or_else(|| self.inputs.as_deref().map(Source::open)).transpose()?;
         let columns = CsvOptions {
             id_column: self.id_column.clone(),
             id_template: self.id_template.clone(),
             ..Default::default()
         };
-        self.run.read_inputs(source, &self.file_arguments.clone().into_options(columns)).await
+        self.run.read_inputs(source, &self.file_arguments.clone().into_options(columns), client).await
     }
 }
 

@@ -77,7 +77,7 @@ impl Attempt<'_> {
     /// Waits for the response, however slow, unless the node is cut off or another replica takes over the shard.
     async fn send_to_replica(&self, request: ShardRequest) -> Result<Response, Retry> {
         let &Self { client, topology, shard, node, .. } = self;
-        let is_long_poll = matches!(request, ShardRequest::ReadResults { .. });
+        let is_long_poll = request.is_long_poll();
         let delay =
             if is_long_poll { client.map().get_result_poll_timeout() + LONG_POLL_PROBE_DELAY } else { PROBE_DELAY };
         let detour = *topology.nodes[&node].detour.lock().unwrap();

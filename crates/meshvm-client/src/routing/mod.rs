@@ -21,6 +21,7 @@ use self::link::{Link, ProbePacer};
 use self::shard_requests::Route;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
+use crate::call::CallTargets;
 use crate::window::Window;
 use crate::{ClientError, Result};
 
@@ -78,6 +79,7 @@ struct Shared {
     options: ClientOptions,
     launch_window: Arc<Window>,
     probe_pacer: ProbePacer,
+    call_targets: CallTargets,
     last_warning_at: Mutex<Option<Instant>>,
 }
 
@@ -105,6 +107,7 @@ impl Client {
             map,
             options,
             probe_pacer: ProbePacer::default(),
+            call_targets: CallTargets::default(),
             last_warning_at: Mutex::default(),
         });
         Ok(Self { shared, uses_gateways: false })
@@ -164,6 +167,10 @@ impl Client {
 
     pub fn options(&self) -> &ClientOptions {
         &self.shared.options
+    }
+
+    pub(crate) fn get_call_targets(&self) -> &CallTargets {
+        &self.shared.call_targets
     }
 
     pub(crate) fn launch_window(&self) -> &Arc<Window> {

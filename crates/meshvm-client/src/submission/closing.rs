@@ -1,5 +1,7 @@
 //! A submission is complete once all its ids are launched, by any run. A job is complete once all its submissions are.
 
+use std::collections::HashSet;
+
 use meshvm_protocol::{JobPhase, JobRecord, Submission, SubmissionKey, SubmissionRequest};
 
 use super::expect_submission;
@@ -41,6 +43,20 @@ impl Client {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the distinct ids of the open submissions of `job` that are not launched; `None` if some are not recorded.
+    pub(crate) async fn count_unlaunched_ids(&self, job: &JobRecord) -> Result<Option<u64>> {
+        let mut unlaunched_ids = HashSet::new();
+        for submission in self.list_submissions(job, false).await? {
+            let Some(list) = submission.ids else { return Ok(None) };
+            for block_index in 0..list.block_count {
+                let ids = self.read_id_block(&job.name, list, block_index).await?;
+                let launches = self.find_launches(job.number, ids.clone()).await?;
+                unlaunched_ids.extend(ids.into_iter().filter(|id| !launches.contains_key(id)));
+            }
+        }
+        Ok(Some(unlaunched_ids.len() as u64))
     }
 
     async fn is_launched(&self, job: &JobRecord, submission: &Submission) -> Result<bool> {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meshvm_protocol::{BATCH_BYTES, IdBlock, IdList, IdUpload, Launch, Response, SubmissionRequest};
+use meshvm_protocol::{BATCH_BYTES, IdBlock, IdList, IdUpload, JobRecord, Launch, Response, SubmissionRequest};
 
 use crate::partitions::{PartitionLister, create_partition_launches};
 use crate::{Client, ClientError, Result, TaskStream};
@@ -47,6 +47,21 @@ impl Client {
             Response::IdBlock(block) => Ok(block.unpack()?),
             _ => Err(ClientError::unexpected_response("a block of program ids")),
         }
+    }
+
+    /// Returns the ids of all submissions of `job`, launched or not.
+    pub(crate) async fn read_recorded_ids(&self, job: &JobRecord) -> Result<Vec<String>> {
+        let mut ids = Vec::new();
+        // In this order, a submission that closes in between is still listed.
+        for is_closed in [false, true] {
+            for submission in self.list_submissions(job, is_closed).await? {
+                let Some(list) = submission.ids else { continue };
+                for block_index in 0..list.block_count {
+                    ids.extend(self.read_id_block(&job.name, list, block_index).await?);
+                }
+            }
+        }
+        Ok(ids)
     }
 
     /// Yields one launch for each of the partitions in `list`.

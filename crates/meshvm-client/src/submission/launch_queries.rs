@@ -12,7 +12,7 @@ pub(super) type InputHashes = HashMap<String, [u8; 16]>;
 
 impl Client {
     /// Returns those of `ids` that are launched.
-    pub(super) async fn find_launches(&self, job: JobNumber, ids: Vec<String>) -> Result<InputHashes> {
+    pub(crate) async fn find_launches(&self, job: JobNumber, ids: Vec<String>) -> Result<InputHashes> {
         let mut ids_by_shard: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for id in ids {
             ids_by_shard.entry(self.map().locate_program(job, &id)).or_default().push(id);

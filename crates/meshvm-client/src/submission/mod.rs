@@ -45,7 +45,7 @@ impl Client {
         let code_hash = compute_code_hash(&definition.module);
         let opening = SubmissionOpening {
             definition,
-            program: ProgramIdentity { file_name: options.program_name.clone(), code_hash },
+            program: ProgramIdentity { file_name: options.get_file_name().map(str::to_owned), code_hash },
             created_at_ms: get_unix_time_ms(),
             key,
             partition_prefix: inputs.partition_prefix().map(str::to_owned),
@@ -53,6 +53,10 @@ impl Client {
             is_job_empty: false,
             first_upload: None,
             claim: None,
+            allows_empty: options.allows_empty,
+            source: options.source.clone(),
+            submitter: options.submitter.clone(),
+            retry_claim: options.retry_claim.clone(),
         };
         let mut opener = Opener { client: self, run_id, inputs, opening, uploader: None, interrupted_job: None };
         opener.prepare_ids(options.job_id.as_deref()).await?;

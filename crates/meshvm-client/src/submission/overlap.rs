@@ -27,7 +27,9 @@ pub enum OverlapReason {
     Delivered,
     #[error("is one of several such jobs that are running or interrupted")]
     Ambiguous,
-    #[error("was interrupted, and has other code, budgets or placement; continuing it needs the earlier ones")]
+    #[error(
+        "was interrupted, and has other code, budgets, placement or parameters; continuing it needs the earlier ones"
+    )]
     OtherDefinition,
     #[error("was interrupted, and has another set of program ids")]
     OtherIds,
@@ -199,7 +201,7 @@ impl Comparison<'_> {
             return refuse(OverlapReason::Cancelled);
         } else if job.run_phase == RunPhase::Delivered {
             return refuse(OverlapReason::Delivered);
-        } else if job.run_phase == RunPhase::Detached || self.has_live_client(job).await? {
+        } else if job.run_phase == RunPhase::Detached || self.client.has_live_client(job).await? {
             return refuse(OverlapReason::Running);
         } else if job.owner.is_none() || job.run_phase == RunPhase::Released {
             return refuse(OverlapReason::Named);
@@ -216,17 +218,5 @@ impl Comparison<'_> {
             return refuse(OverlapReason::OtherInput(id));
         }
         Ok(stored)
-    }
-
-    async fn has_live_client(&self, job: &JobRecord) -> Result<bool> {
-        for _ in 0..SILENT_POLL_COUNT {
-            sleep(JOB_POLL_INTERVAL).await;
-            let current = self.client.get_job(&job.name).await?;
-            // One heartbeat proves nothing: it may have been in flight when its client died.
-            if current.heartbeat_count > job.heartbeat_count + 1 || current.run_phase != job.run_phase {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }

@@ -169,12 +169,12 @@ impl State {
         match request {
             ShardRequest::Submission { job_name, request } => self.apply_submission_request(job_name, request),
             ShardRequest::GetJob { name } => {
-                Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone())
+                Response::Job(self.jobs.iter().find(|job| job.name == name).unwrap().clone().into())
             }
             ShardRequest::UpdateJob { name, event } => {
                 let job = self.jobs.iter_mut().find(|job| job.name == name).unwrap();
                 job.apply_event(event);
-                Response::Job(job.clone())
+                Response::Job(job.clone().into())
             }
             ShardRequest::Launch { job, launches, run_id, .. } => {
                 let mut new_count = run_id.and_then(|id| self.new_counts.get(&(id, shard)).copied()).unwrap_or(0);

@@ -89,6 +89,7 @@ impl<'a> Lowerer<'a> {
             }
             ("typing", "cast") => Ok(Symbol::Cast),
             ("meshvm", "atomic") => Ok(Symbol::Atomic),
+            ("meshvm", "get_parameters") if let Some(symbol) = self.link_definition("_parameters", name) => Ok(symbol),
             ("collections", "abc") => Ok(Symbol::Module("collections.abc".into())),
             _ if let Some(symbol) = self.link_member(module, name) => Ok(symbol),
             ("typing" | "collections.abc", _) => Ok(Symbol::Annotation),

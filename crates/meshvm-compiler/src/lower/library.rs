@@ -24,7 +24,7 @@ macro_rules! include_modules {
 }
 
 /// In the order of initialization: the top level of a module uses only earlier ones.
-static MODULES: [(&str, LazyLock<LibraryModule>); 23] = include_modules![
+static MODULES: [(&str, LazyLock<LibraryModule>); 24] = include_modules![
     "_generators",
     "_patterns",
     "_classes",
@@ -32,6 +32,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 23] = include_modules![
     "_conversions",
     "_containers",
     "_methods",
+    "_parameters",
     "builtins",
     "abc",
     "operator",
@@ -223,6 +224,9 @@ impl Lowerer<'_> {
                 return self
                     .link_definition(source, &alias.name)
                     .or_else(|| self.link_native(native_name.trim_start_matches("builtins.")));
+            }
+            _ if (module, name) == ("_parameters", "TEXT") => {
+                return Some(Symbol::Constant(Constant::Str(self.parameters.into())));
             }
             (Stmt::FunctionDef(_), _) => Symbol::Constant(Constant::Function(self.reserve_function())),
             (_, Some((_, Expr::Name(original)))) => return self.link_definition(module, &original.id),

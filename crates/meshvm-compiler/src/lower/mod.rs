@@ -33,11 +33,12 @@ use scope::{Scope, ScopeKind};
 use unit::{MAIN_FILE, Origin, Unit};
 
 /// Lowers the parsed `files` of a program together with the parts of the library that they need.
-pub(crate) fn lower_program(files: &[SourceFile]) -> std::result::Result<Module, Vec<Refusal>> {
+pub(crate) fn lower_program(files: &[SourceFile], parameters: &str) -> std::result::Result<Module, Vec<Refusal>> {
     let mut survey = Survey::default();
     files.iter().for_each(|file| survey.visit_body(&file.statements));
     let mut lowerer = Lowerer {
         files,
+        parameters,
         units: files.iter().map(|_| Unit::new()).collect(),
         origin: Origin::File(MAIN_FILE),
         survey,
@@ -58,6 +59,8 @@ pub(crate) fn lower_program(files: &[SourceFile]) -> std::result::Result<Module,
 
 struct Lowerer<'a> {
     files: &'a [SourceFile],
+    /// The value of `get_parameters()` as JSON text.
+    parameters: &'a str,
     /// One for each of `files`.
     units: Vec<Unit<'a>>,
     origin: Origin,

@@ -44,7 +44,7 @@ use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StopRunner};
 pub(crate) use self::jobs::read_last_job;
-use self::jobs::{Launcher, Purger, ResultReaders};
+use self::jobs::{Calls, Launcher, Purger, ResultReaders};
 use self::payloads::PayloadRequests;
 use self::records::{Imports, Reads};
 pub(crate) use self::services::LeaderServices;
@@ -68,6 +68,7 @@ pub(crate) struct Leader {
     delegation: Delegation,
     launcher: Launcher,
     result_readers: ResultReaders,
+    calls: Calls,
     purger: Purger,
     reads: Reads,
     imports: Imports,
@@ -95,6 +96,7 @@ impl Leader {
             delegation: Delegation::default(),
             launcher: Launcher::new(shard),
             result_readers: ResultReaders::default(),
+            calls: Calls::default(),
             purger: Purger::default(),
             reads: Reads::default(),
             imports: Imports::default(),
@@ -194,12 +196,11 @@ impl Leader {
         let (shard, epoch) = (self.tail.shard, self.tail.epoch);
         tracing::info!(%shard, %epoch, "no longer leading");
         let mut requests: Vec<_> = self.result_readers.into_requests().chain(self.reads.into_requests()).collect();
-        requests.extend(self.imports.into_requests());
+        requests.extend(self.imports.into_requests().chain(self.calls.into_requests()));
         for completion in self.tail.into_completions() {
             match completion {
-                Completion::Respond(request, _)
-                | Completion::RespondWithProgress(request, _)
-                | Completion::Launch { request, .. } => requests.push(request),
+                Completion::Respond(request, _) | Completion::RespondWithProgress(request, _) => requests.push(request),
+                Completion::Launch { request, .. } => requests.extend(request),
                 Completion::Stop(_) | Completion::Result(..) | Completion::Decision(_) => {
                     context.counters.fenced_stops += 1
                 }
@@ -239,7 +240,9 @@ impl Leader {
                 (Completion::Launch { request, job, packed_inputs, new_count }, Applied::Launch { first_serial }) => {
                     context.counters.programs_launched += packed_inputs.len() as u64;
                     let sync_time = context.disk.log.0.borrow().get_last_sync_time();
-                    context.respond(request, Response::Launched { new_count, sync_time });
+                    if let Some(request) = request {
+                        context.respond(request, Response::Launched { new_count, sync_time });
+                    }
                     self.launcher.enqueue(job, first_serial, packed_inputs, context);
                 }
                 (Completion::Stop(stop), Applied::Stop { sequence }) => {
@@ -263,6 +266,7 @@ impl Leader {
             }
         }
         self.custody.confirm_delegated_stops(context);
+        self.calls.answer_due(shard, context)?;
         self.result_readers.answer_due(shard, context)
     }
 
@@ -278,6 +282,7 @@ impl Leader {
             self.delegation.get_deadline(&self.tail),
             self.launcher.get_deadline(),
             self.result_readers.get_deadline(),
+            self.calls.get_deadline(),
             self.reads.get_deadline(),
             self.imports.get_deadline(),
         ])
@@ -306,6 +311,7 @@ impl Leader {
         self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context)?;
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
         self.tail.handle_timeouts(shard, context)?;
+        self.calls.answer_due(shard, context)?;
         self.result_readers.answer_due(shard, context)
     }
 }

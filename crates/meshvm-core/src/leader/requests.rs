@@ -3,12 +3,15 @@
 //! The leader decides each request against its uncommitted tail and answers when the tail is committed up to that
 //! point. So even a read or a refusal is confirmed by a quorum, and a zombie leader answers nothing.
 
-use meshvm_protocol::{CutRequest, JobNumber, Response, ShardId, ShardRequest, StopWait};
+use meshvm_protocol::{Call, CutRequest, JobNumber, Response, ShardId, ShardRequest, StopWait};
 
 use super::Leader;
 use super::export::{handle_cut_request, handle_restore_request, refuse_during_restore};
 use super::failure::{Failure, create_invalid_failure};
-use super::jobs::{LaunchBatch, answer_trace_request, decide_catalog_request, read_definition, read_launches};
+use super::jobs::{
+    LaunchBatch, WaitingCall, answer_trace_request, decide_catalog_request, read_definition, read_launches,
+    read_retained_launches,
+};
 use super::records::{ImportBatch, open_import};
 use super::services::LeaderServices;
 use super::tail::Completion;
@@ -16,6 +19,7 @@ use crate::context::Context;
 use crate::error::{FatalError, create_busy_error};
 use crate::io::RequestId;
 use crate::state::{Command, Shard};
+use crate::store::keys;
 use crate::token::TransferId;
 
 impl Leader {
@@ -48,6 +52,7 @@ impl Leader {
         let is_access = matches!(
             request,
             ShardRequest::Launch { .. }
+                | ShardRequest::Call(_)
                 | ShardRequest::Import { .. }
                 | ShardRequest::Merge { .. }
                 | ShardRequest::ReadRecords(_)
@@ -60,7 +65,9 @@ impl Leader {
         let is_bulk = is_access
             || matches!(
                 request,
-                ShardRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_)) | ShardRequest::PurgeJob { .. }
+                ShardRequest::Cut(_, CutRequest::Read { .. } | CutRequest::ReadJobs(_))
+                    | ShardRequest::PurgeJob { .. }
+                    | ShardRequest::ReadRetainedInputs { .. }
             );
         if is_bulk && (!context.memory.uncommitted_requests.is_below_limit() || context.memory.must_await_checkpoint())
         {
@@ -82,14 +89,14 @@ impl Leader {
             }
             ShardRequest::Launch { job, definition, launches, run_id, planned_count } => {
                 self.get_remote_inputs().expect_programs(planned_count, context);
-                self.launcher.handle_launches(
-                    id,
-                    LaunchBatch { job, definition, launches, run_id },
-                    services,
-                    &mut self.tail,
-                    shard,
-                    context,
-                )?
+                let batch = LaunchBatch { job, definition, launches, run_id };
+                self.launcher.handle_launches(Some(id), batch, services, &mut self.tail, shard, context)?;
+            }
+            ShardRequest::Call(call) => self.handle_call(id, *call, services, shard, context)?,
+            ShardRequest::ReadRetainedInputs { job, program_ids } => {
+                let response = Response::Inputs(read_retained_launches(job, program_ids, shard, context)?);
+                let byte_count = response.estimate_page_bytes();
+                self.tail.respond_after_commit(id, response, byte_count, context);
             }
             ShardRequest::ReadLaunches { job, selection } => {
                 let launches = read_launches(job, selection, &self.tail.read(shard))?;
@@ -137,6 +144,24 @@ impl Leader {
             _ => return Err(create_invalid_failure(format!("shard {} does not hold the job catalog", shard.id))),
         }
         Ok(())
+    }
+
+    fn handle_call(
+        &mut self,
+        request: RequestId,
+        Call { job, launch, definition, searched_indexes }: Call,
+        services: &mut LeaderServices,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        if definition.is_none() && self.tail.read(shard).get(&keys::encode_job_definition(job))?.is_none() {
+            context.respond(request, Response::JobDefinition(None));
+            return Ok(());
+        }
+        let program_id = launch.program_id.clone();
+        let batch = LaunchBatch { job, definition, launches: vec![launch], run_id: None };
+        let is_new = self.launcher.handle_launches(None, batch, services, &mut self.tail, shard, context)? > 0;
+        Ok(self.calls.add_call(WaitingCall { request, job, program_id, is_new, searched_indexes }, shard, context)?)
     }
 
     fn describe_wait(&self, id: TransferId) -> StopWait {

@@ -49,7 +49,7 @@ pub(crate) struct Gateway {
 
 /// How long a healthy leader may keep `request` without any work.
 fn get_hold_time(request: &ShardRequest, map: &ClusterMap) -> Duration {
-    if matches!(request, ShardRequest::ReadResults { .. }) { map.get_result_poll_timeout() } else { Duration::ZERO }
+    if request.is_long_poll() { map.get_result_poll_timeout() } else { Duration::ZERO }
 }
 
 impl Gateway {

@@ -4,8 +4,8 @@ use meshvm_protocol::{JobNumber, ShardId, Status};
 use smallvec::SmallVec;
 
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
-use super::{ControlEntry, EntryId, HomeJob, Shard};
-use crate::codec::decode_next;
+use super::{ControlEntry, EntryId, HomeJob, RetainedInput, Shard};
+use crate::codec::{decode_next, encode};
 use crate::error::{FatalError, Result};
 use crate::io::LogPosition;
 use crate::store::{Key, LinkId, Value, keys};
@@ -185,11 +185,17 @@ impl Shard {
                 self.id
             )));
         };
-        let result_key = allocate_result(job, home_job, keys::decode_program_id_value(program_id)?.1, status);
+        let program_id = keys::decode_program_id_value(program_id)?.1;
+        let result_key = allocate_result(job, home_job, program_id, status);
+        if status == Status::Completed {
+            self.table.active.delete(keys::encode_launch_input(serial));
+        } else {
+            let key = keys::encode_retained_input(job, program_id);
+            self.table.active.insert_new(key, encode(&RetainedInput::Launch { serial })[..].into());
+        }
         self.ledger.finished_serials.insert(serial..serial + 1);
         self.table.active.insert_new(result_key, outcome);
         self.table.active.delete(keys::encode_program_id(serial));
-        self.table.active.delete(keys::encode_launch_input(serial));
         Ok(())
     }
 

@@ -76,18 +76,22 @@ impl Shard {
         ledger.next_serial = incarnation.get_first_number();
         // This lets all shards collect the links.
         ledger.finished_serials.insert(0..ledger.next_serial);
-        keys::list_unfinished_program_prefixes().iter().try_for_each(|prefix| self.delete_prefix(prefix))
+        // The other launch inputs are retained for retries.
+        for key in self.delete_prefix(&keys::get_program_id_prefix())? {
+            self.table.active.delete(keys::encode_launch_input(keys::decode_first_number(&key)?));
+        }
+        self.delete_prefix(&keys::get_attempt_prefix()).map(drop)
     }
 
-    /// The limits on locks and on queued launches bound the number of keys.
-    fn delete_prefix(&mut self, prefix: &[u8]) -> Result<()> {
+    /// Returns the keys. The limits on locks and on queued launches bound their number.
+    fn delete_prefix(&mut self, prefix: &[u8]) -> Result<Vec<Key>> {
         let mut keys = Vec::new();
         self.table.read().scan(prefix, prefix, |key, _| {
             keys.push(Key::from_slice(key));
             Ok(ControlFlow::Continue(()))
         })?;
-        keys.into_iter().for_each(|key| self.table.active.delete(key));
-        Ok(())
+        keys.iter().for_each(|key| self.table.active.delete(key.clone()));
+        Ok(keys)
     }
 }
 

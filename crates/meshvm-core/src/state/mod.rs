@@ -91,6 +91,16 @@ pub(crate) struct HomeJob {
     pub queued_serials: RangeSet<u64>,
 }
 
+/// Where a home keeps the packed input of a program that a retry may launch again.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RetainedInput {
+    /// Under the launch's key, so that it is not logged a second time.
+    Launch {
+        serial: u64,
+    },
+    Restored(bytes::Bytes),
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobFlags {
     cancelled: RangeSet<u64>,
@@ -139,6 +149,13 @@ impl Ledger {
     pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
         let progress = self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default();
         JobProgress { is_abandoned: self.is_abandoned(job), ..progress }
+    }
+
+    /// Returns the programs of this home that are neither queued nor finished.
+    pub(crate) fn list_running_serials(&self) -> RangeSet<u64> {
+        let mut serials: RangeSet<_> = self.finished_serials.gaps(&(0..self.next_serial)).collect();
+        self.jobs.values().flat_map(|job| job.queued_serials.iter()).for_each(|range| serials.remove(range.clone()));
+        serials
     }
 
     pub(crate) fn has_data(&self) -> bool {

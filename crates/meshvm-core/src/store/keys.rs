@@ -19,7 +19,7 @@ enum Space {
     Link,
     /// Home, serial, attempt number, stop index: the locks and provisional writes of an atomic stop.
     Footprint,
-    /// Serial: the packed input of an unfinished program.
+    /// Serial: the packed input of an unfinished program, or of one with a `RetainedInput`.
     LaunchInput,
     /// Serial: the job and the id of an unfinished program.
     ProgramId,
@@ -53,8 +53,16 @@ enum Space {
     CatalogMigration = 35,
     /// Job, run id: the number of programs that the run has added to this home.
     LaunchCount = 36,
+    /// The complement of a job's number: its name. Present until the job is deleted.
+    UndeletedJob = 37,
+    /// Job: its `JobSource`.
+    JobSource = 38,
+    /// Job, program id: the `RetainedInput` of a program that has ended without completing.
+    RetainedInput = 39,
     /// The `BackupId` and the `RestorePhase` of the last restore.
     Restore = 40,
+    /// How long finished jobs are kept.
+    Retention = 41,
 }
 
 #[inline(always)]
@@ -145,7 +153,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 12] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 15] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -160,6 +168,9 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 12] {
         Space::Submission,
         Space::IdBlock,
         Space::LaunchCount,
+        Space::UndeletedJob,
+        Space::JobSource,
+        Space::RetainedInput,
     ]
     .map(|space| join(space, &[]))
 }
@@ -207,11 +218,6 @@ pub(crate) fn decode_attempt(key: &[u8]) -> Option<u64> {
 
 pub(crate) fn encode_launch_input(serial: u64) -> Key {
     join(Space::LaunchInput, &[&serial.to_be_bytes()])
-}
-
-/// The prefixes of the keys that a home deletes when a program ends.
-pub(crate) fn list_unfinished_program_prefixes() -> [Key; 3] {
-    [Space::LaunchInput, Space::ProgramId, Space::Attempt].map(|space| join(space, &[]))
 }
 
 pub(crate) fn get_program_id_prefix() -> Key {
@@ -306,12 +312,38 @@ pub(crate) fn encode_id_block(job: JobNumber, run_id: u64, block_index: u64) -> 
 }
 
 /// The prefixes of the keys that the metadata shard deletes with a job.
-pub(crate) fn list_catalog_prefixes(job: JobNumber) -> [Key; 3] {
-    [Space::JobDefinition, Space::Submission, Space::IdBlock].map(|space| join(space, &[&job.0.to_be_bytes()]))
+pub(crate) fn list_catalog_prefixes(job: JobNumber) -> [Key; 4] {
+    [Space::JobDefinition, Space::Submission, Space::IdBlock, Space::JobSource]
+        .map(|space| join(space, &[&job.0.to_be_bytes()]))
 }
 
 pub(crate) fn encode_unreleased_job(program_hash: u128, job_name: &str) -> Key {
     join(Space::UnreleasedJob, &[&program_hash.to_be_bytes(), job_name.as_bytes()])
+}
+
+pub(crate) fn get_undeleted_job_prefix() -> Key {
+    join(Space::UndeletedJob, &[])
+}
+
+/// The newest job has the least key.
+pub(crate) fn encode_undeleted_job(job: JobNumber) -> Key {
+    join(Space::UndeletedJob, &[&(!job.0).to_be_bytes()])
+}
+
+pub(crate) fn encode_job_source(job: JobNumber) -> Key {
+    join(Space::JobSource, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_retained_input(job: JobNumber, program_id: &str) -> Key {
+    join(Space::RetainedInput, &[&job.0.to_be_bytes(), program_id.as_bytes()])
+}
+
+pub(crate) fn is_retained_input(key: &[u8]) -> bool {
+    key.first() == Some(&(Space::RetainedInput as u8))
+}
+
+pub(crate) fn encode_retention() -> Key {
+    join(Space::Retention, &[])
 }
 
 pub(crate) fn encode_catalog_migration() -> Key {

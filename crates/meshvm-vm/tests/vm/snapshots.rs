@@ -53,3 +53,20 @@ fn classes_are_not_carried() {
     assert_eq!(format_result(&runner.run("null")), "[280,1]");
     assert!(runner.states.iter().all(|state| state.image.len() < 1000));
 }
+
+#[test]
+fn parameters_are_not_carried_and_each_program_sees_only_its_own_changes() {
+    let parameters = format!("{:?}", Vec::from_iter((0..20_000).map(|index| [index])));
+    for (top_level, expression) in [("TABLE = get_parameters()", "TABLE"), ("", "get_parameters()")] {
+        let source = format!(
+            "from meshvm import get_parameters, hop\n{top_level}\ndef main(request):\n    table = {expression}\n    \
+             table[7].append(request)\n    hop('a')\n    return get_parameters()[7], table[-1]\n"
+        );
+        let module = meshvm_compiler::compile_with_parameters(&source, &Default::default(), &parameters).unwrap();
+        let mut runner = Runner { module: meshvm_vm::Module::load(&module).unwrap().into(), ..Runner::new(&source) };
+        for request in ["1", "2"] {
+            assert_eq!(format_result(&runner.run(request)), format!("[[7,{request}],[19999]]"));
+            assert!(runner.states[0].image.len() < 500);
+        }
+    }
+}

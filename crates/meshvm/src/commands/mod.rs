@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod call;
 mod chaos;
 mod check;
 mod cluster;
@@ -29,6 +30,7 @@ use crate::options::GlobalOptions;
 pub(crate) enum Command {
     Demo(demo::Arguments),
     Run(run::Arguments),
+    Call(call::Arguments),
     Job(job::Arguments),
     Program(program::Arguments),
     Import(import::Arguments),
@@ -51,6 +53,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => demo::execute(arguments, options),
             Self::Run(arguments) => run::execute(arguments, options),
+            Self::Call(arguments) => call::execute(arguments, options),
             Self::Job(arguments) => job::execute(arguments, options),
             Self::Program(arguments) => program::execute(arguments, options),
             Self::Import(arguments) => import::execute(arguments, options),

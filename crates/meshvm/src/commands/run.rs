@@ -3,11 +3,11 @@
 use std::io::Write;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use clap::Args;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
-use meshvm_client::{Client, Inputs, JobRun, ResultCounts, RunCommandArguments, RunSummary, compile_file};
+use meshvm_client::{Client, Inputs, JobRun, ResultCounts, RunCommandArguments, RunPlan, RunSummary};
 use meshvm_protocol::JobDefinition;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -22,6 +22,7 @@ const EXAMPLES: &str = r#"Examples:
   meshvm run audit.py --input '{"manifest": "manifest/17"}'
   meshvm run audit.py --inputs invoices.csv --id-column invoice --job-id nightly-0108 --detach
   meshvm run audit.py --partitions manifest/ --dry-run    # a full pass that shows its writes and applies none
+  meshvm run bill.py --inputs-from nightly-0108 --allow-empty --parameters '{"day": "2027-01-08"}'
 
 After a crash, run the same command again: it launches only what is missing and writes every result once.
 Exit status: 0 if every program completed, 1 if some did not, 2 for any other error."#;
@@ -35,30 +36,31 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn execute(Arguments { arguments }: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    let definition = arguments.run.create_definition(compile_file(&arguments.program)?);
-    let run_options = arguments.run.create_options(Some(&arguments.program));
     block_on(async {
-        let read_inputs = async {
-            let inputs = arguments.read_inputs(None).await;
-            inputs.map_err(|error| anyhow!("{error}\nNo program was launched."))
-        };
-        let (mut inputs, client) = tokio::try_join!(read_inputs, options.connect())?;
+        let (client, plan) = arguments.plan_run(None, options.connect()).await?;
         let output = DataOutput::open(arguments.output.as_deref())?;
         for path in arguments.inputs.iter().chain([&arguments.program]) {
             output.refuse_to_overwrite(path)?;
         }
         if arguments.run.dry_run {
-            if let Some(retry) = &run_options.retry {
-                inputs = client.select_failed_inputs(inputs, retry).await?.inputs;
-            }
-            return execute_dry_run(&client, &definition, inputs, output, options).await;
+            return execute_dry_run(&client, &plan.definition, plan.inputs, output, options).await;
         }
-        let mut run = client.start_run(definition, inputs, run_options).await?;
-        if let Err(error) = write_results(&mut run, output, arguments.run.detach).await {
-            return Err(explain_interruption(error, &run));
-        }
-        complete_run(run, arguments.run.detach, options).await
+        execute_plan(&client, plan, output, options).await
     })
+}
+
+pub(super) async fn execute_plan(
+    client: &Client,
+    plan: RunPlan,
+    output: DataOutput,
+    options: &GlobalOptions,
+) -> Result<ExitCode> {
+    let is_detached = plan.options.is_detached;
+    let mut run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
+    if let Err(error) = write_results(&mut run, output, is_detached).await {
+        return Err(explain_interruption(error, &run));
+    }
+    complete_run(run, is_detached, options).await
 }
 
 /// After the release, the same command starts a new job. So it is the last step, and from its beginning no error and

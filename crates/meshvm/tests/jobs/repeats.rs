@@ -29,20 +29,20 @@ def main(request):
     put('amount', amount * 100)
 ";
 
-fn spawn_command(cluster: &TestCluster, command: &str) -> Child {
+pub(crate) fn spawn_command(cluster: &TestCluster, command: &str) -> Child {
     cluster.spawn_client(&command.split_whitespace().collect::<Vec<_>>())
 }
 
-fn run_command(cluster: &TestCluster, command: &str) -> Finished {
+pub(crate) fn run_command(cluster: &TestCluster, command: &str) -> Finished {
     wait_for_exit(spawn_command(cluster, command))
 }
 
-fn write_ids(cluster: &TestCluster, file_name: &str, ids: impl Iterator<Item = usize>) {
+pub(crate) fn write_ids(cluster: &TestCluster, file_name: &str, ids: impl Iterator<Item = usize>) {
     let format_line = |id| format!("{}\n", json!({"id": format!("{id:04}"), "input": {"stop_count": 2}}));
     cluster.sandbox.write_file(file_name, ids.map(format_line).collect::<String>());
 }
 
-fn kill_client(mut client: Child) {
+pub(crate) fn kill_client(mut client: Child) {
     client.kill().unwrap();
     client.wait().unwrap();
 }
@@ -52,7 +52,7 @@ fn send_signal(client: &Child, signal: Signal) {
 }
 
 /// Returns a cluster with an interrupted job, and its id.
-fn start_interrupted_job(options: &str) -> (TestCluster, String) {
+pub(crate) fn start_interrupted_job(options: &str) -> (TestCluster, String) {
     let cluster = start_cluster(&[2; PROGRAM_COUNT]);
     let client = spawn_run(&cluster, &format!("--rate 5 {options}"));
     wait_until_programs_run(&cluster);
@@ -71,7 +71,7 @@ fn assert_refusal(finished: Finished, job_id: &str, reason: &str) {
     finished.assert_error(reason);
 }
 
-fn get_status(cluster: &TestCluster, job_id: &str) -> Value {
+pub(crate) fn get_status(cluster: &TestCluster, job_id: &str) -> Value {
     run_command(cluster, &format!("job status {job_id} --json")).assert_success().parse_json()
 }
 

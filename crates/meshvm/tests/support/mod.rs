@@ -160,3 +160,12 @@ impl Drop for TestCluster {
         }
     }
 }
+
+/// Sends `request_line`, such as `GET /metrics`, to the node at `node_index`, and returns the status and the body.
+pub(crate) fn send_request(cluster: &TestCluster, node_index: usize, request_line: &str, body: &str) -> (u16, String) {
+    let (method, path) = request_line.split_once(' ').unwrap();
+    let uri = format!("http://{}{path}", cluster.cluster.nodes()[node_index].address);
+    let agent = ureq::config::Config::builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let mut response = agent.run(ureq::http::Request::builder().method(method).uri(uri).body(body).unwrap()).unwrap();
+    (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+}

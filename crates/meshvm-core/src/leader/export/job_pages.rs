@@ -14,7 +14,7 @@ use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result, create_busy_error};
 use crate::leader::failure::{Failure, check_length};
-use crate::leader::jobs::decode_job;
+use crate::leader::jobs::{decode_job, read_retained_input};
 use crate::leader::tail::{CutValue, read_launch, read_unfinished_state, scan_cut};
 use crate::state::{Shard, split_trace};
 use crate::store::{Key, UnpackedCommands, keys};
@@ -155,10 +155,15 @@ fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
         }
         let stored = value.read_cached(&page.context.disk.log, &mut cache)?;
         let (outcome, trace) = split_trace(&stored);
-        let state =
-            ProgramState::Finished { packed_outcome: stored.slice_ref(outcome), trace: stored.slice_ref(trace) };
+        let retained_input = read_retained_input(job, program_id, &mut cache, shard, page.context)?;
+        let byte_count = stored.len() + retained_input.as_ref().map_or(0, Bytes::len);
+        let state = ProgramState::Finished {
+            packed_outcome: stored.slice_ref(outcome),
+            trace: stored.slice_ref(trace),
+            retained_input,
+        };
         page.entries.push(JobEntry::Program(read_launch(job, program_id, shard)?, state));
-        Ok(page.finish_key(key, stored.len()))
+        Ok(page.finish_key(key, byte_count))
     })?)
 }
 

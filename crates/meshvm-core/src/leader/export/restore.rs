@@ -16,7 +16,7 @@ use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::records::open_import;
 use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
-use crate::state::{Command, RestoredProgram, Shard, close_trace};
+use crate::state::{Command, RestoredProgram, RetainedInput, Shard, close_trace};
 use crate::store::{Memtable, TableReader, keys};
 
 /// Returns the last restore that the shard knows of.
@@ -122,7 +122,10 @@ fn load_programs(
             continue;
         }
         writes.put(key, input_hash[..].into());
-        let result = result.as_ref().map(|RestoredResult { status, packed_outcome, trace }| {
+        let result = result.as_ref().map(|RestoredResult { status, packed_outcome, trace, retained_input }| {
+            if let Some(input) = retained_input.clone().map(RetainedInput::Restored) {
+                writes.put(keys::encode_retained_input(*job, program_id), encode(&input)[..].into());
+            }
             let mut stored = [&packed_outcome[..], trace].concat();
             close_trace(&mut stored, packed_outcome.len());
             result_bytes += stored.len();

@@ -26,15 +26,16 @@ pub(crate) struct LaunchBatch {
 }
 
 impl Launcher {
+    /// Returns the `new_count` with which `request` is answered after the commit.
     pub(crate) fn handle_launches(
         &self,
-        request: RequestId,
+        request: Option<RequestId>,
         LaunchBatch { job, definition, launches, run_id }: LaunchBatch,
         services: &mut LeaderServices,
         tail: &mut Tail,
         shard: &Shard,
         context: &mut Context,
-    ) -> Result<(), Failure> {
+    ) -> Result<u64, Failure> {
         let input_bytes: usize =
             launches.iter().map(|launch| launch.program_id.len() + launch.packed_input.len()).sum();
         let module_bytes = definition.as_ref().map_or(0, |definition| definition.module.len());
@@ -116,6 +117,6 @@ impl Launcher {
                 Command::Launch { job, is_atomic, launches: records.collect(), writes }
             },
         )?;
-        Ok(())
+        Ok(new_count)
     }
 }

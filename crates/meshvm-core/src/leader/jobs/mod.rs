@@ -1,18 +1,22 @@
 //! Jobs at their home shards, from `launches` and `launcher` to `results` and `purge`, and the metadata shard's
 //! `catalog`.
 
+mod calls;
 mod catalog;
 mod launch_queries;
 mod launcher;
 mod launches;
 mod purge;
 mod results;
+mod retained_inputs;
 mod trace_requests;
 
+pub(crate) use self::calls::{Calls, WaitingCall};
 pub(crate) use self::catalog::{decide_catalog_request, decode_job, read_last_job};
 pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
 pub(crate) use self::launches::LaunchBatch;
 pub(crate) use self::purge::Purger;
 pub(crate) use self::results::ResultReaders;
+pub(crate) use self::retained_inputs::{read_retained_input, read_retained_launches};
 pub(crate) use self::trace_requests::answer_trace_request;

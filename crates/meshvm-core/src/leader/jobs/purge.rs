@@ -8,12 +8,13 @@ use std::ops::ControlFlow;
 use meshvm_protocol::{JobNumber, RequestError, Response};
 use rustc_hash::FxHashMap;
 
+use crate::codec::decode;
 use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::io::RequestId;
 use crate::leader::failure::Failure;
 use crate::leader::tail::{Completion, Tail};
-use crate::state::{Command, Shard};
+use crate::state::{Command, RetainedInput, Shard};
 use crate::store::{Key, Memtable, keys};
 
 /// The tombstones of one request take about this part of the memtables' limit.
@@ -64,13 +65,19 @@ impl Purger {
             keys::encode_result_prefix(job),
             keys::encode_job_definition(job),
             keys::encode_launch_count_prefix(job),
+            keys::encode_retained_input(job, ""),
         ] {
-            tail.read(shard).scan(&prefix, &purge.next_key, |key, _| {
+            tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
                     next_key.get_or_insert_with(|| Key::from_slice(key));
                     return Ok(ControlFlow::Break(()));
                 }
                 deletions.delete(key.into());
+                if keys::is_retained_input(key)
+                    && let RetainedInput::Launch { serial } = decode(value.expect_inline())?
+                {
+                    deletions.delete(keys::encode_launch_input(serial));
+                }
                 Ok(ControlFlow::Continue(()))
             })?;
         }

@@ -4,16 +4,20 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse, TransferLocation};
+use bytes::Bytes;
+use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse, TransferLocation, read_trace};
 
 use crate::context::Context;
 use crate::error::Result;
 use crate::state::link::{get_previous_link, read_trace_change};
 use crate::state::{Shard, split_trace};
-use crate::store::{LinkId, keys};
+use crate::store::{LinkId, UnpackedCommands, keys};
 use crate::token::{TransferId, TransferKind};
 
 const SCANNED_KEY_COUNT_MAX: u64 = 10_000;
+/// Small, because a page is read between the stops of running jobs.
+const TRACE_PAGE_BYTES: usize = 256 << 10;
+const LISTED_RUNNING_COUNT_MAX: u64 = 10;
 
 pub(crate) fn answer_trace_request(
     job: JobNumber,
@@ -33,6 +37,15 @@ pub(crate) fn answer_trace_request(
             find_transfer(job, home, &serials, shard).map(TraceResponse::Transfer)
         }
         TraceRequest::ReadLink { home, serial, index } => read_link(LinkId { index, home, serial }, shard, context)?,
+        TraceRequest::GetLastResultTime => {
+            let last_index = shard.ledger.get_progress(job).finished_count().saturating_sub(1);
+            let traces = read_traces(job, last_index, shard, context)?;
+            traces.first().and_then(|(_, trace)| read_trace(trace).last()).map(|(time, _)| TraceResponse::Time(time))
+        }
+        TraceRequest::ReadTraces { first_index } => {
+            Some(TraceResponse::Traces(read_traces(job, first_index, shard, context)?))
+        }
+        TraceRequest::ListRunning => Some(TraceResponse::Running(list_running(job, shard)?)),
         TraceRequest::DescribeWait { source, sequence } => {
             let id = TransferId { source, sequence };
             (!shard.ledger.is_consumed(id)).then(|| TraceResponse::Wait(describe_wait(id)))
@@ -90,6 +103,35 @@ fn find_result(
         },
     )?;
     Ok(response)
+}
+
+fn read_traces(job: JobNumber, first_index: u64, shard: &Shard, context: &Context) -> Result<Vec<(String, Bytes)>> {
+    let (mut traces, mut byte_count, mut cache) = (Vec::new(), 0, UnpackedCommands::default());
+    let first_key = keys::encode_result(job, first_index, &[]);
+    shard.table.read().scan(&keys::encode_result_prefix(job), &first_key, |key, value| {
+        let stored = value.read_cached(&context.disk.log, &mut cache)?;
+        traces.extend(keys::decode_result(key).map(|id| (id.to_owned(), stored.slice_ref(split_trace(&stored).1))));
+        byte_count += key.len() + stored.len();
+        Ok(if byte_count < TRACE_PAGE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+    })?;
+    Ok(traces)
+}
+
+/// Visits only the keys of running programs, whose number flow control bounds.
+fn list_running(job: JobNumber, shard: &Shard) -> Result<Vec<String>> {
+    let mut program_ids = Vec::new();
+    for serial in shard.ledger.list_running_serials().into_iter().flatten() {
+        if let Some(value) = shard.table.read().get_inline(&keys::encode_program_id(serial))?
+            && let (Some(owner), program_id) = keys::decode_program_id_value(value)?
+            && owner == job
+        {
+            program_ids.push(program_id.to_owned());
+        }
+        if program_ids.len() as u64 == LISTED_RUNNING_COUNT_MAX {
+            break;
+        }
+    }
+    Ok(program_ids)
 }
 
 fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) -> Option<TransferLocation> {

@@ -53,7 +53,8 @@ pub(crate) enum Completion {
     Respond(RequestId, Response),
     RespondWithProgress(RequestId, JobNumber),
     Launch {
-        request: RequestId,
+        /// `None` for a call, which waits for the result.
+        request: Option<RequestId>,
         job: JobNumber,
         packed_inputs: Vec<Bytes>,
         new_count: u64,

@@ -126,12 +126,17 @@ async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
 
 async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {
     let mut reports = Vec::new();
-    for job in client.list_jobs().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting) {
-        let status = client.get_job_status(&job.id).await?;
+    for job in client
+        .list_job_records()
+        .await?
+        .into_iter()
+        .filter(|job| job.phase < JobPhase::Deleting && job.retried_job.is_none())
+    {
+        let status = client.get_job_status(&job.name).await?.counts;
         let (finished_count, unknown_count, is_launch_complete) =
             (status.finished_count, status.unknown_count, status.is_launch_complete);
         if unknown_count > 0 || !is_launch_complete {
-            reports.push(JobReport { id: job.id, finished_count, unknown_count, is_launch_complete });
+            reports.push(JobReport { id: job.name, finished_count, unknown_count, is_launch_complete });
         }
     }
     Ok(reports)

@@ -10,6 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use meshvm_client::{ClientOptions, enforce_retention};
 use meshvm_node::{NodeOptions, run_node};
 use meshvm_protocol::{ClusterMap, NodeId, NodeState};
 
@@ -134,6 +135,10 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };
     settings.apply(&mut node_options)?;
     let own_address = node_options.map.members[&node].address.clone();
+    let client_options = ClientOptions { credentials: node_options.credentials.clone(), ..Default::default() };
+    let retention = enforce_retention(own_address.clone(), client_options);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::Builder::new().name("retention".to_owned()).spawn(move || runtime.block_on(retention))?;
     node_options.http_router = Some(meshvm_http::create_router(own_address, node_options.credentials.clone()));
     settings.store(directory)?;
     run_node(node_options)?;

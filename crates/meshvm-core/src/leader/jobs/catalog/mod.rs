@@ -1,5 +1,6 @@
 //! Client requests to the metadata shard, which names and numbers jobs. It is on no hop's path.
 
+mod retries;
 mod submissions;
 mod unreleased_jobs;
 mod version_1;
@@ -16,7 +17,7 @@ use crate::codec::{decode, encode};
 use crate::error::FatalError;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
 use crate::state::Shard;
-use crate::store::{Memtable, TableReader, keys};
+use crate::store::{Key, Memtable, TableReader, keys};
 
 const PAGE_LENGTH: usize = 1000;
 /// Precedes a stored `JobRecord`. A record of format version 1 starts with the length of its name, which is never 0.
@@ -36,9 +37,9 @@ pub(crate) fn decide_catalog_request(
                 None => catalog.create_job(name, &definition, created_at_ms)?,
             };
             catalog.save_job(&job)?;
-            Response::Job(job)
+            Response::Job(job.into())
         }
-        ShardRequest::GetJob { name } => Response::Job(catalog.get_job(name)?),
+        ShardRequest::GetJob { name } => Response::Job(catalog.get_job(name)?.into()),
         ShardRequest::GetJobDefinition { job } => read_definition(job, reader)?,
         ShardRequest::UpdateJob { name, event } => {
             let mut job = catalog.get_job(name)?;
@@ -49,9 +50,19 @@ pub(crate) fn decide_catalog_request(
                 return Ok((catalog.writes, Response::Error(busy_error)));
             }
             catalog.save_job(&job)?;
-            Response::Job(job)
+            Response::Job(job.into())
         }
-        ShardRequest::ListJobs { start_after } => Response::Jobs(catalog.list_jobs(start_after)?),
+        ShardRequest::ListJobs { before } => catalog.list_jobs(before)?,
+        ShardRequest::GetJobSource { job } => {
+            Response::JobSource(reader.get_inline(&keys::encode_job_source(job))?.map(decode).transpose()?)
+        }
+        ShardRequest::GetRetention => {
+            Response::Retention(reader.get_inline(&keys::encode_retention())?.map_or(Ok(None), decode)?)
+        }
+        ShardRequest::SetRetention(retention) => {
+            catalog.writes.put(keys::encode_retention(), encode(&retention)[..].into());
+            Response::Retention(retention)
+        }
         ShardRequest::Submission { job_name, request } => catalog.decide_submission_request(job_name, request)?,
         _ => return Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned())),
     };
@@ -128,15 +139,41 @@ impl Catalog<'_> {
         self.index_job(job)
     }
 
-    fn list_jobs(&self, start_after: Option<String>) -> Result<Vec<JobRecord>, Failure> {
-        check_length("the job id", start_after.as_ref().map_or(0, String::len), NAME_BYTES_MAX)?;
-        let first_key = start_after.map(|name| keys::get_successor(&keys::encode_catalog(&name)));
+    /// Updates the indexes of undeleted and of unreleased jobs.
+    fn index_job(&mut self, job: &JobRecord) -> Result<(), FatalError> {
+        let name = (job.phase != JobPhase::Deleted).then_some(job.name.as_bytes());
+        self.update_index(keys::encode_undeleted_job(job.number), name)?;
+        self.index_unreleased_job(job)
+    }
+
+    /// Writes only if the presence of `key` changes.
+    fn update_index(&mut self, key: Key, value: Option<&[u8]>) -> Result<(), FatalError> {
+        match (self.reader.get(&key)?.is_some(), value) {
+            (false, Some(value)) => self.writes.put(key, value.into()),
+            (true, None) => self.writes.delete(key),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn read_indexed_job(&self, name: &[u8]) -> Result<JobRecord, FatalError> {
+        let record = self.reader.get_inline(&keys::extend(&keys::encode_catalog(""), name))?;
+        decode_job(record.ok_or_else(|| FatalError::ViolatedInvariant(format!("indexed job {name:?} has no record")))?)
+    }
+
+    fn list_jobs(&mut self, before: Option<JobNumber>) -> Result<Response, FatalError> {
+        if self.reader.get(&keys::encode_job_counter())?.is_some()
+            && let Some(busy_error) = self.index_version_1_jobs()?
+        {
+            return Ok(Response::Error(busy_error));
+        }
+        let first_key = before.map(|job| keys::get_successor(&keys::encode_undeleted_job(job)));
         let mut jobs = Vec::new();
-        self.reader.scan(&keys::encode_catalog(""), &first_key.unwrap_or_default(), |_, value| {
-            jobs.extend(Some(decode_job(value.expect_inline())?).filter(|job| job.phase != JobPhase::Deleted));
+        self.reader.scan(&keys::get_undeleted_job_prefix(), &first_key.unwrap_or_default(), |_, name| {
+            jobs.push(self.read_indexed_job(name.expect_inline())?);
             Ok(limit_page(jobs.len()))
         })?;
-        Ok(jobs)
+        Ok(Response::Jobs(jobs))
     }
 }
 

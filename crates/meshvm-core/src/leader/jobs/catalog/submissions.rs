@@ -17,6 +17,8 @@ use crate::store::keys;
 
 /// The values that one request reads while it deletes them.
 const DELETED_BYTES_MAX: usize = 16 << 20;
+/// Above the compiler's limits on files and on parameters together.
+const SOURCE_BYTES_MAX: usize = 4 << 20;
 
 impl Catalog<'_> {
     pub(super) fn decide_submission_request(
@@ -34,6 +36,7 @@ impl Catalog<'_> {
             }
             SubmissionRequest::Close { key, launched_count } => {
                 let (mut job, mut submission) = self.get_submission(job_name, key)?;
+                job.apply_event(JobEvent::Heartbeat);
                 job.close_submission(&mut submission, launched_count);
                 self.save_submission(job, submission)
             }
@@ -74,7 +77,7 @@ impl Catalog<'_> {
             if let Some(job) =
                 existing_job.as_ref().filter(|job| (job.owner, job.run_phase, job.phase) != expected_state)
             {
-                return Ok(Response::Job(job.clone()));
+                return Ok(Response::Job(job.clone().into()));
             }
             if let Some(busy_error) = self.index_version_1_jobs()? {
                 return Ok(Response::Error(busy_error));
@@ -86,21 +89,38 @@ impl Catalog<'_> {
         }
         let mut job = match existing_job {
             Some(job) => job,
-            None => JobRecord {
-                program: Some(opening.program.clone()),
-                ..self.create_job(job_name, &opening.definition, opening.created_at_ms)?
-            },
+            None => self.create_submitted_job(job_name, opening)?,
         };
+        self.claim_retry(&job, opening.retry_claim.as_ref())?;
+        job.apply_event(JobEvent::Heartbeat);
         job.owner = claim.map(|claim| claim.owner).or(job.owner);
         let submission = self.find_submission(job.number, opening.key)?;
         let mut submission = submission.unwrap_or_else(|| job.add_submission(opening));
         if let Some(upload) = &opening.first_upload {
-            if let (None, Some(prefix), 0) = (submission.ids, &opening.partition_prefix, upload.list.program_count) {
+            if let (None, Some(prefix), 0) = (submission.ids, &opening.partition_prefix, upload.list.program_count)
+                && !opening.allows_empty
+            {
                 return Err(Failure::Confirmed(RequestError::NoPartition(prefix.clone())));
             }
             self.record_ids(job.number, &mut submission, upload)?;
         }
         self.save_submission(job, submission)
+    }
+
+    fn create_submitted_job(&mut self, name: String, opening: &SubmissionOpening) -> Result<JobRecord, Failure> {
+        check_length("the submitter", opening.submitter.as_ref().map_or(0, String::len), NAME_BYTES_MAX)?;
+        let job = self.create_job(name, &opening.definition, opening.created_at_ms)?;
+        if let Some(source) = opening.source.as_ref().map(encode) {
+            check_length("the source with its parameters", source.len(), SOURCE_BYTES_MAX)?;
+            self.writes.put(keys::encode_job_source(job.number), source[..].into());
+        }
+        let retry_claim = opening.retry_claim.as_ref().filter(|claim| claim.replaced_counts.is_some());
+        Ok(JobRecord {
+            program: Some(opening.program.clone()),
+            submitter: opening.submitter.clone(),
+            retried_job: retry_claim.map(|claim| claim.job_name.clone()),
+            ..job
+        })
     }
 
     fn record_ids(&mut self, job: JobNumber, submission: &mut Submission, upload: &IdUpload) -> Result<(), Failure> {
@@ -114,7 +134,7 @@ impl Catalog<'_> {
         Ok(())
     }
 
-    fn get_undeleted_job(&self, name: String) -> Result<JobRecord, Failure> {
+    pub(super) fn get_undeleted_job(&self, name: String) -> Result<JobRecord, Failure> {
         let job = self.get_job(name)?;
         if job.phase >= JobPhase::Deleting { Err(Failure::Confirmed(RequestError::JobDeleted)) } else { Ok(job) }
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use meshvm_protocol::{JobClaim, JobRecord, ProgramIdentity, SubmissionOpening};
 use twox_hash::XxHash3_128;
 
-use super::{Catalog, decode_job, limit_page};
-use crate::error::{FatalError, Result};
+use super::{Catalog, limit_page};
+use crate::error::Result;
 use crate::store::keys;
 
 /// Indexes the jobs without a `ProgramIdentity`, which may have any program.
@@ -18,14 +18,10 @@ fn list_program_hashes(program: &ProgramIdentity) -> Vec<u128> {
 }
 
 impl Catalog<'_> {
-    pub(super) fn index_job(&mut self, job: &JobRecord) -> Result<()> {
+    pub(super) fn index_unreleased_job(&mut self, job: &JobRecord) -> Result<()> {
         for program_hash in job.program.as_ref().map_or(vec![UNKNOWN_PROGRAM_HASH], list_program_hashes) {
             let key = keys::encode_unreleased_job(program_hash, &job.name);
-            match (self.reader.get(&key)?.is_some(), job.is_unreleased()) {
-                (false, true) => self.writes.put(key, [][..].into()),
-                (true, false) => self.writes.delete(key),
-                _ => {}
-            }
+            self.update_index(key, job.is_unreleased().then_some(&[]))?;
         }
         Ok(())
     }
@@ -36,10 +32,7 @@ impl Catalog<'_> {
         for program_hash in list_program_hashes(&opening.program).into_iter().chain([UNKNOWN_PROGRAM_HASH]) {
             let prefix = keys::encode_unreleased_job(program_hash, "");
             self.reader.scan(&prefix, &prefix, |key, _| {
-                let record = self.reader.get_inline(&keys::extend(&keys::encode_catalog(""), &key[prefix.len()..]))?;
-                let job = decode_job(
-                    record.ok_or_else(|| FatalError::ViolatedInvariant(format!("no job for key {key:?}")))?,
-                )?;
+                let job = self.read_indexed_job(&key[prefix.len()..])?;
                 let input_hashes = job.single_input_hash.zip(opening.single_input_hash);
                 if input_hashes.is_none_or(|(stored, submitted)| stored == submitted)
                     && claim.checked_jobs.binary_search(&job.get_version()).is_err()

@@ -1,0 +1,59 @@
+//! What a job's definition has besides its program.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use meshvm_protocol::{Budget, JobDefinition, JobSource, Placement};
+
+use crate::program_file::{compile_source, normalize_parameters};
+use crate::task_stream::run_blocking;
+use crate::{Result, parse_variant};
+
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, clap::Args)]
+pub struct DefinitionArguments {
+    /// The value that get_parameters() returns in every program of the job
+    #[arg(long, value_name = "JSON", allow_negative_numbers = true)]
+    pub parameters: Option<String>,
+    #[arg(long, value_name = "N", help = format!("The gas budget of each program [default: {}]", Budget::default().gas))]
+    pub gas: Option<u64>,
+    #[arg(long, value_name = "N", help = format!("The hop budget of each program [default: {}]", Budget::default().hops))]
+    pub max_hops: Option<u32>,
+    /// End an @atomic program with the status `conflict` once it has lost N attempts [default: unlimited]
+    #[arg(long, value_name = "N")]
+    pub max_attempts: Option<NonZeroU32>,
+    /// Where stops run: move the state to the data, fetch the data to the state; results are the same [default: auto]
+    #[arg(long, value_name = "auto|move|fetch", value_parser = parse_variant::<Placement>)]
+    pub placement: Option<Placement>,
+}
+
+impl DefinitionArguments {
+    /// Compiles `source` with the parameters, and returns it with them. `path` names its main file in errors.
+    pub async fn compile_job(
+        &self,
+        mut source: JobSource,
+        path: Option<PathBuf>,
+    ) -> Result<(JobDefinition, JobSource)> {
+        let arguments = self.clone();
+        run_blocking(move || {
+            source.parameters =
+                arguments.parameters.as_deref().map(normalize_parameters).transpose()?.or(source.parameters);
+            let module = compile_source(&source, path.as_deref())?.into();
+            let defaults =
+                JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None };
+            Ok((arguments.apply_to(defaults), source))
+        })
+        .await
+    }
+
+    pub(crate) fn apply_to(&self, base: JobDefinition) -> JobDefinition {
+        JobDefinition {
+            module: base.module,
+            budget: Budget {
+                gas: self.gas.unwrap_or(base.budget.gas),
+                hops: self.max_hops.unwrap_or(base.budget.hops),
+            },
+            placement: self.placement.unwrap_or(base.placement),
+            max_attempts: self.max_attempts.or(base.max_attempts),
+        }
+    }
+}

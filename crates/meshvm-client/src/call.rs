@@ -1,0 +1,90 @@
+//! Calls: one program in a long-lived job, launched and answered by one request to its home shard.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use meshvm_protocol::{Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardRequest};
+use tokio::sync::OnceCell;
+use twox_hash::XxHash3_128;
+
+use crate::catalog::{refuse_deleted, refuse_retry};
+use crate::inputs::encode_launch;
+use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatch, RunOptions};
+
+/// The number of jobs whose definition a client keeps.
+const TARGET_COUNT_MAX: usize = 64;
+
+/// The job of a call.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct CallOptions {
+    pub job_id: String,
+    /// Creates the job, or must be equivalent to its program, together with `definition`.
+    pub source: Option<JobSource>,
+    pub definition: DefinitionArguments,
+    pub submitter: Option<String>,
+}
+
+struct Target {
+    job: JobNumber,
+    definition: JobDefinition,
+}
+
+/// By the hash of `CallOptions`. A job's number and definition never change, and its homes refuse it once it is deleted.
+#[derive(Default)]
+pub(crate) struct CallTargets(Mutex<HashMap<u128, Arc<OnceCell<Target>>>>);
+
+impl CallTargets {
+    fn get_cell(&self, options: &CallOptions) -> Arc<OnceCell<Target>> {
+        let key = XxHash3_128::oneshot(&postcard::to_stdvec(options).expect("the options are serializable"));
+        let mut cells = self.0.lock().unwrap();
+        if cells.len() >= TARGET_COUNT_MAX && !cells.contains_key(&key) {
+            let evicted_key = *cells.keys().nth(rand::random_range(0..cells.len())).expect("the index is in range");
+            cells.remove(&evicted_key);
+        }
+        cells.entry(key).or_default().clone()
+    }
+}
+
+impl Client {
+    /// Launches the program `id` with the JSON text `input` unless the job has it, and returns its one result.
+    pub async fn call_program(&self, options: &CallOptions, id: String, input: &[u8]) -> Result<ResultBatch> {
+        let launch = encode_launch(id, input, &mut Vec::new())?;
+        let cell = self.get_call_targets().get_cell(options);
+        let Target { job, definition } = cell.get_or_try_init(|| Box::pin(self.open_target(options))).await?;
+        let home = self.map().locate_program(*job, &launch.program_id);
+        let mut call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
+        loop {
+            match self.send_request(home, ShardRequest::Call(call.clone())).await? {
+                Response::Results(results) if results.len() == 1 => {
+                    return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
+                }
+                Response::CallPending { searched_indexes } => call.searched_indexes = Some(searched_indexes),
+                Response::JobDefinition(None) if call.definition.is_none() => {
+                    call.definition = Some(definition.clone())
+                }
+                _ => return Err(ClientError::unexpected_response("the result of a call")),
+            }
+        }
+    }
+
+    async fn open_target(&self, options: &CallOptions) -> Result<Target> {
+        let CallOptions { job_id, source, definition, submitter } = options.clone();
+        if let Some(source) = source {
+            let (definition, source) = definition.compile_job(source, None).await?;
+            let options =
+                RunOptions { job_id: Some(job_id.clone()), source: Some(source), submitter, ..Default::default() };
+            let inputs = Inputs::from_json(Vec::<(String, String)>::new())?;
+            self.start_run(definition, inputs, options).await?.finish().await?;
+        } else if definition != DefinitionArguments::default() {
+            let message = "parameters, budgets and placement belong to the job, so they require its source";
+            return Err(ClientError::InvalidArgument(message.to_owned()));
+        }
+        let job = refuse_deleted(self.get_job(&job_id).await?)?;
+        refuse_retry(&job)?;
+        if !job.accepts_calls {
+            self.update_job(&job_id, JobEvent::AcceptCalls).await?;
+        }
+        let definition = self.find_definition(job.number).await?.ok_or(RequestError::JobNotFound(job_id))?;
+        Ok(Target { job: job.number, definition })
+    }
+}

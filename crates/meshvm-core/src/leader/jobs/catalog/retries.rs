@@ -1,0 +1,44 @@
+//! Links a retry to the job whose programs it launches again, so that no two retries take the same result.
+
+use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryClaim, RetryLink};
+
+use super::Catalog;
+use crate::leader::failure::Failure;
+
+impl Catalog<'_> {
+    /// Checks and records the `claim` with which a submission of `retry` is opened.
+    pub(super) fn claim_retry(&mut self, retry: &JobRecord, claim: Option<&RetryClaim>) -> Result<(), Failure> {
+        let refuse = |message: String| Err(Failure::Confirmed(RequestError::Invalid(message)));
+        let linked_job = claim.filter(|claim| claim.replaced_counts.is_some()).map(|claim| &claim.job_name);
+        match &retry.retried_job {
+            retried_job if retried_job.as_ref() == linked_job => {}
+            Some(name) => {
+                return refuse(format!("{:?} is a retry of job {name:?}; use `meshvm job retry`", retry.name));
+            }
+            None => return Err(Failure::Confirmed(RequestError::JobConflict(retry.name.clone()))),
+        }
+        let Some(claim) = claim else { return Ok(()) };
+        let mut job = self.get_undeleted_job(claim.job_name.clone())?;
+        if job.retries.iter().any(|link| link.name == retry.name) {
+            return Ok(());
+        } else if job.retries.len() != claim.earlier_retry_count {
+            return refuse(format!("another retry of job {:?} has started meanwhile; repeat the command", job.name));
+        }
+        match (claim.replaced_counts.clone(), &job.separate_retry) {
+            (None, _) => job.separate_retry = Some(retry.name.clone()),
+            (Some(_), Some(name)) => {
+                return refuse(format!(
+                    "--retry-failed has launched the unsuccessful programs of job {:?} again as job {name:?}; retry \
+                     that job instead",
+                    job.name
+                ));
+            }
+            (Some(_), None) if job.retries.len() >= RETRY_COUNT_MAX => {
+                return refuse(format!("job {:?} has {RETRY_COUNT_MAX} retries, which is the limit", job.name));
+            }
+            (Some(replaced_counts), None) => job.retries.push(RetryLink { name: retry.name.clone(), replaced_counts }),
+        }
+        job.apply_event(JobEvent::Heartbeat);
+        Ok(self.save_job(&job)?)
+    }
+}

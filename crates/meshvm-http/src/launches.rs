@@ -1,0 +1,229 @@
+//! The requests that compile or launch programs: `/v1/check`, `POST /v1/jobs`, retries and `/v1/call`.
+
+use std::num::{NonZeroU32, NonZeroUsize};
+
+use axum::Json;
+use axum::body::{Bytes, HttpBody};
+use axum::extract::{FromRequest, Path, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use meshvm_client::{CallOptions, Client, DefinitionArguments, Inputs, JobRetry, RetryOptions, RunOptions, RunPlan};
+use meshvm_compiler::{Modules, collect_modules, compile_with_modules};
+use meshvm_protocol::{JobSource, Placement};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::sync::SemaphorePermit;
+
+use crate::error::ApiError;
+use crate::jobs::JobId;
+use crate::{Api, ApiState};
+
+/// A call with a longer body counts as an upload.
+const SMALL_CALL_BYTES_MAX: u64 = 64 << 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CheckRequest {
+    source: String,
+    #[serde(default)]
+    modules: Modules,
+}
+
+/// Adds the members that define a job to a request. serde cannot refuse unknown members beside flattened ones.
+macro_rules! define_job_request {
+    (struct $name:ident<'a> { $($fields:tt)* }) => {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct $name<'a> {
+            #[serde(default)]
+            modules: Modules,
+            #[serde(borrow)]
+            parameters: Option<&'a RawValue>,
+            gas: Option<u64>,
+            max_hops: Option<u32>,
+            max_attempts: Option<NonZeroU32>,
+            placement: Option<Placement>,
+            $($fields)*
+        }
+
+        impl $name<'_> {
+            fn get_definition(&self) -> DefinitionArguments {
+                let Self { gas, max_hops, max_attempts, placement, .. } = *self;
+                let parameters = self.parameters.map(|json| json.get().to_owned());
+                DefinitionArguments { parameters, gas, max_hops, max_attempts, placement }
+            }
+        }
+    };
+}
+
+define_job_request! {
+    struct LaunchRequest<'a> {
+        source: String,
+        #[serde(borrow)]
+        inputs: Option<Vec<InputRow<'a>>>,
+        partitions: Option<String>,
+        inputs_from: Option<String>,
+        #[serde(default)]
+        allow_empty: bool,
+        retry_failed: Option<String>,
+        #[serde(default)]
+        repeat_writes: bool,
+        /// Required, because a caller whose response is lost could not otherwise repeat the request safely.
+        job_id: String,
+        rate: Option<NonZeroU32>,
+    }
+}
+
+define_job_request! {
+    struct RetryRequest<'a> {
+        source: Option<String>,
+        #[serde(default)]
+        repeat_writes: bool,
+        retry_number: Option<NonZeroUsize>,
+        rate: Option<NonZeroU32>,
+    }
+}
+
+define_job_request! {
+    struct CallRequest<'a> {
+        job_id: String,
+        source: Option<String>,
+        id: String,
+        #[serde(borrow)]
+        input: &'a RawValue,
+    }
+}
+
+#[derive(Deserialize)]
+struct InputRow<'a> {
+    id: String,
+    #[serde(borrow)]
+    input: &'a RawValue,
+}
+
+enum InputOrigin {
+    Request(Inputs),
+    Results(String),
+    Retained(String),
+}
+
+/// Reads a JSON body of any content type and passes it to the CPU-bound `process`, as one of the admitted uploads.
+async fn process_body<T: Send + 'static>(
+    api: &Api,
+    request: Request,
+    process: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<(T, SemaphorePermit<'_>), ApiError> {
+    let permit = api.admit_upload().await;
+    let body = Bytes::from_request(request, &()).await?;
+    Ok((tokio::task::spawn_blocking(move || process(&body)).await.map_err(ApiError::internal)??, permit))
+}
+
+/// Leaves out the modules that `source` does not import.
+fn create_source(source: String, modules: &Modules) -> JobSource {
+    JobSource { modules: collect_modules(&source, |path| modules.get(path).cloned()), source, ..Default::default() }
+}
+
+pub(crate) async fn check_program(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
+    let compile_body = |body: &[u8]| {
+        let request: CheckRequest = serde_json::from_slice(body).map_err(ApiError::invalid)?;
+        Ok(compile_with_modules(&request.source, &request.modules)?)
+    };
+    let (module, _) = process_body(&api, request, compile_body).await?;
+    Ok(Json(json!({"module_bytes": module.len()})))
+}
+
+pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
+    let ((source, arguments, origin, options), permit) = process_body(&api, request, parse_launch).await?;
+    let (definition, source) = arguments.compile_job(source, None).await?;
+    // A request that waits for another job must not delay other uploads.
+    let _permit = matches!(origin, InputOrigin::Request(_)).then_some(permit);
+    let client = api.get_client().await?;
+    let inputs = match origin {
+        InputOrigin::Request(inputs) => inputs,
+        InputOrigin::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
+        InputOrigin::Retained(job_id) => Inputs::from_retained(client.get_job(&job_id).await?.number),
+    };
+    launch_programs(client, RunPlan { definition, inputs, options: RunOptions { source: Some(source), ..options } })
+        .await
+}
+
+fn parse_launch(body: &[u8]) -> Result<(JobSource, DefinitionArguments, InputOrigin, RunOptions), ApiError> {
+    let request: LaunchRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
+    let arguments = request.get_definition();
+    let origin = match (request.inputs, request.partitions, request.inputs_from, request.retry_failed.clone()) {
+        (Some(rows), None, None, None) => {
+            InputOrigin::Request(Inputs::from_json(rows.into_iter().map(|row| (row.id, row.input.get())))?)
+        }
+        (None, Some(prefix), None, None) => InputOrigin::Request(Inputs::from_partitions(prefix)),
+        (None, None, Some(job_id), None) => InputOrigin::Results(job_id),
+        (None, None, None, Some(job_id)) => InputOrigin::Retained(job_id),
+        _ => {
+            return Err(ApiError::invalid(
+                "exactly one of inputs, partitions, inputs_from and retry_failed is required",
+            ));
+        }
+    };
+    let options = RunOptions {
+        job_id: Some(request.job_id),
+        allows_empty: request.allow_empty,
+        retry: request.retry_failed.map(|job_id| RetryOptions { job_id, may_repeat_writes: request.repeat_writes }),
+        is_detached: true,
+        rate: request.rate,
+        ..Default::default()
+    };
+    Ok((create_source(request.source, &request.modules), arguments, origin, options))
+}
+
+async fn launch_programs(client: &Client, plan: RunPlan) -> Result<Json<Value>, ApiError> {
+    let run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
+    let job_id = run.get_job_id().to_owned();
+    let summary = run.finish().await.map_err(|error| ApiError::from(error).with_field("job_id", job_id.clone()))?;
+    Ok(Json(json!({"job_id": job_id, "program_count": summary.program_count, "new_count": summary.new_count})))
+}
+
+pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request) -> Result<Json<Value>, ApiError> {
+    let parse_retry = |body: &[u8]| {
+        let request: RetryRequest<'_> =
+            serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(ApiError::invalid)?;
+        if request.source.is_none() && !request.modules.is_empty() {
+            return Err(ApiError::invalid("modules requires source"));
+        }
+        Ok(JobRetry {
+            definition: request.get_definition(),
+            source: request.source.map(|source| create_source(source, &request.modules)),
+            may_repeat_writes: request.repeat_writes,
+            number: request.retry_number,
+            options: RunOptions { is_detached: true, rate: request.rate, ..Default::default() },
+            ..Default::default()
+        })
+    };
+    let Path(job_id) = id?;
+    let (retry, _) = process_body(&api, request, parse_retry).await?;
+    let client = api.get_client().await?;
+    match client.plan_retry(&JobRetry { job_id: job_id.clone(), ..retry }).await? {
+        Some(plan) => launch_programs(client, plan).await,
+        None => Ok(Json(json!({"job_id": job_id, "program_count": 0, "new_count": 0}))),
+    }
+}
+
+pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Result<Response, ApiError> {
+    let parse_call = |body: &[u8]| {
+        let request: CallRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
+        let definition = request.get_definition();
+        let source = request.source.map(|source| JobSource { source, modules: request.modules, ..Default::default() });
+        let options = CallOptions { job_id: request.job_id, source, definition, submitter: None };
+        Ok((options, request.id, request.input.to_owned(), body.len()))
+    };
+    let (call, upload_permit) = if request.body().size_hint().upper().is_some_and(|bytes| bytes <= SMALL_CALL_BYTES_MAX)
+    {
+        (parse_call(&Bytes::from_request(request, &()).await?)?, None)
+    } else {
+        process_body(&api, request, parse_call).await.map(|(call, permit)| (call, Some(permit)))?
+    };
+    let (options, id, input, byte_count) = call;
+    let _permit = api.call_bytes.acquire_many(byte_count as u32).await.map_err(ApiError::internal)?;
+    drop(upload_permit);
+    let result = api.get_client().await?.call_program(&options, id, input.get().as_bytes()).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], result.json_lines).into_response())
+}

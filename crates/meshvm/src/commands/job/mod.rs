@@ -1,0 +1,220 @@
+//! `meshvm job`.
+
+mod reports;
+
+use std::fs::File;
+use std::io::{IsTerminal, Write};
+use std::path::{Component, Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use meshvm_client::{Client, DEFAULT_FILE_NAME, JobFilter, JobQuery, ResultsArguments, Retention, RetryArguments};
+use meshvm_protocol::{JobSource, Status};
+
+use self::reports::{DeleteReport, ListReport, ProfileReport, RetentionReport, SourceReport, StatusReport};
+use super::block_on;
+use crate::data_output::{DataOutput, create_progress_bar};
+use crate::exit_code;
+use crate::options::GlobalOptions;
+use crate::text::{describe_results, format_count};
+
+const EXAMPLES: &str = "\
+Examples:
+  meshvm job list --outcome failed,interrupted --newer-than 7d
+  meshvm job results nightly-0108 --output results.jsonl
+  meshvm job results nightly-0108 --status failed,gas_exhausted
+  meshvm job retry nightly-0108 corrected.py --output results.jsonl
+  meshvm job delete --older-than 30d";
+
+/// Lists, inspects, retries, cancels and deletes jobs, and reads their results
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Lists the jobs that are not deleted, oldest first, with their outcomes
+    List(JobQuery),
+    /// Counts the programs of a job by state
+    Status { id: String },
+    /// Waits for the results of a job and writes each once; exits with 1 if a program did not complete
+    Results(ResultsArguments),
+    /// Launches the unsuccessful programs of a job again, and writes the latest result of every id
+    #[command(after_help = "The program and the options default to those of the job's latest retry, or of the job.")]
+    Retry(Box<RetryArguments>),
+    /// Shows where a job's time went: by partition, and for its slowest and its oldest running programs
+    Profile { id: String },
+    /// Prints the files and parameters that were submitted
+    Source {
+        id: String,
+        /// Write the files into this directory instead
+        #[arg(long, short, value_name = "DIR")]
+        output: Option<PathBuf>,
+    },
+    /// Ends each unfinished program of a job at its next stop; plain programs keep the writes already made
+    Cancel { id: String },
+    /// Cancels a job and removes its inputs and results; its id cannot be used again. With --older-than, removes the
+    /// finished jobs instead; interrupted ones and those with calls only if --outcome is given
+    Delete {
+        #[arg(required_unless_present = "older_than", conflicts_with_all = ["JobFilter", "dry_run"])]
+        id: Option<String>,
+        #[command(flatten)]
+        filter: JobFilter,
+        /// With --older-than, list the jobs and delete none
+        #[arg(long)]
+        dry_run: bool,
+        /// Do not ask for confirmation on a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Prints or sets how long the cluster keeps a finished job
+    Retention {
+        /// Such as 30d, or off
+        duration: Option<Retention>,
+    },
+}
+
+pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
+    block_on(async {
+        let client = options.connect().await?;
+        match arguments.command {
+            Command::List(query) => options.print_report(&ListReport(client.list_jobs(&query).await?))?,
+            Command::Status { id } => options.print_report(&StatusReport(client.get_job_status(&id).await?))?,
+            Command::Results(ResultsArguments { id, output, status }) => {
+                return write_results(&client, &id, DataOutput::open(output.as_deref())?, &status, options).await;
+            }
+            Command::Cancel { id } => options.print_report(&StatusReport(client.cancel_job(&id).await?))?,
+            Command::Retry(arguments) => return retry_job(&client, *arguments, options).await,
+            Command::Profile { id } => options.print_report(&ProfileReport(client.profile_job(&id).await?))?,
+            Command::Source { id, output } => match (client.get_job_source(&id).await?, output) {
+                (source, Some(output_directory)) => write_files(&source, &output_directory)?,
+                (source, None) if options.json => options.print_report(&SourceReport(source))?,
+                (source, None) => write!(std::io::stdout(), "{}", SourceReport(source))?,
+            },
+            Command::Delete { id: Some(id), yes, .. } => {
+                if !yes {
+                    client.get_job(&id).await?;
+                    confirm_deletion(&format!("Cancel job {id} and delete its results permanently?"))?;
+                }
+                client.delete_job(&id).await?;
+                options.print_report(&DeleteReport::One { deleted: id })?;
+            }
+            Command::Delete { id: None, filter, dry_run, yes } => {
+                let jobs = client.list_expired_jobs(&filter).await?;
+                if !(yes || dry_run || jobs.is_empty()) {
+                    confirm_deletion(&format!(
+                        "Delete {} and their results permanently?",
+                        format_count(jobs.len(), "job")
+                    ))?;
+                }
+                let deleted = if dry_run {
+                    jobs.into_iter().map(|job| job.id).collect()
+                } else {
+                    client.delete_expired_jobs(jobs).await?
+                };
+                options.print_report(&DeleteReport::Expired { deleted, is_dry_run: dry_run })?;
+            }
+            Command::Retention { duration: None } => {
+                options.print_report(&RetentionReport(client.get_retention().await?))?
+            }
+            Command::Retention { duration: Some(retention) } => {
+                options.print_report(&RetentionReport(client.set_retention(retention).await?))?
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+async fn retry_job(client: &Client, arguments: RetryArguments, options: &GlobalOptions) -> Result<ExitCode> {
+    let plan = arguments.plan_retry(client).await?;
+    let output = DataOutput::open(arguments.output.as_deref())?;
+    arguments.program.iter().try_for_each(|path| output.refuse_to_overwrite(path))?;
+    match plan {
+        Some(plan) => super::run::execute_plan(client, plan, output, options).await,
+        None if arguments.detach => {
+            let summary = serde_json::json!({"job_id": arguments.id, "program_count": 0, "new_count": 0});
+            writeln!(std::io::stdout(), "{}", if options.json { summary.to_string() } else { arguments.id })?;
+            Ok(ExitCode::SUCCESS)
+        }
+        None => write_results(client, &arguments.id, output, &[], options).await,
+    }
+}
+
+async fn write_results(
+    client: &Client,
+    job_id: &str,
+    mut output: DataOutput,
+    statuses: &[Status],
+    options: &GlobalOptions,
+) -> Result<ExitCode> {
+    let mut results = client.open_results(job_id).await?;
+    let progress_bar = create_progress_bar(Some(results.program_count), "finished");
+    while let Some(batch) = results.next_batch().await? {
+        output.write_block(&batch.select_lines(statuses), &progress_bar)?;
+        progress_bar.set_position(results.counts.result_count);
+    }
+    output.finish()?;
+    drop(progress_bar);
+    if options.json {
+        eprintln!("{}", serde_json::to_string(&results.counts)?);
+    } else {
+        eprintln!("job {job_id}: {}", describe_results(&results.counts));
+    }
+    if !results.is_launch_complete {
+        eprintln!(
+            "warning: launching was interrupted, so programs are missing; repeat `meshvm run` with --job-id {job_id}"
+        );
+    }
+    if results.unknown_count > 0 {
+        eprintln!(
+            "warning: `meshvm cluster recover` has abandoned {} programs without a result",
+            results.unknown_count
+        );
+    }
+    Ok(exit_code::from_success(
+        results.is_launch_complete && results.unknown_count == 0 && results.counts.is_all_completed(),
+    ))
+}
+
+/// Asks `question` if standard input is a terminal.
+fn confirm_deletion(question: &str) -> Result<()> {
+    if std::io::stdin().is_terminal() {
+        eprint!("{question} [y/N] ");
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "no job was deleted");
+    }
+    Ok(())
+}
+
+/// Returns the relative path and the text of each file, the main file first.
+fn list_files(source: &JobSource) -> Vec<(&str, &str)> {
+    let main_file = (source.file_name.as_deref().unwrap_or(DEFAULT_FILE_NAME), source.source.as_str());
+    let modules = source.modules.iter().map(|(path, text)| (path.as_str(), text.as_str()));
+    [main_file]
+        .into_iter()
+        .chain(modules)
+        .chain(source.parameters.as_deref().map(|json| ("parameters.json", json)))
+        .collect()
+}
+
+/// Overwrites no file that has other content.
+fn write_files(source: &JobSource, output_directory: &Path) -> Result<()> {
+    for (relative_path, text) in list_files(source) {
+        let is_inside = Path::new(relative_path).components().all(|part| matches!(part, Component::Normal(_)));
+        ensure!(is_inside, "the stored path {relative_path:?} is outside the output directory");
+        let path = output_directory.join(relative_path);
+        if std::fs::read(&path).is_ok_and(|content| content == text.as_bytes()) {
+            continue;
+        }
+        let file =
+            std::fs::create_dir_all(path.parent().unwrap_or(output_directory)).and_then(|()| File::create_new(&path));
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! `POST /v1/call` and `meshvm call`.
+
+use meshvm_harness::wait_until;
+use serde_json::{Value, json};
+
+use crate::listing::list_fields;
+use crate::repeats::{get_status, run_command};
+use crate::support::{TIMEOUT, TestCluster, send_request};
+use crate::{run_job, start_cluster};
+
+const TICKET_SOURCE: &str = "
+from meshvm import get, hop, put
+
+def main(hop_count):
+    for index in range(hop_count):
+        hop('detour/' + str(index % 7))
+    hop('tickets')
+    put('last', (get('last') or 0) + 1)
+    return get('last')
+";
+
+fn send_call(cluster: &TestCluster, node_index: usize, body: Value) -> (u16, Value) {
+    let (status, response) = send_request(cluster, node_index, "POST /v1/call", &body.to_string());
+    (status, response.parse().unwrap())
+}
+
+#[test]
+fn concurrent_and_repeated_calls_run_once_while_a_node_is_killed() {
+    let cluster = &start_cluster(&[]);
+    let create_body =
+        |id: usize| json!({"job_id": "tickets", "source": TICKET_SOURCE, "id": id.to_string(), "input": 3});
+    assert_eq!(send_call(cluster, 0, create_body(0)).1["value"], 1);
+    let tickets: Vec<Vec<_>> = std::thread::scope(|scope| {
+        // Two callers send each id, to different nodes.
+        let spawn_caller = |index: usize| {
+            let get_ticket = move |id| send_call(cluster, index % 2, create_body(id)).1["value"].as_u64().unwrap();
+            scope.spawn(move || (index / 2 * 100..).take(100).map(get_ticket).collect())
+        };
+        let callers: Vec<_> = (0..8).map(spawn_caller).collect();
+        let has_progress = || Ok(get_status(cluster, "tickets")["finished_count"].as_u64() > Some(10));
+        wait_until("some calls have finished", TIMEOUT, has_progress).unwrap();
+        cluster.cluster.nodes()[2].kill().unwrap();
+        callers.into_iter().map(|caller| caller.join().unwrap()).collect()
+    });
+    assert!(tickets.chunks(2).all(|pair| pair[0] == pair[1]));
+    let mut distinct_tickets: Vec<_> = tickets.into_iter().step_by(2).flatten().collect();
+    distinct_tickets.sort_unstable();
+    assert_eq!(distinct_tickets, Vec::from_iter(1..=400));
+    assert_eq!(list_fields(cluster, "", "id outcome launched_count"), json!([["tickets", "completed", 400]]));
+
+    let get_status_code = |job_id, input| send_call(cluster, 0, json!({"job_id": job_id, "id": "0", "input": input})).0;
+    assert_eq!(
+        [get_status_code("tickets", 3), get_status_code("tickets", 4), get_status_code("other", 3)],
+        [200, 409, 404]
+    );
+    for (source, expected) in [("def main(request): pass", 409), ("import os", 422)] {
+        let body = json!({"job_id": "tickets", "source": source, "id": "0", "input": 3});
+        assert_eq!(send_call(cluster, 0, body).0, expected);
+    }
+    run_command(cluster, "job delete tickets").assert_success();
+    assert_eq!(get_status_code("tickets", 3), 410);
+}
+
+#[test]
+fn call_outlasts_the_poll_timeout() {
+    let cluster = start_cluster(&[]);
+    let body = json!({"job_id": "a", "source": TICKET_SOURCE, "id": "1", "input": 1_u64 << 40, "max_hops": u32::MAX});
+    std::thread::scope(|scope| {
+        let caller = scope.spawn(|| send_call(&cluster, 0, body));
+        wait_until("the program has run for 3 s", TIMEOUT, || {
+            let profile: Value = send_request(&cluster, 1, "GET /v1/jobs/a/profile", "").1.parse()?;
+            Ok(profile["oldest_running_programs"][0]["elapsed_us"].as_u64() > Some(3_000_000))
+        })
+        .inspect(|()| assert!(!caller.is_finished()))
+        .map_or_else(|_| cluster.cluster.kill().unwrap(), |()| drop(run_command(&cluster, "job cancel a")));
+        assert_eq!(caller.join().unwrap().1["status"], "cancelled");
+    });
+}
+
+#[test]
+fn repeated_call_finds_its_result_among_many() {
+    let cluster = TestCluster::start(meshvm_harness::ClusterOptions {
+        shard_count: Some(1),
+        ..meshvm_harness::ClusterOptions::new(3)
+    });
+    cluster.sandbox.write_file("counter.py", crate::COUNTER_SOURCE);
+    crate::write_inputs(&cluster, &[0; 11_000]);
+    run_job(&cluster, "--job-id a").assert_success();
+    for id in ["0000", "5500", "10999"] {
+        let finished = run_command(&cluster, &format!(r#"call a --id {id} --input {{"stop_count":0}}"#));
+        assert_eq!(finished.assert_success().parse_json()["id"], id);
+    }
+    assert_eq!(get_status(&cluster, "a")["launched_count"], 11_000);
+}

@@ -1,0 +1,121 @@
+//! `job retry`, and `--retry-failed` from the stored inputs.
+
+use meshvm_harness::{ClusterOptions, wait_until};
+use serde_json::json;
+
+use crate::listing::list_fields;
+use crate::repeats::{get_status, kill_client, run_command, spawn_command};
+use crate::support::{TIMEOUT, TestCluster, send_request, wait_for_exit};
+use crate::{COUNTER_SOURCE, ENDLESS_STOP_COUNT, count_stops, run_job, sort_results, start_cluster};
+
+/// Returns a cluster with the job `a`, whose every second program has failed after one of its two stops.
+fn start_failed_job(program_count: usize) -> TestCluster {
+    let cluster = start_cluster(&[1, 2].repeat(program_count / 2));
+    let corrected = COUNTER_SOURCE.replace("request['stop_count']", "2");
+    cluster.sandbox.write_file("corrected.py", corrected.replace("return 2", "return request"));
+    assert_eq!(run_job(&cluster, "--job-id a --max-hops 4000000000").code, Some(1));
+    cluster
+}
+
+fn interrupt_retry(cluster: &TestCluster, arguments: &str) {
+    let stop_count = count_stops(cluster);
+    let client = spawn_command(cluster, &format!("job retry a {arguments} --repeat-writes --rate 2"));
+    wait_until("a retried program has written", TIMEOUT, || Ok(count_stops(cluster) > stop_count)).unwrap();
+    kill_client(client);
+}
+
+#[test]
+fn interrupted_retry_is_resumed_after_a_restart_and_replaces_the_results() {
+    let cluster = start_failed_job(1000);
+    run_command(&cluster, "job retry a corrected.py").assert_error("--repeat-writes");
+    interrupt_retry(&cluster, "corrected.py");
+    cluster.cluster.kill().unwrap();
+    cluster.cluster.start(TIMEOUT).unwrap();
+    assert_eq!(list_fields(&cluster, "", "id outcome"), json!([["a", "interrupted"]]));
+    sort_results(&run_command(&cluster, "job results a"), 1000);
+    run_command(&cluster, "job retry a counter.py --repeat-writes").assert_error("has not launched all");
+    run_job(&cluster, "--retry-failed a --repeat-writes").assert_error("interrupted");
+
+    let client = spawn_command(&cluster, "job retry a --rate 500");
+    cluster.cluster.nodes()[0].kill().unwrap();
+    let results = sort_results(&wait_for_exit(client).assert_success(), 1000);
+    assert_eq!((&results[0]["value"], &results[1]["value"]), (&json!({"stop_count": 1}), &json!(2)));
+    for command in [
+        "job retry a corrected.py",
+        "job results a",
+        "run counter.py --inputs inputs.jsonl --job-id a --max-hops 4000000000",
+    ] {
+        assert_eq!(sort_results(&run_command(&cluster, command).assert_success(), 1000), results);
+    }
+    assert_eq!(count_stops(&cluster), 1500 + 1000);
+    assert_eq!(list_fields(&cluster, "", "outcome status_counts"), json!([["completed", {"completed": 1000}]]));
+    assert_eq!(run_command(&cluster, "program trace a 0000 --json").parse_json()["status"], "completed");
+
+    let retry_id = get_status(&cluster, "a")["retries"][0].as_str().unwrap().to_owned();
+    run_command(&cluster, &format!("job delete {retry_id}")).assert_error("is a retry of job");
+    run_command(&cluster, "job delete a").assert_success();
+    run_command(&cluster, &format!("job results {retry_id}")).assert_error("deleted");
+}
+
+#[test]
+fn cancelled_retry_is_followed_by_one_with_other_source() {
+    let cluster = start_failed_job(1000);
+    interrupt_retry(&cluster, "");
+    run_command(&cluster, "job cancel a").assert_success();
+    run_command(&cluster, "job results a");
+    let stop_count = count_stops(&cluster);
+    sort_results(&run_command(&cluster, "job retry a corrected.py --repeat-writes").assert_success(), 1000);
+    assert_eq!(count_stops(&cluster), stop_count + 1000);
+    assert_eq!(get_status(&cluster, "a")["status_counts"], json!({"completed": 1000}));
+}
+
+#[test]
+fn simultaneous_retries_run_each_program_once() {
+    let cluster = start_failed_job(200);
+    let commands = ["job retry a corrected.py --repeat-writes", "run corrected.py --retry-failed a --repeat-writes"];
+    let clients: Vec<_> = commands.repeat(4).iter().map(|command| spawn_command(&cluster, command)).collect();
+    let codes: Vec<_> = clients.into_iter().map(|client| wait_for_exit(client).code).collect();
+    assert!(codes.contains(&Some(0)), "{codes:?}");
+    for command in commands {
+        run_command(&cluster, command);
+        assert_eq!(count_stops(&cluster), 300 + 200);
+    }
+}
+
+#[test]
+fn numbered_retry_is_idempotent_and_leaves_running_programs_alone() {
+    let cluster = start_cluster(&[1, ENDLESS_STOP_COUNT]);
+    run_job(&cluster, "--job-id a --detach --max-hops 4000000000").assert_success();
+    for (number, new_count) in [(1, 1), (1, 0), (2, 1), (1, 0)] {
+        wait_until("a program has failed", TIMEOUT, || Ok(get_status(&cluster, "a")["finished_count"] == 1)).unwrap();
+        let body = json!({"repeat_writes": true, "retry_number": number}).to_string();
+        let (_, response) = send_request(&cluster, number, "POST /v1/jobs/a/retry", &body);
+        let expected = json!({"job_id": "a", "program_count": 1, "new_count": new_count});
+        assert_eq!(response.parse::<serde_json::Value>().unwrap(), expected);
+    }
+    run_command(&cluster, "job retry a --retry-number 4").assert_error("has the number 3");
+}
+
+#[test]
+fn restored_job_retries_its_failed_programs_and_never_an_unknown_one() {
+    let cluster = start_failed_job(20);
+    let input = json!({"stop_count": ENDLESS_STOP_COUNT});
+    run_command(
+        &cluster,
+        &format!("run counter.py --job-id a --id 0020 --input {input} --detach --max-hops 4000000000"),
+    )
+    .assert_success();
+    wait_until("the long program has written", TIMEOUT, || Ok(count_stops(&cluster) > 30)).unwrap();
+    run_command(&cluster, "backup saved").assert_success();
+
+    let restored = TestCluster::start(ClusterOptions::new(4));
+    let get_path = |name| cluster.sandbox.get_path(name).display().to_string();
+    restored.run_client(&["restore", &get_path("saved")]).assert_success();
+    let stop_count = count_stops(&restored);
+    for _ in 0..2 {
+        let finished = restored.run_client(&["job", "retry", "a", &get_path("corrected.py"), "--repeat-writes"]);
+        let results = sort_results(&finished, 21);
+        assert_eq!((&results[0]["value"], &results[20]["status"]), (&json!({"stop_count": 1}), &json!("unknown")));
+        assert_eq!((finished.code, count_stops(&restored)), (Some(1), stop_count + 20));
+    }
+}
