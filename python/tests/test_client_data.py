@@ -28,7 +28,9 @@ from meshvm import Client, MeshvmError, _options
 
 DOUBLING_SOURCE = "def main(request):\n    return {'cents': request['cents'] * 2}\n"
 # The arguments of `Client`, what only concerns a terminal, and what the methods' names and operands express.
-OTHER_OPTIONS = set("address credentials request_timeout json log log_format help detach dry_run inputs".split())
+OTHER_OPTIONS = set(
+    "address credentials request_timeout gateways json log log_format help detach dry_run inputs".split()
+)
 
 
 class Priority(enum.IntEnum):

@@ -20,6 +20,7 @@ pub(crate) struct Settings {
     addresses: Vec<String>,
     credentials: Option<PathBuf>,
     request_timeout: Option<NonZeroU32>,
+    gateways: Option<usize>,
 }
 
 /// Connects at its first use.
@@ -43,13 +44,13 @@ impl Connection {
     }
 
     async fn connect(&self) -> Result<Client> {
-        let Settings { addresses, credentials, request_timeout } = &self.settings;
+        let Settings { addresses, credentials, request_timeout, gateways } = &self.settings;
         ensure!(
             !addresses.is_empty(),
             "no cluster is named: pass address=\"HOST:PORT\" or set MESHVM_ADDRESS (`meshvm cluster up` prints it)"
         );
         let credentials = credentials.as_deref().map(Credentials::load_for_client).transpose()?;
-        let mut options = ClientOptions { credentials, ..Default::default() };
+        let mut options = ClientOptions { credentials, gateway_count: *gateways, ..Default::default() };
         if let Some(seconds) = request_timeout {
             options.request_timeout = Duration::from_secs(seconds.get().into());
         }

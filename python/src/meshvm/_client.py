@@ -53,9 +53,9 @@ Inputs = Rows | Partitions | None
 class Client:
     """A cluster, reached at `address` (`HOST:PORT[,...]`). Threads and forked processes may share a client.
 
-    The defaults of the arguments are `MESHVM_ADDRESS`, `MESHVM_CREDENTIALS` and `MESHVM_REQUEST_TIMEOUT` (seconds),
-    from `environment` or else from that of the process. Every method raises `MeshvmError` for a compile error, a
-    refused request or an unreachable cluster. `options` are those of the corresponding command.
+    The defaults of the arguments are `MESHVM_ADDRESS`, `MESHVM_CREDENTIALS`, `MESHVM_REQUEST_TIMEOUT` (seconds) and
+    `MESHVM_GATEWAYS`, from `environment` or else from that of the process. Every method raises `MeshvmError` for a
+    compile error, a refused request or an unreachable cluster. `options` are those of the corresponding command.
     """
 
     def __init__(
@@ -64,12 +64,18 @@ class Client:
         *,
         credentials: FilePath | None = None,
         request_timeout: int | None = None,
+        gateways: int | None = None,
         environment: Mapping[str, str] | None = None,
     ) -> None:
         # Programs and `meshvm.testing` also work from a source tree in which the extension module is not built.
         from meshvm._native import ConnectionCache
 
-        arguments = {"ADDRESS": address, "CREDENTIALS": credentials, "REQUEST_TIMEOUT": request_timeout}
+        arguments = {
+            "ADDRESS": address,
+            "CREDENTIALS": credentials,
+            "REQUEST_TIMEOUT": request_timeout,
+            "GATEWAYS": gateways,
+        }
         self._environment = dict(environment or {})
         self._environment |= {f"MESHVM_{name}": str(value) for name, value in arguments.items() if value is not None}
         self._connections = ConnectionCache()
@@ -180,6 +186,7 @@ class Client:
             "addresses": [address for address in get_variable("MESHVM_ADDRESS").split(",") if address],
             "credentials": get_variable("MESHVM_CREDENTIALS") or None,
             "request_timeout": int(seconds) if (seconds := get_variable("MESHVM_REQUEST_TIMEOUT")) else None,
+            "gateways": int(count) if (count := get_variable("MESHVM_GATEWAYS")) else None,
         }
         arguments = [command, *format_options(options), "--", *(os.fspath(operand) for operand in operands)]
         reader = CallReader(self._connections.start_call(settings, arguments, rows))
