@@ -96,3 +96,12 @@ def test_deep_containers() -> list[object]:
             except RecursionError:
                 results.append("too deep")
     return results
+
+
+def test_decimals_around_the_limits_of_64_bits() -> str:
+    texts = ["0", "0.00", "1", "0.5", "2.50", "0.005", "1000", "0.125", "3", "1e-18", "999999999.999999999", str(2**62 - 1)]
+    numbers = [Decimal(sign + text) for text in texts for sign in ("", "-")]
+    modes = [f"ROUND_{name}" for name in ("UP", "DOWN", "CEILING", "FLOOR", "HALF_UP", "HALF_DOWN", "HALF_EVEN", "05UP")]
+    results: list[object] = [(a + b, a - b, a * b, a < b, a == b, b and a / b) for a in numbers for b in numbers]
+    results += [(a.quantize(Decimal("0.01"), mode), round(a), round(a, 1), 2 - a) for a in numbers for mode in modes]
+    return repr(results)

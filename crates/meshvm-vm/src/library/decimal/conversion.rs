@@ -2,7 +2,9 @@
 
 use num_bigint::{BigInt, Sign};
 
-use super::{Context, Decimal, Rounding, compute, is_decimal, new_decimal, new_invalid_operation, read_decimal};
+use super::{
+    Context, Decimal, Rounding, SmallDecimal, compute, is_decimal, new_decimal, new_invalid_operation, read_decimal,
+};
 use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::format::float::{estimate_gas, write_positional};
@@ -17,6 +19,10 @@ use crate::value::{Kind, Value};
 pub(crate) fn convert_to_decimal(heap: &mut Heap, source: Value) -> Result<Value> {
     let number = match (source.kind(), heap.get_number(source)) {
         _ if is_decimal(heap, source) => return Ok(source),
+        _ if let Some(small) = SmallDecimal::read(heap, source) => return small.allocate(heap),
+        (Kind::Str, _) if let Some(small) = SmallDecimal::parse(heap.get_bytes(source)?) => {
+            return small.allocate(heap);
+        }
         (Kind::Unbound, _) => Decimal::zero(),
         (_, Some(Number::Int(int))) => int.into(),
         (_, Some(Number::Float(float))) => convert_float(heap, float)?,
@@ -85,6 +91,9 @@ pub(super) fn rescale(mut number: Decimal, exponent: i32, rounding: Rounding) ->
 }
 
 pub(crate) fn round_to_int(heap: &Heap, value: Value, rounding: Rounding) -> Result<BigInt> {
+    if let Some(rounded) = SmallDecimal::read(heap, value).and_then(|small| small.round_to_scale(0, rounding)) {
+        return heap.charge(20).map(|()| rounded.coefficient.into());
+    }
     heap.charge(100)?;
     match rescale(read_decimal(heap, value)?, 0, rounding) {
         number if number.is_nan() => Err(exception!(ValueError, "cannot convert NaN to integer")),
@@ -100,6 +109,10 @@ pub(crate) fn round_to_int(heap: &Heap, value: Value, rounding: Rounding) -> Res
 
 /// `round(value, digit_count)`.
 pub(crate) fn round_to_digits(heap: &mut Heap, value: Value, digit_count: i64) -> Result<Value> {
+    let operands = SmallDecimal::read(heap, value).zip(u32::try_from(digit_count).ok());
+    if let Some(rounded) = operands.and_then(|(small, scale)| small.round_to_scale(scale, Rounding::HalfEven)) {
+        return rounded.allocate(heap);
+    }
     let mut quantum = Decimal::from(1);
     quantum.set_exponent(-digit_count.clamp(-99_999_999, 99_999_999) as i32);
     new_decimal(heap, &compute(heap, read_decimal(heap, value)?, |context, number| context.quantize(number, &quantum))?)

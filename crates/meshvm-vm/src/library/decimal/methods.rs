@@ -1,7 +1,9 @@
 //! The methods of `Decimal`.
 
 use super::conversion::{convert_to_decimal, rescale};
-use super::{Context, Decimal, Rounding, compute, estimate_series_gas, new_decimal, read_decimal, read_operand};
+use super::{
+    Context, Decimal, Rounding, SmallDecimal, compute, estimate_series_gas, new_decimal, read_decimal, read_operand,
+};
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native};
@@ -112,6 +114,10 @@ fn apply_binary(
 
 fn quantize(heap: &mut Heap, arguments: &Arguments) -> Result<Value> {
     let rounding = get_rounding(heap, arguments[2])?;
+    let operands = SmallDecimal::read(heap, arguments[0]).zip(SmallDecimal::read(heap, arguments[1]));
+    if let Some(rounded) = operands.and_then(|(small, quantum)| small.round_to_scale(quantum.scale, rounding)) {
+        return rounded.allocate(heap);
+    }
     apply_binary(heap, arguments, |context, number, quantum| {
         context.set_rounding(rounding);
         context.quantize(number, quantum);

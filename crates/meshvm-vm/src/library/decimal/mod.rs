@@ -1,10 +1,12 @@
 //! `decimal.Decimal` in CPython's default context: 28 digits, ties to even, and traps on invalid operations, division
 //! by zero and overflow. The arithmetic is that of decNumber, which implements the same specification as CPython.
 //!
-//! An object is `[type, str(value)]`. Parsing it on each use keeps a corrupt state away from the C library.
+//! An object is a [`SmallDecimal`] or `[type, str(value)]`. Parsing that on each use keeps a corrupt state away from
+//! the C library.
 
 mod conversion;
 mod methods;
+mod small;
 
 use std::cmp::Ordering;
 
@@ -13,6 +15,8 @@ pub(super) use conversion::{
 };
 pub(super) use dec::Rounding;
 pub(super) use methods::{NATIVES, get_rounding_name};
+
+use small::SmallDecimal;
 
 use super::extension::{SignChange, has_type};
 use crate::bytecode::BinaryOperator;
@@ -39,6 +43,9 @@ pub(super) fn is_decimal(heap: &Heap, value: Value) -> bool {
 }
 
 pub(super) fn read_decimal(heap: &Heap, value: Value) -> Result<Decimal> {
+    if let Some(small) = SmallDecimal::read(heap, value) {
+        return heap.charge(30).map(|()| small.to_decimal());
+    }
     let [_, text] = heap.read_fields(value)?;
     heap.charge(40 + 2 * text.to_span().length)?;
     Context::default().parse(heap.get_bytes(text)?).map_err(|_| new_corruption_error())
@@ -46,7 +53,11 @@ pub(super) fn read_decimal(heap: &Heap, value: Value) -> Result<Decimal> {
 
 fn new_decimal(heap: &mut Heap, number: &Decimal) -> Result<Value> {
     heap.charge(40 + number.digits() as usize)?;
-    let text = heap.new_str(&number.to_string())?;
+    let text = number.to_string();
+    if let Some(small) = SmallDecimal::parse(text.as_bytes()) {
+        return small.allocate(heap);
+    }
+    let text = heap.new_str(&text)?;
     heap.new_object(Kind::Extension, &[DECIMAL_TYPE, text])
 }
 
@@ -95,6 +106,10 @@ pub(super) fn apply_binary(
     left: Value,
     right: Value,
 ) -> Result<Option<Value>> {
+    let operands = SmallDecimal::read(heap, left).zip(SmallDecimal::read(heap, right));
+    if let Some(result) = operands.and_then(|(left, right)| left.apply_binary(operator, right)) {
+        return result.allocate(heap).map(Some);
+    }
     let (Some(left), Some(right)) = (read_operand(heap, left)?, read_operand(heap, right)?) else { return Ok(None) };
     let (operation, gas): (fn(&mut Context, &mut Decimal, &Decimal), _) = match operator {
         BinaryOperator::Add => (Context::add, 0),
@@ -133,6 +148,10 @@ pub(super) fn change_sign(heap: &mut Heap, change: SignChange, value: Value) -> 
 pub(super) fn compare(heap: &Heap, left: Value, right: Value, is_ordering: bool) -> Result<Option<Ordering>> {
     if !is_decimal(heap, left) {
         return Ok(compare(heap, right, left, is_ordering)?.map(Ordering::reverse));
+    }
+    let operands = SmallDecimal::read(heap, left).zip(SmallDecimal::read(heap, right));
+    if let Some(ordering) = operands.and_then(|(left, right)| left.compare(right)) {
+        return heap.charge(8).map(|()| Some(ordering));
     }
     let left = read_decimal(heap, left)?;
     let ordering = match (read_operand(heap, right)?, heap.get_number(right)) {
