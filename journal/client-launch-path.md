@@ -72,6 +72,9 @@ profile of a build without LTO. Keeping pass 1's documents would save the second
 For programs of one hop, 2 million cost the client 11.0 CPU-seconds and the nodes 164, against 0.95 and 12.5 for 200,000
 (one run each). In a profile of one node, the checkpoint thread had 24% of the larger job, and none of the smaller.
 
+With `--partitions`, the client's peak RSS was 127 MB for 200,000 and 301 MB for 2 million. Counting 512 bytes per launch
+against the window gave 130 and 261 MB. The rest is probably the pages of results, of which each shard has one.
+
 ## Polling for results
 
 One long poll per shard would cost one request per result in a large job. A shard's task therefore sleeps up to 100 µs for

@@ -28,7 +28,20 @@ deadline per request. The request counts against the node's quota for clients un
 
 ## Measurements
 
+`main` with uniform partitions on 400 machines at `5d2d4ca`, with a grid of three dimensions; one run each.
+
+| Gateways | Wall time (s) | Last acknowledgement (s) | Client's CPU time (s) |
+|---|---|---|---|
+| 0 | 7.52 | 4.31 | 18.2 |
+| 20 (default) | 6.51 | 2.56 | 10.5 |
+| 50 | 6.85 | 2.51 | 12.0 |
+
+With 20, the first acknowledgement came after 0.16 s. In eight other runs the last one came after 2.6 to 3.5 s, against
+a limit of about 2.1 s. A gateway sent three times the bytes of the median node. Batching, common rounds and larger TLS
+writes were not timed by themselves, and the threshold of 80 hosts is an estimate from the first table.
+
 A fixed timeout failed in an overload. With 140 nodes on one machine at a load average of 150, `main` with 8,000 programs
 had over 200 elections, with gateways or without. 2,320 of 23,461 forwarded requests expired, and each expiry could replace
 a gateway. The job took 30.1 s, against 21.8 s without gateways (one run each). Now late responses lengthen a gateway's
-timeout, and the client keeps a gateway that reaches other nodes. Gateways cannot pay on one machine, so they are off there.
+timeout, and the client keeps a gateway that reaches other nodes. That showed no gain in expiries: 2,894 of 20,425, and
+24.9 s against 20.4 s, at a load average of 120 to 140. Gateways cannot pay on one machine, so they are off there.

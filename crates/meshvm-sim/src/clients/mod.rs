@@ -36,6 +36,8 @@ pub(crate) struct Context {
     /// How often a request goes to the known leader. A scenario without faults has no zombie to ask instead.
     hint_probability: f64,
     uses_gateways: bool,
+    /// The last one that did not answer. As in the real client, it is replaced, and says nothing about the leader.
+    silent_gateway: Cell<Option<NodeId>>,
     planned_count: u64,
     leader_hints: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The last error of each shard, for the report of a stall.
@@ -52,6 +54,7 @@ impl Context {
             latest_map: RefCell::new(map.clone()),
             map,
             planned_count: scenario.planned_count,
+            silent_gateway: Cell::default(),
             uses_gateways: scenario.uses_gateways,
             leader_hints: RefCell::default(),
             last_errors: RefCell::default(),
@@ -103,8 +106,11 @@ impl Context {
                 None => (recipient, Request::Shard(shard, request.clone())),
             };
             let encoded = postcard::to_stdvec(&request).expect("a request is serializable");
-            let unreachable = Response::Error(RequestError::Unreachable(recipient));
-            match self.call_node(first_node, &encoded).await.filter(|response| *response != unreachable) {
+            match self.call_node(first_node, &encoded).await {
+                None if first_node != recipient => self.silent_gateway.set(Some(first_node)),
+                None | Some(Response::Error(RequestError::Unreachable(_))) => {
+                    self.leader_hints.borrow_mut().remove(&shard);
+                }
                 Some(Response::Error(error @ (RequestError::NotLeader { .. } | RequestError::Busy { .. }))) => {
                     if let RequestError::NotLeader { leader: Some(leader), .. } = error {
                         self.leader_hints.borrow_mut().insert(shard, leader);
@@ -116,7 +122,6 @@ impl Context {
                     self.leader_hints.borrow_mut().insert(shard, recipient);
                     return response;
                 }
-                None => drop(self.leader_hints.borrow_mut().remove(&shard)),
             }
         }
     }
@@ -124,7 +129,8 @@ impl Context {
     fn choose_gateway(&self) -> Option<NodeId> {
         let random = &mut self.get_scheduler().random;
         let is_forwarded = self.uses_gateways && random.random_bool(0.5);
-        is_forwarded.then(|| self.latest_map.borrow().members.keys().copied().choose(random))?
+        let is_candidate = |node: &NodeId| self.silent_gateway.get() != Some(*node);
+        is_forwarded.then(|| self.latest_map.borrow().members.keys().copied().filter(is_candidate).choose(random))?
     }
 
     /// Often ignores the known leader, so that zombies get requests too.
