@@ -46,13 +46,14 @@ impl Launcher {
         }
         let reader = tail.read(shard);
         let mut writes = Memtable::default();
+        let is_abandoned = shard.ledger.is_abandoned(job);
         let definition_key = keys::encode_job_definition(job);
         let is_atomic = match (reader.get_inline(&definition_key)?, definition) {
             (Some(stored), Some(definition)) if stored != encode(&definition) => {
                 return Err(Failure::Confirmed(RequestError::JobConflict(format!("number {job}"))));
             }
             (Some(_), _) => None,
-            (None, None) if shard.ledger.is_abandoned(job) => {
+            (None, None) if is_abandoned => {
                 return Err(Failure::Confirmed(RequestError::JobAbandoned));
             }
             (None, None) => {
@@ -90,7 +91,7 @@ impl Launcher {
         }
         drop(reader);
         // A launch that the shard lacks may be among those that it has lost.
-        if shard.ledger.is_abandoned(job) && (!new_launches.is_empty() || !shard.ledger.jobs.contains_key(&job)) {
+        if is_abandoned && (!new_launches.is_empty() || !shard.ledger.jobs.contains_key(&job)) {
             return Err(Failure::Confirmed(RequestError::JobAbandoned));
         }
         if !new_launches.is_empty() && self.queued_count() >= context.config.backlog_max {
