@@ -12,9 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-# Panics unwind, so that each one is reported as the failure of its seed.
 BUILD_ENVIRONMENT = {
-    "CARGO_PROFILE_RELEASE_PANIC": "unwind",
     "CARGO_PROFILE_RELEASE_LTO": "off",
     "CARGO_PROFILE_RELEASE_DEBUG": "false",
     "CARGO_INCREMENTAL": "1",
@@ -119,7 +117,12 @@ BUGS = {
         "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)? else {",
         "let Some(next_index) = read_next_batch_index(batch.import_id, tail, shard)?.or(Some(0)) else {",
     ),
-    "import-within-a-stop": plant("leader/tail/copies.rs", "if !is_release {", "if false {"),
+    "worker-result-not-validated": plant("leader/tail/watches.rs", "accessed_keys.overlaps(range)", "false"),
+    "worker-writes-not-validated": plant("stop/task.rs", ".chain(written)", ".chain(written.take(0))"),
+    "worker-ignores-locks": plant(
+        "leader/execution/long_stops.rs", "self.find_conflicts(tracker, list_accesses(tracker).into_iter());", ""
+    ),
+    "parked-stops-never-resume": plant("leader/execution/long_stops.rs", "self.inbox.unpark_partition(partition);", ""),
     "voting-before-catching-up": plant("raft/election.rs", "request.position >= self.get_floor()", "true"),
     "read-without-quorum": plant(
         "leader/records/reads.rs",
@@ -276,7 +279,7 @@ BUGS = {
         "state/incarnation.rs", "(self.is_abandoned(transfer.program.job) &&", "(false &&"
     ),
     "recovery-accepts-old-launches": plant_in_recovery(
-        "leader/jobs/launches.rs", "shard.ledger.is_abandoned(job)", "false"
+        "leader/jobs/calls.rs", "shard.ledger.is_abandoned(job)", "false"
     ),
     "recovery-reuses-sequence-numbers": plant_in_recovery(
         "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
@@ -315,7 +318,7 @@ BUGS = {
     "atomic-no-wounds": plant("leader/atomic/coordinator.rs", "if wounds && !is_wounded {", "if false {"),
     "atomic-locks-lost-in-failover": plant("leader/atomic/participant.rs", "shard.ledger.footprint_count > 0", "false"),
     "atomic-plain-stops-ignore-locks": plant(
-        "leader/execution/runner.rs", "(is_contended || id.is_atomic())", "id.is_atomic()"
+        "leader/execution/runner.rs", "(is_contended || attempt.is_some())", "attempt.is_some()"
     ),
     "atomic-delegate-ignores-locks": plant(
         "leader/delegation/batches.rs", "&& !self.locks.is_in_use(transfer.queue)", ""
@@ -343,8 +346,9 @@ BUGS = {
     "cut-never-times-out": plant("leader/tail/cuts.rs", "now - cut.renewed_at >= cut.settings.timeout", "false"),
     "input-deleted-after-the-first-stop": plant(
         "state/apply.rs",
-        "self.last_stop_job = Some(program.job);",
-        """if stop.inbound.is_none() && matches!(stop.outbound.get_input(), crate::token::InputReference::AtHome(_)) {
+        "self.stop_count += u64::from(stop.inbound.is_some());",
+        """self.stop_count += u64::from(stop.inbound.is_some());
+        if stop.inbound.is_none() && matches!(stop.outbound.get_input(), crate::token::InputReference::AtHome(_)) {
             self.table.active.delete(keys::encode_launch_input(program.serial));
         }""",
     ),

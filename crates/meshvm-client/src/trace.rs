@@ -300,7 +300,9 @@ impl Search<'_> {
             StopWait::Module => ("module", "the leader is fetching the job's code".to_owned()),
             StopWait::Input => ("input", "the leader is reading the program's input from its home shard".to_owned()),
             StopWait::Partition(count) => ("partition", format!("it waits for its turn, behind {count} queued stops")),
-            StopWait::Execution(gas) => ("execution", format!("the stop is executing, at {gas} gas in total")),
+            StopWait::Execution(gas) => {
+                ("execution", format!("the stop is executing on a worker; it began at {gas} gas"))
+            }
             StopWait::Memory => ("memory", "the stop is long and waits for other long stops to end".to_owned()),
             StopWait::Commit => ("commit", "the stop has run and waits for two replicas to store it".to_owned()),
             StopWait::Lock(lock) => {

@@ -25,8 +25,15 @@ pub struct Config {
     pub heartbeat_interval: Duration,
     /// How long a follower waits for its leader on a machine without scheduling delays.
     pub election_timeout: Duration,
-    /// The gas after which a stop yields to other work.
+    /// The gas after which a stop is moved to a worker, and after which a worker checks for its cancellation.
     pub slice_gas: u64,
+    /// The number of long stops that run at once. With one, a small job can wait for another job's long stop.
+    pub worker_count: usize,
+    /// The limit on the records that a worker gets at once.
+    pub page_bytes_max: usize,
+    /// Off by default; fault tests set it to make the VM panic after each stop on that partition (journal/workers.md).
+    #[doc(hidden)]
+    pub vm_panic_partition: Option<String>,
     /// The number of queued launches per shard beyond which launches are refused.
     pub backlog_max: u64,
     pub snapshot_chunk_bytes: usize,
@@ -57,7 +64,10 @@ impl Default for Config {
             retained_log_bytes: 256 << 20,
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_millis(250),
-            slice_gas: 200_000,
+            slice_gas: 1_000_000,
+            worker_count: 2,
+            page_bytes_max: 256 << 10,
+            vm_panic_partition: None,
             backlog_max: 1_000_000,
             snapshot_chunk_bytes: 1 << 20,
             input_request_cost_bytes: 64 << 10,

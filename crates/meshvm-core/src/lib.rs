@@ -11,13 +11,13 @@
 //! | `token` | The names of programs and transfers, and the fencing token |
 //! | `store` | A shard's keys and values: memtables over the driver's checkpointed store |
 //! | `state` | The replicated state machine of a shard, and the commands that change it |
-//! | `flow` | Memory pools, per-job quotas, congestion |
+//! | `flow` | Memory pools, per-job quotas, congestion, the shares of the workers |
 //! | `wire` | The messages between nodes |
 //! | `routing` | The leaders of all shards, and the relays on the way to them |
 //! | `context` | A node's clock, identity, map, disk, memory, outgoing messages and counters |
 //! | `raft` | Groups on the shared log, elections, rejoining, snapshots, liveness; the only user of raft-rs |
 //! | `locks` | The locks and provisional writes of atomic programs |
-//! | `stop` | Runs one stop and builds its record |
+//! | `stop` | Runs one stop, inline or on a worker, and builds its record |
 //! | `placement` | The planner, and the delegate that runs stops on copies of partitions |
 //! | `leader` | Everything volatile that only a leader does: admit, execute, propose, offer, rebuild |
 //! | `replica` | Joins the group, the state and the leader of one shard |
@@ -58,3 +58,6 @@ pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
 pub use self::wire::{Lane, PeerMessage};
 
 pub use self::node::DISK_FORMAT_VERSION;
+
+pub use self::stop::{PageRequest, StopTask, TaskResult, install_panic_hook};
+pub use self::store::RecordPage;

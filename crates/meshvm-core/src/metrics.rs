@@ -22,6 +22,19 @@ define_counters! {
     /// Stops on a partition that this node proposed and saw committed.
     stops_committed,
     results_committed,
+    /// The work of stops on the core's thread.
+    inline_gas,
+    /// Runs of long stops on a worker.
+    tasks_started,
+    tasks_preempted,
+    /// Runs that were discarded, because a record that they had accessed was written meanwhile.
+    tasks_outdated,
+    /// Stops and imports that waited for the repeated run of such a stop.
+    writers_deferred,
+    /// Parts of partitions that workers requested after their first.
+    pages_requested,
+    /// Programs that ended with `InternalError`.
+    vm_panics,
     entries_proposed,
     entry_bytes_proposed,
     link_bytes_proposed,

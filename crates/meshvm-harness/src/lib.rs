@@ -2,6 +2,7 @@
 //! generates and verifies workloads for the demo, the benchmarks, the fault checks and the tests. Every function
 //! blocks, so call it outside an async runtime.
 
+pub mod bad_programs;
 mod catch_up;
 mod cluster;
 mod files;

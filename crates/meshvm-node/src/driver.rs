@@ -20,6 +20,7 @@ use crate::io_runtime::{IoMode, IoRuntime, Spawner};
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
+use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
 
 /// A shorter sleep would save less than it costs.
@@ -30,6 +31,7 @@ pub(crate) struct Driver {
     responders: FxHashMap<RequestId, Responder>,
     next_request_id: u64,
     checkpoint_writer: CheckpointWriter,
+    workers: WorkerPool,
     log: SharedLog,
     node: Node,
     clock_origin: Instant,
@@ -48,8 +50,12 @@ impl Driver {
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
-        let config =
-            Config { spans_hosts: options.count_local_nodes() < options.map.members.len(), ..options.config.clone() };
+        let worker_count = options.choose_worker_count();
+        let config = Config {
+            worker_count,
+            spans_hosts: options.count_local_nodes() < options.map.members.len(),
+            ..options.config.clone()
+        };
         let mut startup = Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
@@ -67,6 +73,7 @@ impl Driver {
             links: PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner),
             responders: FxHashMap::default(),
             next_request_id: 0,
+            workers: WorkerPool::new(worker_count, inbox.clone()),
             checkpoint_writer,
             node: startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
             log,
@@ -121,8 +128,8 @@ impl Driver {
                     // The socket tasks write this round's messages.
                     tokio::task::yield_now().await;
                 }
-                // Arriving messages accumulate instead of waking the thread one by one. Only a finished sync wakes it,
-                // so that a commit takes one round.
+                // Arriving messages accumulate instead of waking the thread one by one. Only a worker or a finished
+                // sync wakes it, so that a commit takes one round.
                 if self.node.awaits_urgent_message() {
                     let arrival = tokio::time::timeout_at((self.clock_origin + round_end.0).into(), receiver.recv());
                     events.extend(arrival.await.ok().flatten());
@@ -135,9 +142,14 @@ impl Driver {
                     self.dispatch_effects(&mut effects)?;
                 }
                 events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
-                if let Some(event) = events.extract_if(.., |event| matches!(event, Event::LogSynced(_))).last() {
+                let is_awaited = |event: &mut Event| {
+                    matches!(event, Event::LogSynced(_) | Event::PageRequest(..) | Event::TaskFinished(_))
+                };
+                if events.iter_mut().any(is_awaited) {
                     let now = self.read_clock();
-                    _ = self.handle_event(now, event)?;
+                    for event in events.extract_if(.., is_awaited) {
+                        _ = self.handle_event(now, event)?;
+                    }
                     deadline = self.node.step(now, &mut effects)?;
                     self.log.0.borrow_mut().submit();
                     self.dispatch_effects(&mut effects)?;
@@ -270,6 +282,13 @@ impl Driver {
                 Ok(())
             }
             Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
+            Event::PageRequest(request, sender) => {
+                if let Some(page) = self.node.read_page(request)? {
+                    _ = sender.send(page);
+                }
+                Ok(())
+            }
+            Event::TaskFinished(result) => self.node.handle(now, Input::TaskFinished(result)),
             Event::Failure(error) => Err(error),
             Event::Stop => return Ok(ControlFlow::Break(())),
         }
@@ -286,6 +305,7 @@ impl Driver {
             }
             self.responders.remove(&id).expect("the core answers each request once").respond(response);
         }
+        effects.tasks.drain(..).try_for_each(|task| self.workers.submit_task(task))?;
         if let Some(checkpoint) = effects.checkpoint.take() {
             self.checkpoint_writer.start(checkpoint)?;
         }

@@ -1,6 +1,6 @@
 //! The channel into the core's thread. Each producer bounds what it has queued there.
 
-use meshvm_core::{FatalError, PeerMessage};
+use meshvm_core::{FatalError, PageRequest, PeerMessage, RecordPage, TaskResult};
 use meshvm_protocol::{NodeId, Request};
 use meshvm_storage::StoreSnapshot;
 use meshvm_transport::{FrameReader, FrameWriter, PeerHello};
@@ -20,6 +20,8 @@ pub(crate) enum Event {
     CheckpointWritten(StoreSnapshot),
     PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),
+    PageRequest(PageRequest, std::sync::mpsc::SyncSender<RecordPage>),
+    TaskFinished(Box<TaskResult>),
     Failure(FatalError),
     Stop,
 }

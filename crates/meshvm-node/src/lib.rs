@@ -2,8 +2,8 @@
 //!
 //! One thread runs the core (`driver`). Tokio tasks encode, decode and do all socket I/O (`listener`, `peers`,
 //! `clients`, `http`): on that thread while it has time to spare, otherwise on their own (`io_runtime`). One thread
-//! writes the log, and one exists while a checkpoint is written (`disk`). They reach the core through one channel of
-//! batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).
+//! writes the log, and one exists while a checkpoint is written (`disk`). Long stops run on `workers`. They all reach the
+//! core through one channel of batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).
 
 mod clients;
 mod disk;
@@ -19,7 +19,8 @@ mod metrics;
 mod options;
 mod peers;
 mod quota;
+mod workers;
 
 pub use lifecycle::{NodeError, NodeHandle, run_node};
-pub use meshvm_core::Config;
+pub use meshvm_core::{Config, install_panic_hook};
 pub use options::NodeOptions;

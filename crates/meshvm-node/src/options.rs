@@ -64,6 +64,14 @@ impl NodeOptions {
         self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count()
     }
 
+    /// Returns this node's share of the host's cores, as far as the memory budget allows, and at least the configured count.
+    pub(crate) fn choose_worker_count(&self) -> usize {
+        /// A heap at the VM's limit, with its garbage and the collector's buffers.
+        const WORKER_BYTES_MAX: usize = 256 << 20;
+        let cores_per_node = std::thread::available_parallelism().map_or(1, usize::from) / self.count_local_nodes();
+        cores_per_node.min(self.config.memory_budget_bytes / WORKER_BYTES_MAX).max(self.config.worker_count)
+    }
+
     pub(crate) fn choose_io_threads(&self) -> IoThreads {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let cores_per_node = core_count / self.count_local_nodes();

@@ -1,5 +1,6 @@
 //! One simulated machine: its disk, its clock, and the process that drives the core.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -13,6 +14,10 @@ use crate::scheduler::{Event, ProcessEvent, Scheduler};
 
 /// Every step takes virtual time, so that a busy node cannot stop the clock.
 const STEP_DURATION_MIN: Duration = Duration::from_micros(20);
+/// The range of the time that one unit of gas takes, on a worker or on the thread of the core.
+const NANOSECONDS_PER_GAS: std::ops::Range<u64> = 1..10;
+/// How often a task that has run ahead of the clock is checked for its cancellation.
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
 /// One of this many consecutive seeds runs under memory pressure.
 const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
 
@@ -69,6 +74,10 @@ impl Process {
             self.schedule_event(scheduler, node, delay, ProcessEvent::Wake);
         }
     }
+}
+
+fn draw_gas_duration(gas: u64, scheduler: &mut Scheduler) -> Duration {
+    Duration::from_nanos(gas * scheduler.random.random_range(NANOSECONDS_PER_GAS))
 }
 
 fn replay_log(disk: &Disk, startup: &mut Startup) -> Result<(), FatalError> {
@@ -233,6 +242,28 @@ impl Machine {
         match event {
             ProcessEvent::Wake if process.wake_time != scheduler.now => {}
             ProcessEvent::Wake => self.step_node(scheduler, scenario, effects)?,
+            ProcessEvent::RunTask(task) => {
+                let (node, failure) = (RefCell::new(&mut process.node), Cell::new(Ok(())));
+                let result = task.run(|request| {
+                    node.borrow_mut().read_page(request).map_err(|error| failure.set(Err(error))).ok()?
+                });
+                failure.into_inner()?;
+                let end_time = scheduler.now + draw_gas_duration(result.get_gas(), scheduler);
+                process.schedule_event(
+                    scheduler,
+                    self.id,
+                    Duration::ZERO,
+                    ProcessEvent::ReportTask(Box::new(result), end_time),
+                );
+            }
+            ProcessEvent::ReportTask(mut result, end_time) => {
+                if scheduler.now >= end_time || result.interrupt_if_cancelled() {
+                    self.enqueue_input(scheduler, Input::TaskFinished(result));
+                } else {
+                    let delay = CANCELLATION_INTERVAL.min(end_time - scheduler.now);
+                    process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportTask(result, end_time));
+                }
+            }
             _ if !stall_duration.is_zero() => process.schedule_event(scheduler, self.id, stall_duration, event),
             ProcessEvent::SyncLog(position) => {
                 process.is_syncing = false;
@@ -277,7 +308,14 @@ impl Machine {
                 .node
                 .handle(now, Input::MemoryMeasured((scenario.config.memory_budget_bytes as f64 * fraction) as usize))?;
         }
+        let earlier_gas = process.node.get_inline_gas();
         let deadline = process.node.step(now, effects)?;
+        // The node handles nothing while its own thread runs programs.
+        self.paused_until = scheduler.now + draw_gas_duration(process.node.get_inline_gas() - earlier_gas, scheduler);
+        for task in effects.tasks.drain(..) {
+            let delay = scheduler.draw_duration(scenario.sync_duration_max);
+            process.schedule_event(scheduler, self.id, delay, ProcessEvent::RunTask(Box::new(task)));
+        }
         let step_duration = STEP_DURATION_MIN + scheduler.draw_duration(scenario.step_duration_max);
         process.wake_by(scheduler, self.id, (deadline - now).max(step_duration));
 

@@ -75,7 +75,7 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
     if arguments.trace {
         println!("{:?}", Scenario { jobs: Vec::new(), faults: Vec::new(), ..scenario.clone() });
     }
-    // The thread's name identifies the seed of a panic, also in a build that aborts on one.
+    // The thread's name identifies the seed of a panic.
     thread::scope(|scope| {
         let run = || run_scenario(&scenario, arguments.trace);
         let thread = thread::Builder::new().name(format!("seed {seed}")).spawn_scoped(scope, run);

@@ -84,7 +84,11 @@ impl Scenario {
             node_count,
             data_shard_count: generator.0.random_range(1..=7),
             partition_count,
-            config: generator.draw_config(),
+            config: Config {
+                page_bytes_max: [1, 200, 1 << 20][(seed / 3 % 3) as usize],
+                worker_count: 2 + (seed / 9 % 3) as usize,
+                ..generator.draw_config()
+            },
             network: generator.draw_network(),
             step_duration_max: generator.draw_duration(10..=2_000),
             sync_duration_max: generator.draw_duration(100..=30_000),

@@ -68,6 +68,8 @@ pub(crate) enum ProcessEvent {
     SyncLog(LogPosition),
     WriteCheckpoint,
     ReportCheckpoint,
+    RunTask(Box<meshvm_core::StopTask>),
+    ReportTask(Box<meshvm_core::TaskResult>, Duration),
 }
 
 pub(crate) struct Scheduler {

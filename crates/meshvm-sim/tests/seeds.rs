@@ -32,6 +32,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "links_collected",
         "lock_waits",
         "messages_relayed",
+        "pages_requested",
         "parallel_stops_proposed",
         "replicas_deleted",
         "requests_forwarded",
@@ -39,8 +40,10 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "states_deferred",
         "states_rebuilt",
         "stops after a disk error",
+        "tasks_outdated",
         "transfers_revived",
         "trial_runs",
+        "writers_deferred",
     ];
     let statuses = ["Completed", "GasExhausted", "HopsExhausted", "Failed", "Cancelled", "Conflict"];
     let expected = (mechanisms.map(str::to_owned).into_iter())
@@ -67,7 +70,11 @@ fn nothing_runs_twice_beyond_the_promise() {
 #[test]
 fn only_a_rollback_without_evidence_breaks_a_promise() {
     let mut regression_count = 0;
-    for seed in 0..40 {
+    // Fewer than one seed in 100 has a rollback with evidence.
+    for seed in 0..1000 {
+        if seed >= 40 && regression_count > 0 {
+            break;
+        }
         match run_scenario(&Scenario::from_seed(seed, Mode::Unrestricted), false) {
             Ok(report) => regression_count += report.counters["regressions_detected"],
             Err(violation) => assert!(violation.follows_undetectable_rollback, "seed {seed}: {violation}"),

@@ -37,6 +37,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    meshvm_node::install_panic_hook();
     let matches = meshvm_client::add_url_checks(CommandLine::command()).get_matches();
     let CommandLine { command, options, logging } =
         CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());

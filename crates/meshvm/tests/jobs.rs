@@ -2,6 +2,8 @@
 
 #[path = "jobs/calls.rs"]
 mod calls;
+#[path = "jobs/isolation.rs"]
+mod isolation;
 #[path = "jobs/listing.rs"]
 mod listing;
 #[path = "jobs/pipelines.rs"]

@@ -77,8 +77,8 @@ pub(crate) struct Memory {
     pub partition_limit: usize,
     /// Tokens whose state waits at the sender.
     pub waiting_tokens: Pool,
-    /// Stops that have yielded.
-    pub suspended_stops: Pool,
+    /// The states of stops that run on a worker or wait for one.
+    pub long_stops: Pool,
     /// Records and outbound states of stops that are not committed yet.
     pub uncommitted_stops: Pool,
     /// Launches and imports that are not committed yet.
@@ -128,7 +128,7 @@ impl Memory {
             requested_states: Pool::new(share(10)),
             partition_limit: share(48),
             waiting_tokens: Pool::new(share(32)),
-            suspended_stops: Pool::new(share(16)),
+            long_stops: Pool::new(share(16)),
             uncommitted_stops: Pool::new(share(10)),
             uncommitted_requests: Pool::new(share(16)),
             moving_ghosts: Pool::new(share(12)),

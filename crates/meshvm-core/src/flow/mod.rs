@@ -2,13 +2,13 @@
 
 mod congestion;
 mod memory;
-mod pacing;
 mod quotas;
 mod throttle;
+mod workers;
 
 pub(crate) use self::congestion::Congestion;
 pub use self::memory::MEMORY_PRESSURE_PERCENT;
 pub(crate) use self::memory::{Memory, Pool, Reservation};
-pub(crate) use self::pacing::Pacer;
 pub(crate) use self::quotas::JobQuotas;
 pub(crate) use self::throttle::Throttle;
+pub(crate) use self::workers::{TaskId, WorkerScheduler};

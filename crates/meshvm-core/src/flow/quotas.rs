@@ -11,6 +11,8 @@ pub(crate) struct JobUsage {
     pub delayed_states: Pool,
     /// The inputs that running programs have left on this node.
     pub resident_inputs: Pool,
+    /// The states of the stops that run on a worker or wait for one.
+    pub long_stops: Pool,
 }
 
 #[derive(Default)]
@@ -25,12 +27,18 @@ impl JobQuotas {
 
     pub(crate) fn is_exceeded(&self, job: JobNumber, memory: &Memory) -> bool {
         self.jobs.get(&job).is_some_and(|usage| {
-            usage.delayed_states.used() >= memory.job_delay_limit
+            usage.delayed_states.used() + usage.long_stops.used() >= memory.job_delay_limit
                 || usage.resident_inputs.used() > memory.resident_inputs.limit / 2
         })
     }
 
+    pub(super) fn has_long_stops(&self, job: JobNumber) -> bool {
+        self.jobs.get(&job).is_some_and(|usage| usage.long_stops.used() > 0)
+    }
+
     pub(crate) fn remove_unused(&mut self) {
-        self.jobs.retain(|_, usage| usage.delayed_states.used() + usage.resident_inputs.used() > 0);
+        self.jobs.retain(|_, usage| {
+            usage.delayed_states.used() + usage.resident_inputs.used() + usage.long_stops.used() > 0
+        });
     }
 }

@@ -36,7 +36,7 @@ mod requests;
 mod services;
 mod tail;
 
-use meshvm_protocol::{Epoch, JobProgress, NodeId, RequestError, Response};
+use meshvm_protocol::{Epoch, JobNumber, JobProgress, NodeId, RequestError, Response};
 
 use self::atomic::{Coordinator, Participant};
 use self::custody::{Custody, LinkCollector};
@@ -54,6 +54,8 @@ use crate::error::Result;
 use crate::io::{Timestamp, find_earliest};
 use crate::raft::Group;
 use crate::state::{Applied, Shard};
+use crate::stop::{PageRequest, StopTask, TaskResult};
+use crate::store::RecordPage;
 use crate::wire::{Body, CustodyMessage, PayloadId};
 
 pub(crate) struct Leader {
@@ -119,9 +121,40 @@ impl Leader {
         self.tail.is_empty()
     }
 
-    pub(crate) fn has_runnable_stops(&self, services: &LeaderServices, context: &Context) -> bool {
-        self.custody.inbox.count_runnable() > 0
-            || self.executor.find_resumable_stop(&services.runtime.pacer, context.now).is_some()
+    pub(crate) fn has_runnable_stops(&self) -> bool {
+        self.custody.inbox.has_runnable_stops()
+    }
+
+    /// Iterates over the jobs that have a long stop which a worker could run now.
+    pub(crate) fn iter_startable_jobs(&self) -> impl Iterator<Item = JobNumber> {
+        self.executor.long_stops.iter_startable_jobs(&self.custody.inbox, !self.imports.has_deferred_batches())
+    }
+
+    pub(crate) fn start_task(
+        &mut self,
+        job: JobNumber,
+        services: &mut LeaderServices,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<StopTask>> {
+        let may_protect = !self.imports.has_deferred_batches();
+        self.borrow_runner(services).start_task(job, may_protect, shard, context)
+    }
+
+    /// Returns `None` for the task of an earlier leader.
+    pub(crate) fn read_page(
+        &self,
+        request: PageRequest,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Option<RecordPage>> {
+        let bytes_max = request.bytes_max.min(context.config.page_bytes_max);
+        let read_page = || RecordPage::read(&self.tail.read(shard), request.first_key, bytes_max);
+        self.tail.watches.has_task(request.task).then(read_page).transpose()
+    }
+
+    pub(crate) fn store_task_result(&mut self, result: TaskResult) {
+        self.executor.long_stops.store_result(result);
     }
 
     pub(crate) fn count_waiting_tokens(&self) -> usize {
@@ -141,16 +174,17 @@ impl Leader {
         self.tail.get_cuts().count_stored() as u64
     }
 
-    /// Wakes what waited for released locks, and starts queued launches. Returns whether it started any.
+    /// Proposes the workers' results, wakes what waited for released locks, and starts queued launches. Returns whether it
+    /// started any.
     pub(crate) fn start_programs(
         &mut self,
-        services: &LeaderServices,
+        services: &mut LeaderServices,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<bool> {
+        self.borrow_runner(services).finish_tasks(shard, context)?;
         self.participant.release_locks(&mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
-        self.executor.restart_outdated_stops(&mut self.custody.inbox, &self.tail);
         self.reads.resume_reads(&self.participant.locks, &mut self.tail, shard, context)?;
         self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)
     }
@@ -304,7 +338,7 @@ impl Leader {
                 }
             }
         }
-        self.executor.handle_timeouts(&mut self.custody.inbox, shard, context);
+        self.executor.handle_timeouts(&mut self.custody.inbox, services, &self.tail, shard, context);
         self.participant.handle_timeouts(&mut self.custody.inbox, &self.tail, context);
         self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
         self.custody.handle_timeouts(services, context);

@@ -37,7 +37,6 @@ impl Leader {
             Err(Failure::Confirmed(error)) => self.tail.respond_after_commit(id, Response::Error(error), 0, context),
             Err(Failure::Fatal(error)) => return Err(error),
         }
-        self.executor.restart_outdated_stops(&mut self.custody.inbox, &self.tail);
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use meshvm_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::store::Key;
+use crate::store::{Key, keys};
 use crate::token::AttemptId;
 
 /// The tree nodes of an index entry and of its set of owners.
@@ -65,6 +65,19 @@ impl Access {
             Self::Read(key) | Self::Add(key) | Self::Write(key) => key,
             Self::Scan(range) => &range.prefix,
         }
+    }
+
+    /// The table keys that the access covers. The range may be empty.
+    pub(crate) fn to_key_range(&self) -> std::ops::Range<Key> {
+        let Self::Scan(range) = self else { return self.get_key().clone()..keys::get_successor(self.get_key()) };
+        let end =
+            range.last.as_ref().map_or_else(|| keys::get_prefix_end(&range.prefix), |last| keys::get_successor(last));
+        range.first.clone().max(range.prefix.clone())..end
+    }
+
+    /// The scan of all records with `prefix`.
+    pub(crate) fn from_prefix(prefix: &[u8]) -> Self {
+        Self::Scan(Box::new(KeyRange { prefix: prefix.into(), ..KeyRange::default() }))
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -14,6 +14,9 @@ use crate::error::{FatalError, Result};
 use crate::store::{Key, Memtable, TableReader, decode_writes, encode_writes};
 use crate::token::QueueKey;
 
+/// The limit on the footprints of one attempt. It bounds the leaders' memory and the log entry that commits them.
+pub(crate) const FOOTPRINT_BYTES_MAX: usize = 16 << 20;
+
 /// Amounts that are still to be added to existing int fields of one record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PendingAdds {
@@ -44,7 +47,7 @@ impl PendingAdds {
 }
 
 /// The effects that are withheld until the commit. No key is in both `writes` and `adds`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Footprint {
     /// `Access::Read` and `Access::Scan`.
     pub reads: BTreeSet<Access>,

@@ -10,5 +10,5 @@ mod table;
 
 pub(crate) use self::access::{Access, AccessIndex, KeyRange, Owner};
 pub(crate) use self::contention::Contention;
-pub(crate) use self::footprint::{Footprint, FootprintRecord};
+pub(crate) use self::footprint::{FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord};
 pub(crate) use self::table::{Holder, LockTable, ReleasedLocks};

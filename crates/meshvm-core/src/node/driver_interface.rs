@@ -6,6 +6,7 @@ use meshvm_protocol::{NodeId, Request, Response};
 
 use super::checkpoint::Checkpoint;
 use crate::io::{LogPosition, RequestId, StoreView};
+use crate::stop::{StopTask, TaskResult};
 use crate::wire::PeerMessage;
 
 pub enum Input {
@@ -17,6 +18,8 @@ pub enum Input {
     LogSynced(LogPosition),
     /// The last [`Effects::checkpoint`] is durable, and this view shows it.
     CheckpointWritten(Rc<dyn StoreView>),
+    /// A task of [`Effects::tasks`] has ended.
+    TaskFinished(Box<TaskResult>),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
     PeerUnreachable(NodeId),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
@@ -31,4 +34,6 @@ pub struct Effects {
     pub responses: Vec<(RequestId, Response)>,
     /// To be written atomically and durably, in the background. At most one is in progress.
     pub checkpoint: Option<Checkpoint>,
+    /// Each is to be run at once. At most [`crate::Config::worker_count`] are in progress.
+    pub tasks: Vec<StopTask>,
 }

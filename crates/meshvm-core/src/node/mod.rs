@@ -7,6 +7,7 @@ mod idle;
 mod inspection;
 mod messages;
 mod requests;
+mod scheduling;
 mod startup;
 mod timeouts;
 mod timers;
@@ -34,12 +35,8 @@ use crate::replica::Replica;
 use crate::routing::Gateway;
 use crate::store::keys;
 
-/// The work that one step spends on queued stops, in gas.
-const STEP_GAS: u64 = 400_000;
 const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
 const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
-/// The stops of fewer transfers do not delay a failover noticeably.
-const BUSY_TRANSFER_COUNT: usize = 200;
 
 pub struct Node {
     replicas: BTreeMap<ShardId, Replica>,
@@ -56,6 +53,8 @@ pub struct Node {
     timers: TimerQueue,
     /// The last shard that was first to run, so that shards take turns at the step's budget.
     last_first_shard: ShardId,
+    /// The same for the workers.
+    last_task_shard: ShardId,
 }
 
 impl Node {
@@ -80,6 +79,7 @@ impl Node {
             deadline: now,
             timers,
             last_first_shard: ShardId::METADATA,
+            last_task_shard: ShardId::METADATA,
         }
     }
 
@@ -92,6 +92,7 @@ impl Node {
             Input::Request { id, request } => self.handle_request(id, request)?,
             Input::LogSynced(position) => context.disk.record_sync(position, context.now),
             Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
+            Input::TaskFinished(result) => self.handle_task_result(*result),
             Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
             Input::PeerUnreachable(node) => {
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));
@@ -108,7 +109,7 @@ impl Node {
             replica.advance(&mut self.services, &self.raft_services, &mut self.context)?;
         }
         self.handle_local_messages()?;
-        let has_more_work = self.run_programs()?;
+        let has_more_work = self.run_programs(&mut effects.tasks)?;
         for replica in self.replicas.values_mut() {
             if let Some(leader) = &mut replica.leader {
                 leader.finish_step(&mut replica.group, &mut self.context);
@@ -198,52 +199,5 @@ impl Node {
                 self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
             }
         }
-    }
-
-    /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
-    fn run_programs(&mut self) -> Result<bool, FatalError> {
-        let failover_start = self.get_failover_start().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
-        let context = &mut self.context;
-        self.services.runtime.pacer.begin_step(
-            self.replicas.values_mut().filter_map(|replica| replica.shard.last_stop_job.take()),
-            context.now,
-        );
-        let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
-        // Each message of a failover would wait for the stops of the other shards.
-        leaders.retain(|(leader, _)| failover_start.is_none_or(|start| leader.get_start_time() >= start));
-        let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
-        leaders.rotate_left(first_index);
-        self.last_first_shard = leaders.first().map_or(ShardId::METADATA, |(_, shard)| shard.id);
-
-        let mut has_started_programs = false;
-        for (leader, shard) in &mut leaders {
-            has_started_programs |= leader.start_programs(&self.services, shard, context)?;
-        }
-        // At least one stop of a leader runs in each step.
-        let mut gas =
-            self.services.delegate.run_stops(STEP_GAS, &mut self.services.runtime, context)?.min(STEP_GAS - 1);
-        loop {
-            let gas_before_round = gas;
-            for (leader, shard) in &mut leaders {
-                if gas < STEP_GAS && context.memory.can_run_stop() {
-                    gas += leader.borrow_runner(&mut self.services).run_next_stop(shard, context)?;
-                }
-            }
-            if gas == gas_before_round {
-                break;
-            }
-        }
-        for (leader, shard) in &mut leaders {
-            if !context.memory.can_run_stop()
-                || leader.borrow_runner(&mut self.services).run_suspended_stop(shard, context)?
-            {
-                break;
-            }
-        }
-        leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
-        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(&self.services, context));
-        Ok(has_started_programs
-            || self.services.delegate.has_runnable_stops()
-            || (has_runnable_stops && context.memory.can_run_stop()))
     }
 }

@@ -14,7 +14,7 @@ use super::record_cache::{Coverage, RecordCache};
 use crate::context::Context;
 use crate::error::Result;
 use crate::state::strip_trace;
-use crate::stop::{Ending, RunningStop, Runtime, STOP_OVERHEAD_GAS, Tracer};
+use crate::stop::{DELEGATED_GAS_MAX, Ending, RunningStop, Runtime, STOP_OVERHEAD_GAS, Tracer};
 use crate::store::{Memtable, encode_writes};
 use crate::token::{ProgramKey, TransferId};
 use crate::wire::{Batch, BatchBase, DelegatedStop, PayloadId, PreparedStop};
@@ -60,14 +60,14 @@ fn run_stop(
         return Ok((RunOutcome::Unsuitable, 0));
     };
     stop.reads = cache.is_partial().then(Vec::new);
-    let ending = stop.run_slice(cache.read_records(), None, runtime, context)?;
-    let (missing_input, gas, has_overrun) = (stop.get_missing_input(), stop.slice_gas_used, stop.has_overrun);
+    let ending = stop.run_slice(cache.read_records(), None, context)?;
+    let (missing_input, gas) = (stop.get_missing_input(), stop.slice_gas_used);
     let reads = stop.reads.take().unwrap_or_default();
     holding.reservation.grow(size_of_val(&reads[..]).saturating_sub(size_of_val(&holding.reads[..])));
     holding.reads = reads;
     let writes = stop.into_writes(runtime);
     let outcome = match (cache.get_coverage(&holding.reads), missing_input, ending) {
-        _ if has_overrun => RunOutcome::Unsuitable,
+        _ if gas > DELEGATED_GAS_MAX => RunOutcome::Unsuitable,
         (Coverage::Missing, ..) => RunOutcome::MissingRecords,
         (_, Some(missing), _) => RunOutcome::MissingInput(missing),
         (coverage, None, Some(ending)) => {

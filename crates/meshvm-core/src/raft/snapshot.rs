@@ -165,14 +165,7 @@ impl Snapshots {
             return None;
         };
         let table = self.end_download(raft_services)?;
-        Some(Shard {
-            id: shard.id,
-            applied: chunk.applied,
-            ledger: *ledger,
-            table,
-            stop_count: shard.stop_count,
-            last_stop_job: None,
-        })
+        Some(Shard { id: shard.id, applied: chunk.applied, ledger: *ledger, table, stop_count: shard.stop_count })
     }
 
     pub(crate) fn tick(&mut self, shard: ShardId, raft_services: &mut RaftServices, context: &mut Context) {

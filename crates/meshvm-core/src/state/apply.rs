@@ -125,7 +125,6 @@ impl Shard {
         if !has_custody {
             return Ok(Applied::Fenced);
         }
-        self.last_stop_job = Some(program.job);
         self.ledger.last_job = self.ledger.last_job.max(program.job);
         self.stop_count += u64::from(stop.inbound.is_some());
         self.table.apply_writes(stop.writes)?;

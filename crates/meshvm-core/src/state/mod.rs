@@ -36,13 +36,11 @@ pub(crate) struct Shard {
     pub table: Table,
     /// The stops applied since this process started.
     pub stop_count: u64,
-    /// The job of the stop that was applied last, until the node's pacer takes it.
-    pub last_stop_job: Option<JobNumber>,
 }
 
 impl Shard {
     pub(crate) fn create_empty(id: ShardId, table: Table) -> Self {
-        Self { id, applied: EntryId::default(), ledger: Ledger::default(), table, stop_count: 0, last_stop_job: None }
+        Self { id, applied: EntryId::default(), ledger: Ledger::default(), table, stop_count: 0 }
     }
 }
 

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 
+use super::panics::enter_vm;
 use crate::error::{FatalError, Result};
 use crate::store::{GapCache, KeyRange, Memtable, TableReader, get_key_range, get_prefix_range, keys};
 
@@ -64,7 +65,7 @@ impl Host for StopHost<'_, '_> {
         let mut range = self.reads.as_ref().map(|_| get_prefix_range(prefix.as_bytes()));
         let visit = |key: &[u8], value: &[u8]| {
             self.scanned_bytes += key.len() + value.len();
-            let flow = visit(key, value);
+            let flow = enter_vm(|| visit(key, value));
             if flow.is_break()
                 && let Some(range) = &mut range
             {

@@ -1,7 +1,7 @@
 //! The host of a stop that is atomic or runs on a partition with locks: it records accesses and detects conflicts.
 //!
-//! A stop runs optimistically. While it has the partition, locks and claims there can only disappear, so an access
-//! that was not blocked stays so, and the locks are granted together when the stop ends.
+//! A stop runs optimistically, and its locks are granted together when it ends. A worker has no lock table, so it only
+//! records, and the leader checks afterwards.
 
 use std::collections::BTreeSet;
 
@@ -9,11 +9,22 @@ use meshvm_document::{find_field, read_int};
 use meshvm_vm::{Host, RECORD_BYTES_MAX, RecordVisitor};
 
 use super::host::StopHost;
-use crate::locks::{Access, Footprint, KeyRange, LockTable, Owner};
+use super::panics::enter_vm;
+use crate::locks::{Access, FOOTPRINT_BYTES_MAX, Footprint, KeyRange, LockTable, Owner};
 use crate::store::{Key, keys};
 
 /// A larger record takes the exclusive lock for `add`, because longer ints could push it past its limit.
 const SHARED_RECORD_BYTES_MAX: usize = RECORD_BYTES_MAX / 8;
+
+/// Beyond this, a plain stop on a worker counts as having read its whole partition.
+const PLAIN_READ_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub(super) enum LockView<'a> {
+    Table(&'a LockTable),
+    /// On a worker: an upper bound on the magnitude of the pending adds to any record.
+    AssumedMagnitude(u64),
+}
 
 pub(crate) struct AccessTracker {
     pub owner: Owner,
@@ -25,18 +36,27 @@ pub(crate) struct AccessTracker {
     pub conflicts: BTreeSet<Access>,
     /// Whether the `add` in progress is a pending add.
     is_add_pending: bool,
+    /// The size of `footprint.reads`, and of the footprints of the attempt's earlier stops.
+    tracked_bytes: usize,
 }
 
 impl AccessTracker {
-    pub(crate) fn new(owner: Owner, is_contended: bool) -> Self {
-        Self { owner, is_contended, footprint: Footprint::default(), conflicts: BTreeSet::new(), is_add_pending: false }
+    pub(crate) fn new(owner: Owner, is_contended: bool, earlier_bytes: usize) -> Self {
+        let (footprint, conflicts) = Default::default();
+        Self { owner, is_contended, footprint, conflicts, is_add_pending: false, tracked_bytes: earlier_bytes }
+    }
+
+    /// Returns the size at which the tracker stopped recording reads. An atomic program then fails.
+    pub(crate) fn get_excessive_bytes(&self) -> Option<usize> {
+        let bytes_max = if self.owner.id.is_atomic() { FOOTPRINT_BYTES_MAX } else { PLAIN_READ_BYTES_MAX };
+        Some(self.tracked_bytes).filter(|&bytes| bytes > bytes_max)
     }
 }
 
 pub(super) struct LockingHost<'a, 'r> {
     /// Its reader includes the writes of `earlier`.
     pub records: StopHost<'a, 'r>,
-    pub locks: &'a LockTable,
+    pub locks: LockView<'a>,
     /// The footprint of the attempt's earlier stops on this shard.
     pub earlier: Option<&'a Footprint>,
     pub tracker: &'a mut AccessTracker,
@@ -55,23 +75,32 @@ impl LockingHost<'_, '_> {
     }
 
     fn check_access(&mut self, access: &Access) {
-        if self.tracker.is_contended && self.locks.is_blocked(access, self.tracker.owner) {
+        if self.tracker.is_contended
+            && let LockView::Table(locks) = self.locks
+            && locks.is_blocked(access, self.tracker.owner)
+        {
             self.tracker.conflicts.insert(access.clone());
         }
     }
 
     fn record_read(&mut self, access: Access) {
         self.check_access(&access);
-        // A plain stop holds no locks after its end.
-        if self.tracker.owner.id.is_atomic() {
-            self.tracker.footprint.reads.insert(access);
+        let tracker = &mut *self.tracker;
+        // A plain stop holds no locks after its end, so only a worker's reads are needed later.
+        let is_needed = tracker.owner.id.is_atomic() || matches!(self.locks, LockView::AssumedMagnitude(_));
+        let access_bytes = access.memory_bytes();
+        if is_needed && tracker.get_excessive_bytes().is_none() && tracker.footprint.reads.insert(access) {
+            tracker.tracked_bytes += access_bytes;
         }
     }
 
     fn record_write(&mut self, key: &str) {
         let key = self.create_key(key.as_bytes());
         self.tracker.footprint.adds.remove(&key);
-        self.tracker.footprint.reads.remove(&Access::Read(key.clone()));
+        let read = Access::Read(key.clone());
+        if self.tracker.get_excessive_bytes().is_none() && self.tracker.footprint.reads.remove(&read) {
+            self.tracker.tracked_bytes -= read.memory_bytes();
+        }
         self.check_access(&Access::Write(key));
     }
 
@@ -105,7 +134,10 @@ impl LockingHost<'_, '_> {
             committed.unsigned_abs(),
             amount.unsigned_abs(),
             own_magnitude,
-            self.locks.get_added_magnitude(&table_key),
+            match self.locks {
+                LockView::Table(locks) => locks.get_added_magnitude(&table_key),
+                LockView::AssumedMagnitude(magnitude) => magnitude,
+            },
         ];
         magnitudes.into_iter().fold(0, u64::saturating_add) <= i64::MAX.unsigned_abs()
     }
@@ -131,7 +163,7 @@ impl Host for LockingHost<'_, '_> {
             let committed_key = table_key.filter(|table_key| writes.get(table_key).is_none());
             let sum = committed_key.and_then(|table_key| apply_adds(footprints, &table_key, document));
             self.records.scanned_bytes += key.len() + document.len();
-            let flow = visit(key, sum.as_deref().unwrap_or(document));
+            let flow = enter_vm(|| visit(key, sum.as_deref().unwrap_or(document)));
             if flow.is_break() {
                 last = Some(keys::extend(partition_prefix, key));
             }

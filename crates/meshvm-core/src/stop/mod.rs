@@ -5,28 +5,39 @@ mod attempt;
 mod host;
 mod locking_host;
 mod modules;
+mod panics;
 mod prepared;
+mod task;
 mod trace;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
-use meshvm_vm::{Machine, MissingInput, State, Step, read_summary};
+use meshvm_vm::{Host, Machine, MissingInput, State, Step, read_summary};
 
 pub(crate) use self::attempt::Attempt;
 use self::host::StopHost;
 pub(crate) use self::host::scan_partition;
 pub(crate) use self::locking_host::AccessTracker;
-use self::locking_host::LockingHost;
+use self::locking_host::{LockView, LockingHost};
 pub(crate) use self::modules::{LoadedJob, ModuleCache};
+pub use self::panics::install_panic_hook;
+use self::panics::{GuardedHost, catch_vm_panic};
 pub(crate) use self::prepared::Ending;
+pub use self::task::{PageRequest, StopTask, TaskResult};
+pub(crate) use self::task::{RunEnd, StopRun};
 pub(crate) use self::trace::Tracer;
+use crate::config::Config;
 use crate::context::Context;
 use crate::error::Result;
-use crate::flow::Pacer;
 use crate::locks::{Holder, LockTable};
 use crate::store::{GapCache, Key, KeyRange, Memtable, TableReader, keys};
 
 /// The work of a stop outside the interpreter, in gas.
 pub(crate) const STOP_OVERHEAD_GAS: u64 = 4000;
+/// A delegate runs the stops of all jobs in one order, so a costlier stop runs at the leader, where jobs take turns.
+pub(crate) const DELEGATED_GAS_MAX: u64 = 200_000;
 /// A machine that has grown beyond this is freed instead of reused.
 const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
 
@@ -34,7 +45,7 @@ const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
 #[derive(Default)]
 pub(crate) struct Runtime {
     pub modules: ModuleCache,
-    pub pacer: Pacer,
+
     /// Reused by the stops that finish within one slice.
     spare_machine: Option<Box<Machine>>,
 }
@@ -43,16 +54,11 @@ pub(crate) struct RunningStop {
     machine: Box<Machine>,
     pub partition_prefix: Key,
     writes: Memtable,
-    /// Describes `writes` over the partition. Any other write to a range that the stop has scanned discards the stop.
+    /// Describes `writes` over the partition.
     gaps: GapCache,
-    /// The gas that the program had used before the next slice.
-    pub gas_used: u64,
     /// The gas that the program had used before this stop.
-    pub initial_gas: u64,
-    /// The gas of the last slice.
+    initial_gas: u64,
     pub slice_gas_used: u64,
-    /// Whether any slice has used far more gas than it was given.
-    pub has_overrun: bool,
     pub scanned_bytes: usize,
     /// If the caller sets it, the ranges of record keys that the stop has read.
     pub reads: Option<Vec<KeyRange>>,
@@ -64,10 +70,9 @@ impl RunningStop {
         let input = unpack(packed_input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
         // The VM refuses data access before the first hop, so the partition is not used.
         let mut stop = Self::new("", 0, runtime);
-        stop.machine.start(&job.module, job.budget, input).map_err(|error| error.to_string())?;
+        catch_vm_panic(|| stop.machine.start(&job.module, job.budget, input))?.map_err(|error| error.to_string())?;
         // The gas of the module's top-level code is charged, but that code does not run.
-        stop.gas_used = stop.machine.get_usage().gas_used;
-        stop.initial_gas = stop.gas_used;
+        stop.initial_gas = stop.machine.get_usage().gas_used;
         Ok(stop)
     }
 
@@ -75,7 +80,8 @@ impl RunningStop {
     pub(crate) fn resume(job: &LoadedJob, state: &State, runtime: &mut Runtime) -> Result<Self, String> {
         let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
         let mut stop = Self::new(summary.partition, summary.usage.gas_used, runtime);
-        stop.machine.resume_with_parts(&job.module, job.budget, state).map_err(|error| error.to_string())?;
+        catch_vm_panic(|| stop.machine.resume_with_parts(&job.module, job.budget, state))?
+            .map_err(|error| error.to_string())?;
         Ok(stop)
     }
 
@@ -86,21 +92,20 @@ impl RunningStop {
             partition_prefix: keys::encode_record(partition, ""),
             writes: Memtable::default(),
             gaps: GapCache::default(),
-            gas_used,
             initial_gas: gas_used,
             slice_gas_used: 0,
-            has_overrun: false,
+
             scanned_bytes: 0,
             reads: None,
         }
     }
 
-    /// Runs against the records of `reader` for one slice. Returns `None` if the stop has not ended yet.
+    /// Runs against the records of `reader`. After `None`, the stop is void: it lacks a part of its input, or it must run on
+    /// a worker.
     pub(crate) fn run_slice(
         &mut self,
         reader: TableReader<'_>,
         locking: Option<(&LockTable, &mut AccessTracker)>,
-        runtime: &mut Runtime,
         context: &Context,
     ) -> Result<Option<Ending>> {
         let holder = locking.as_ref().and_then(|(locks, tracker)| locks.get_holder(tracker.owner.id));
@@ -115,25 +120,25 @@ impl RunningStop {
             reads: self.reads.as_mut(),
             failure: None,
         };
-        let step = if let Some((locks, tracker)) = locking {
-            let mut locking_host = LockingHost { records: host, locks, earlier, tracker };
-            let step = self.machine.run(&mut locking_host, context.config.slice_gas);
+        let limits = RunLimits::new(&self.partition_prefix, None, &context.config);
+        let ending = if let Some((locks, tracker)) = locking {
+            let mut locking_host = LockingHost { records: host, locks: LockView::Table(locks), earlier, tracker };
+            let ending = run_machine(&mut self.machine, &mut locking_host, limits);
             host = locking_host.records;
-            step
+            ending
         } else {
-            self.machine.run(&mut host, context.config.slice_gas)
+            run_machine(&mut self.machine, &mut host, limits)
         };
-        self.scanned_bytes += host.scanned_bytes;
+        self.scanned_bytes = host.scanned_bytes;
         host.failure.map_or(Ok(()), Err)?;
-        let ending = match step {
-            Step::Yielded => None,
-            Step::Hopped(state) => Some(Ending::Hopped(state)),
-            Step::Finished(outcome) => Some(Ending::Finished(outcome)),
-        };
-        let gas_used = ending.as_ref().map_or_else(|| self.machine.get_usage(), Ending::get_usage).gas_used;
-        self.slice_gas_used = gas_used.saturating_sub(std::mem::replace(&mut self.gas_used, gas_used));
-        self.has_overrun |= runtime.pacer.record_slice(self.slice_gas_used, context.config.slice_gas);
-        Ok(ending.filter(|_| self.get_missing_input().is_none()))
+        // A panic fails the program only if it recurs on a worker, whose reads are validated.
+        let ending = ending.unwrap_or_default();
+        self.slice_gas_used = self.measure_gas(ending.as_ref());
+        Ok(ending)
+    }
+
+    fn measure_gas(&self, ending: Option<&Ending>) -> u64 {
+        ending.map_or_else(|| self.machine.get_usage(), Ending::get_usage).gas_used.saturating_sub(self.initial_gas)
     }
 
     /// If there is any, the stop cannot continue, and must run again with it.
@@ -145,15 +150,6 @@ impl RunningStop {
         !self.writes.is_empty()
     }
 
-    pub(crate) fn memory_bytes(&self) -> usize {
-        size_of::<Machine>() + self.machine.memory_bytes() + self.writes.memory_bytes()
-    }
-
-    /// Ends the stop without effect.
-    pub(crate) fn discard(self, runtime: &mut Runtime) {
-        self.into_writes(runtime);
-    }
-
     /// Ends the stop, and keeps its machine for the next one.
     pub(crate) fn into_writes(self, runtime: &mut Runtime) -> Memtable {
         if self.machine.memory_bytes() <= SPARE_MACHINE_BYTES_MAX {
@@ -161,4 +157,40 @@ impl RunningStop {
         }
         self.writes
     }
+}
+
+pub(super) struct RunLimits {
+    slice_gas: u64,
+    /// Without it, the run ends after one slice.
+    cancellation: Option<Arc<AtomicBool>>,
+    injects_panic: bool,
+}
+
+impl RunLimits {
+    fn new(partition_prefix: &[u8], cancellation: Option<Arc<AtomicBool>>, config: &Config) -> Self {
+        let injects_panic = config
+            .vm_panic_partition
+            .as_ref()
+            .is_some_and(|name| keys::get_partition_name(partition_prefix) == Some(name.as_bytes()));
+        Self { slice_gas: config.slice_gas, cancellation, injects_panic }
+    }
+}
+
+/// Returns `None` if the run was interrupted or lacks input, and the message of a panic as the error.
+#[inline]
+pub(super) fn run_machine(
+    machine: &mut Machine,
+    host: &mut impl Host,
+    limits: RunLimits,
+) -> Result<Option<Ending>, String> {
+    let step = catch_vm_panic(|| {
+        let step = machine.run_until_interrupted(&mut GuardedHost(host), limits.slice_gas, limits.cancellation);
+        assert!(!limits.injects_panic, "injected by vm_panic_partition");
+        step
+    });
+    Ok(match step.inspect_err(|_| *machine = Machine::new())?.filter(|_| machine.get_missing_input().is_none()) {
+        Some(Step::Hopped(state)) => Some(Ending::Hopped(state)),
+        Some(Step::Finished(outcome)) => Some(Ending::Finished(outcome)),
+        Some(Step::Yielded) | None => None,
+    })
 }

@@ -32,6 +32,8 @@ pub(crate) struct LoadedJob {
     pub scanned_bytes: Rc<Cell<usize>>,
     /// How many parts of its input the job's last delegated stop on this node requested.
     pub input_request_count: Rc<Cell<usize>>,
+    /// How many of the job's last stops on this node were long: of stop 0, and of the later ones.
+    pub long_stop_counts: Rc<[Cell<u32>; 2]>,
     pub max_attempts: Option<NonZeroU32>,
 }
 
@@ -101,6 +103,7 @@ impl ModuleCache {
             placement: definition.placement,
             scanned_bytes: Rc::default(),
             input_request_count: Rc::default(),
+            long_stop_counts: Rc::default(),
             max_attempts: definition.max_attempts,
         };
         self.remove(number);

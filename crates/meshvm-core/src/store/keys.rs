@@ -108,6 +108,11 @@ pub(crate) fn get_partition_prefix(key: &[u8]) -> Option<&[u8]> {
     key.get(..1 + length.len() + usize::from(u16::from_be_bytes(*length)))
 }
 
+/// Returns a key after all record keys with `prefix`. UTF-8 has no byte 0xff.
+pub(crate) fn get_prefix_end(prefix: &[u8]) -> Key {
+    extend(prefix, &[0xff])
+}
+
 /// Returns the name of the partition if `key` is the key of a record.
 pub(crate) fn get_partition_name(key: &[u8]) -> Option<&[u8]> {
     get_partition_prefix(key)?.get(1 + size_of::<u16>()..)

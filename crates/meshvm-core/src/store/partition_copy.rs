@@ -37,10 +37,7 @@ impl PartitionCopy {
             if !fits {
                 return Ok(ControlFlow::Break(()));
             }
-            scratch.records.extend_from_slice(&(key.len() as KeyLength).to_le_bytes());
-            scratch.records.extend_from_slice(key);
-            scratch.records.extend_from_slice(value);
-            scratch.ends.push(scratch.records.len() as u32);
+            scratch.push_record(key, value);
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(fits.then(|| {
@@ -49,6 +46,14 @@ impl PartitionCopy {
             records.extend_from_slice(&scratch.records);
             Self { records, ends: SmallVec::from_slice(&scratch.ends) }
         }))
+    }
+
+    /// `key` must follow all others.
+    pub(super) fn push_record(&mut self, key: &[u8], value: &[u8]) {
+        self.records.extend_from_slice(&(key.len() as KeyLength).to_le_bytes());
+        self.records.extend_from_slice(key);
+        self.records.extend_from_slice(value);
+        self.ends.push(self.records.len() as u32);
     }
 
     pub(crate) fn len(&self) -> usize {

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use smallvec::SmallVec;
 
 use super::gaps::{GapFinder, Jump, LayerGaps};
+use super::pages::PageCache;
 use super::{GapCache, Memtable, PartitionCopy, TableId, ValueRef, keys};
 use crate::error::Result;
 use crate::io::StoreView;
@@ -18,6 +19,7 @@ enum Base<'a> {
         has_records: bool,
     },
     Copy(&'a PartitionCopy),
+    Pages(&'a PageCache<'a>),
 }
 
 pub(crate) struct TableReader<'a> {
@@ -35,6 +37,11 @@ impl<'a> TableReader<'a> {
     /// Sees only the records of one partition.
     pub(crate) fn from_copy(copy: &'a PartitionCopy) -> Self {
         Self { base: Base::Copy(copy), layers: SmallVec::new(), gap_caches: SmallVec::new() }
+    }
+
+    /// Sees only the records of one partition.
+    pub(crate) fn from_pages(pages: &'a PageCache<'a>) -> Self {
+        Self { base: Base::Pages(pages), layers: SmallVec::new(), gap_caches: SmallVec::new() }
     }
 
     /// Adds newer layers, the oldest first.
@@ -71,6 +78,9 @@ impl<'a> TableReader<'a> {
         Ok(match (self.layers.iter().rev().find_map(|layer| layer.get(key)), self.base) {
             (Some(value), _) => value,
             (None, Base::Store { table, store, .. }) => store.get(&table.build_store_key(key))?.map(ValueRef::Inline),
+            (None, Base::Pages(pages)) => {
+                pages.get_page(key).and_then(|page| page.records.get(key)).map(ValueRef::Inline)
+            }
             (None, Base::Copy(copy)) => copy.get(key).map(ValueRef::Inline),
         })
     }
@@ -104,6 +114,10 @@ impl<'a> TableReader<'a> {
                         Ok(stored.map(|(key, value)| (&key[TableId::PREFIX_BYTES..], value)))
                     };
                     self.merge(prefix, get_first_key, read_next, &mut gap_finder, &mut visit)?
+                }
+                Base::Pages(pages) => {
+                    let mut records = pages.iter(prefix, base_key);
+                    self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
                 }
                 Base::Copy(copy) => {
                     let mut records = copy.iter(prefix, base_key);

@@ -6,6 +6,7 @@ mod contention;
 mod delegates;
 mod disk_loss;
 mod idle;
+mod isolation;
 mod placement;
 mod remote_input;
 mod routing;
@@ -196,6 +197,8 @@ fn endless_loop_after_writes_ends_by_cancellation_or_exhaustion() {
     scenario.jobs[0].batches[0].1 = build_programs(6, endless);
     scenario.jobs[0].budget.gas = 5_000_000;
     assert_eq!(check_scenarios([scenario.clone()], &[])["result GasExhausted"], 6);
+    // At 1 ns per unit of gas or more, no loop ends before the cancellation.
+    scenario.jobs[0].budget.gas = 150_000_000;
     scenario.jobs[0].ending = Some((get_time(100), JobEnding::Cancel));
     assert_eq!(check_scenarios([scenario], &[])["result Cancelled"], 6);
 }

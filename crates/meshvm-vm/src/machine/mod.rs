@@ -48,6 +48,8 @@ const IDLE_BYTES_MAX: usize = 2 << 20;
 #[derive(Debug, Default)]
 pub struct Machine {
     missing_input: Option<MissingInput>,
+    /// As of the end of the last stop.
+    final_usage: Usage,
     /// Kept between stops, so that the next stop of the same module does not touch the shared reference count.
     module: Option<Arc<Module>>,
     interpreter: Interpreter,
@@ -161,6 +163,7 @@ impl Machine {
     }
 
     fn end_stop(&mut self) {
+        self.final_usage = self.interpreter.get_usage();
         self.interpreter.frames.clear();
         self.interpreter.heap.input = Input::default();
         self.release_heap();
@@ -184,9 +187,9 @@ impl Machine {
         Some(step).filter(|_| !is_interrupted)
     }
 
-    /// What the program has consumed so far. Meaningful while a stop is in progress.
+    /// What the program has consumed so far. Meaningful unless it has finished.
     pub fn get_usage(&self) -> Usage {
-        self.interpreter.get_usage()
+        if self.interpreter.frames.is_empty() { self.final_usage } else { self.interpreter.get_usage() }
     }
 
     /// The size of the buffers that this machine owns.
@@ -317,7 +320,7 @@ impl Interpreter {
     }
 
     fn get_usage(&self) -> Usage {
-        let gas_used = self.budget.gas - self.heap.gas_remaining.get() - self.heap.gas_reserve.gas.get();
+        let gas_used = self.budget.gas.saturating_sub(self.heap.gas_remaining.get() + self.heap.gas_reserve.gas.get());
         Usage { gas_used, hop_count: self.stop.hop_count, write_count: self.stop.write_count }
     }
 }

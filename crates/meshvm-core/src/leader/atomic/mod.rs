@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 pub(crate) use self::coordinator::{AttemptResult, Coordinator};
 use self::participant::Release;
+pub(crate) use self::participant::create_size_error;
 use self::waiters::Waiters;
 use crate::locks::LockTable;
 

@@ -13,14 +13,11 @@ use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, Tail};
-use crate::locks::{Access, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
+use crate::locks::{Access, FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
 use crate::store::{Memtable, UnpackedCommands, keys};
 use crate::token::{AttemptId, FencingToken};
-
-/// The limit on the footprints of one attempt. It bounds the leaders' memory and the log entry that commits them.
-const FOOTPRINT_BYTES_MAX: usize = 16 << 20;
 
 /// The end of an attempt, as a participant learns it.
 pub(crate) struct Release {
@@ -46,20 +43,6 @@ pub(crate) fn load_locks(services: &mut LeaderServices, shard: &Shard, context: 
         })?;
     }
     Ok(locks)
-}
-
-fn create_size_failure(ending: &Ending, footprint_bytes: usize, partition: Option<String>) -> Ending {
-    let error = ProgramError {
-        type_name: "TransactionTooLarge".to_owned(),
-        message: format!(
-            "the locks and writes of the atomic program take {footprint_bytes} bytes, and the limit is \
-             {FOOTPRINT_BYTES_MAX}; split it into several programs, or remove @atomic"
-        ),
-        traceback: Vec::new(),
-        limit: Some(FOOTPRINT_BYTES_MAX as u64),
-        partition,
-    };
-    Ending::Finished(Outcome { error: Some(error), ..Outcome::new(Status::Failed, ending.get_usage()) })
 }
 
 impl Participant {
@@ -115,8 +98,8 @@ impl Participant {
         let footprint_bytes = footprint.memory_bytes();
         attempt.footprint_bytes += footprint_bytes;
         if attempt.footprint_bytes > FOOTPRINT_BYTES_MAX {
-            let partition = footprint.iter_accesses().next().and_then(|access| describe_access(&access));
-            *ending = create_size_failure(ending, attempt.footprint_bytes, partition.map(|(partition, _)| partition));
+            let error = Some(create_size_error(&footprint, attempt.footprint_bytes));
+            *ending = Ending::Finished(Outcome { error, ..Outcome::new(Status::Failed, ending.get_usage()) });
             return None;
         }
         if !attempt.participants.contains(&tail.shard) {
@@ -197,4 +180,19 @@ impl Participant {
 /// Returns the partition, and the key or prefix.
 pub(crate) fn describe_access(access: &Access) -> Option<(String, String)> {
     keys::decode_record(access.get_key()).ok().map(|(partition, key)| (partition.to_owned(), key.to_owned()))
+}
+
+/// `footprint` is that of the stop with which the attempt has reached `footprint_bytes`.
+pub(crate) fn create_size_error(footprint: &Footprint, footprint_bytes: usize) -> ProgramError {
+    let partition = footprint.iter_accesses().next().and_then(|access| Some(describe_access(&access)?.0));
+    ProgramError {
+        type_name: "TransactionTooLarge".to_owned(),
+        message: format!(
+            "the locks and writes of the atomic program take {footprint_bytes} bytes, and the limit is \
+             {FOOTPRINT_BYTES_MAX}; split it into several programs, or remove @atomic"
+        ),
+        traceback: Vec::new(),
+        limit: Some(FOOTPRINT_BYTES_MAX as u64),
+        partition,
+    }
 }

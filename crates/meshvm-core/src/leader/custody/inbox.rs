@@ -1,103 +1,28 @@
 //! The receiving side of custody transfer: admission, per-partition queues and flow control.
 //!
 //! A state is admitted while there is room for it. Otherwise only its token is kept, and the state is requested
-//! when there is room again. Queues take turns, and one queue gets only a share of the memory, so a hot partition
-//! delays only the programs that need it.
+//! when there is room again. Each job has its own queue per partition. Queues take turns, and one gets only a share of
+//! the memory, so a hot partition delays only the programs that need it.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
-use bytes::Bytes;
-use meshvm_protocol::{Epoch, NodeId, ShardId, StopWait};
-use meshvm_vm::{InputPart, State};
+use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId, StopWait};
+use meshvm_vm::State;
 use rustc_hash::FxHashMap;
 
+use super::arrival::{Arrival, ITEM_BYTES, Origin};
+use super::run_queue::RunQueue;
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, Timestamp};
-use crate::token::{AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, QueueKey, TransferId};
 use crate::wire::Body;
 
 /// After this many routing timeouts, the room for a requested state is released. The custodian will probe again.
 const REQUEST_TIMEOUT_FACTOR: u32 = 4;
 /// A queue may have this many times its share on request, because a state that must be rebuilt is slow to arrive.
 const REQUEST_WINDOW_FACTOR: usize = 3;
-/// The memory of a queued item beyond its state.
-const ITEM_BYTES: usize = 192;
-/// How far into a queue an atomic stop looks for a position ahead of plain stops.
-const OVERTAKING_DEPTH_MAX: usize = 64;
-
-#[derive(Clone, Copy)]
-pub(crate) enum Origin {
-    /// Stop 0 of a launch that this shard stores.
-    Launch(ProgramKey),
-    Transfer {
-        token: FencingToken,
-        holder: NodeId,
-    },
-}
-
-/// A stop that can run.
-pub(crate) struct Arrival {
-    pub origin: Origin,
-    pub state: State,
-    pub input: InputReference,
-    /// How often the stop has missed a part of an input that `state` does not carry.
-    pub input_request_count: usize,
-    reservation: Reservation,
-}
-
-impl Arrival {
-    pub(crate) fn new(origin: Origin, state: State, context: &Context) -> Self {
-        Self {
-            origin,
-            reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)),
-            state,
-            input: match origin {
-                Origin::Launch(_) => InputReference::Absent,
-                Origin::Transfer { token, .. } => token.transfer.get_input(),
-            },
-            input_request_count: 0,
-        }
-    }
-
-    pub(crate) fn add_input_part(&mut self, part: InputPart) {
-        self.reservation.grow(part.bytes.len());
-        self.state.input_parts.push(part);
-        self.input_request_count += 1;
-    }
-
-    pub(crate) fn set_input(&mut self, input: Bytes) {
-        self.reservation.grow(input.len());
-        (self.state.input, self.state.input_parts) = (input, Vec::new());
-    }
-
-    pub(crate) fn get_program(&self) -> ProgramKey {
-        match self.origin {
-            Origin::Launch(program) => program,
-            Origin::Transfer { token, .. } => token.transfer.program,
-        }
-    }
-
-    pub(crate) fn is_transfer(&self, id: TransferId) -> bool {
-        matches!(self.origin, Origin::Transfer { token, .. } if token.id == id)
-    }
-
-    /// The id under which the stop can wait for a lock. Stop 0 cannot.
-    pub(crate) fn get_attempt_id(&self) -> AttemptId {
-        match self.origin {
-            Origin::Launch(program) => program.get_attempt_id(0),
-            Origin::Transfer { token, .. } => token.transfer.get_attempt_id(),
-        }
-    }
-
-    pub(crate) fn get_queue_key(&self) -> QueueKey {
-        match self.origin {
-            Origin::Launch(program) => program.get_queue_key(),
-            Origin::Transfer { token, .. } => token.transfer.queue,
-        }
-    }
-}
 
 enum Progress {
     /// The state is at the custodian.
@@ -116,81 +41,51 @@ struct Admission {
     /// The node that has the state: the custodian or its delegate.
     holder: NodeId,
     source_epoch: Epoch,
-    queue: QueueKey,
+    queue: QueueId,
     attempt: AttemptId,
     state_bytes: usize,
     progress: Progress,
 }
 
-/// Tokens without state. Atomic programs may hold the lock for which the plain ones wait, so the two kinds take turns.
-#[derive(Default)]
-struct WaitingTokens {
-    /// The plain ones, then the atomic ones.
-    lists: [VecDeque<TransferId>; 2],
-    last_index: usize,
-}
-
-impl WaitingTokens {
-    fn len(&self) -> usize {
-        self.lists.iter().map(VecDeque::len).sum()
-    }
-
-    fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    fn has_atomic(&self) -> bool {
-        !self.lists[1].is_empty()
-    }
-
-    fn get_list(&mut self, attempt: AttemptId) -> &mut VecDeque<TransferId> {
-        &mut self.lists[usize::from(attempt.is_atomic())]
-    }
-
-    fn take_next(&mut self) -> Option<TransferId> {
-        self.last_index ^= 1;
-        self.lists[self.last_index].pop_front().or_else(|| self.lists[self.last_index ^ 1].pop_front())
-    }
-}
-
-/// The progress of a `try_acquire` that has failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Acquisition {
-    AfterStops(usize),
-    Available,
-}
+type QueueId = (JobNumber, QueueKey);
 
 #[derive(Default)]
 struct Queue {
+    /// While it is not empty, the queue is in `Inbox::runnable`.
     ready: VecDeque<Arrival>,
+    /// Includes the parked arrivals.
     ready_bytes: usize,
-    /// May include transfers that have stopped waiting.
-    waiting: WaitingTokens,
+    /// Tokens without state. May include transfers that have stopped waiting.
+    waiting: VecDeque<TransferId>,
     requested_bytes: usize,
-    /// The queue is in `runnable`, one of its stops is running, or it is held for a delegate.
-    is_active: bool,
-    acquisition: Option<Acquisition>,
 }
 
 impl Queue {
-    /// An atomic program holds its locks while it is queued, so it goes between the first two adjacent plain stops.
-    fn find_position(&self, arrival: &Arrival) -> usize {
-        let is_plain = |arrival: &Arrival| !arrival.get_attempt_id().is_atomic();
-        let depth = if is_plain(arrival) { 0 } else { self.ready.len().min(OVERTAKING_DEPTH_MAX) };
-        let position = (1..depth).find(|&index| is_plain(&self.ready[index - 1]) && is_plain(&self.ready[index]));
-        position.unwrap_or(self.ready.len())
+    fn is_unused(&self) -> bool {
+        self.ready_bytes == 0 && self.waiting.is_empty() && self.requested_bytes == 0
     }
+}
+
+/// The stops that wait while a delegate or a long stop has their partition. They run before it is taken again.
+#[derive(Default)]
+struct ParkedStops {
+    arrivals: Vec<Arrival>,
+    /// Those that are queued again, and have not run yet.
+    resumed_count: usize,
+    /// Whether every stop of the partition is parked.
+    is_acquired: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Inbox {
     admissions: FxHashMap<TransferId, Admission>,
-    queues: FxHashMap<QueueKey, Queue>,
-    runnable: VecDeque<QueueKey>,
+    queues: FxHashMap<QueueId, Queue>,
+    runnable: RunQueue,
+    parked: FxHashMap<QueueKey, ParkedStops>,
     /// They are never reported as congested, because a state that waits at its sender reaches no delegate.
     pub delegated_queues: Vec<QueueKey>,
     /// The queues whose `waiting` is not empty.
-    starved: VecDeque<QueueKey>,
+    starved: VecDeque<QueueId>,
     request_deadlines: VecDeque<(Timestamp, TransferId)>,
     /// By queue, the states of the plain stops that have recently met a lock. They count against the share of the
     /// queue, because further plain states would only meet that lock too, and be dropped.
@@ -202,8 +97,17 @@ impl Inbox {
         self.admissions.len()
     }
 
-    pub(crate) fn count_runnable(&self) -> usize {
-        self.runnable.len()
+    pub(crate) fn has_runnable_stops(&self) -> bool {
+        !self.runnable.is_empty()
+    }
+
+    pub(crate) fn count_runnable_queues(&self, job: JobNumber) -> usize {
+        self.runnable.count_queues(job)
+    }
+
+    /// Counts the work of a stop against the turn of its `job`.
+    pub(crate) fn charge_gas(&mut self, job: JobNumber, gas: u64) {
+        self.runnable.charge_gas(job, gas);
     }
 
     pub(crate) fn add_blocked_bytes(&mut self, key: QueueKey, state_bytes: usize) {
@@ -248,11 +152,13 @@ impl Inbox {
         blocks_others: bool,
         context: &mut Context,
     ) {
-        let (key, state_bytes) = (token.transfer.queue, token.transfer.state_bytes as usize);
+        let (key, state_bytes) =
+            ((token.transfer.program.job, token.transfer.queue), token.transfer.state_bytes as usize);
         let attempt = token.transfer.get_attempt_id();
         let ready_bytes = self.queues.get(&key).map_or(0, |queue| queue.ready_bytes);
-        // Atomic programs have a share of their own, because they hold locks while they wait.
-        let used_bytes = if attempt.is_atomic() { ready_bytes / 2 } else { ready_bytes + self.get_blocked_bytes(key) };
+        // Atomic programs have a larger share, because they hold locks while they wait.
+        let used_bytes =
+            if attempt.is_atomic() { ready_bytes / 2 } else { ready_bytes + self.get_blocked_bytes(key.1) };
         let mut has_capacity = context.memory.inbox.is_below_limit() && used_bytes < context.memory.partition_limit;
         let mut is_known = false;
         if let Some(admission) = self.admissions.get_mut(&token.id) {
@@ -281,8 +187,8 @@ impl Inbox {
             _ => {
                 context.counters.states_deferred += u64::from(state.is_some());
                 let is_congested = !has_capacity || self.queues.get(&key).is_some_and(|queue| queue.waiting.len() > 1);
-                if is_congested && !self.delegated_queues.contains(&key) {
-                    context.report_congestion(holder, key);
+                if is_congested && !self.delegated_queues.contains(&key.1) {
+                    context.report_congestion(holder, key.1);
                 }
                 // Beyond the limit the token is dropped, and the custodian's next probe brings it back.
                 let pool = &context.memory.waiting_tokens;
@@ -295,7 +201,7 @@ impl Inbox {
                 if queue.waiting.is_empty() {
                     self.starved.push_back(key);
                 }
-                queue.waiting.get_list(attempt).push_back(token.id);
+                queue.waiting.push_back(token.id);
                 Progress::Waiting { _reservation: pool.reserve(ITEM_BYTES) }
             }
         };
@@ -313,14 +219,14 @@ impl Inbox {
         if queue.waiting.is_empty() {
             self.starved.push_back(admission.queue);
         }
-        queue.waiting.get_list(admission.attempt).push_front(id);
+        queue.waiting.push_front(id);
     }
 
     /// Admits a decision, or a transfer whose stop has already run, at a delegate.
     pub(crate) fn admit_without_state(&mut self, token: FencingToken, holder: NodeId) {
         self.remove_admission(token.id);
         let (source_epoch, queue, attempt) =
-            (token.source_epoch, token.transfer.queue, token.transfer.get_attempt_id());
+            (token.source_epoch, (token.transfer.program.job, token.transfer.queue), token.transfer.get_attempt_id());
         self.admissions.insert(
             token.id,
             Admission { holder, source_epoch, queue, attempt, state_bytes: 0, progress: Progress::Admitted },
@@ -344,71 +250,98 @@ impl Inbox {
         }
     }
 
-    /// Takes the queue for a delegate, until `release`. If that fails, the queue stops after the stops that are ready now,
-    /// and the caller must try again until it succeeds.
-    pub(crate) fn try_acquire(&mut self, key: QueueKey) -> bool {
-        let queue = self.queues.entry(key).or_default();
-        if queue.is_active && queue.acquisition != Some(Acquisition::Available) {
-            queue.acquisition.get_or_insert(Acquisition::AfterStops(queue.ready.len()));
-            return false;
-        }
-        (queue.is_active, queue.acquisition) = (true, None);
-        true
-    }
-
     pub(crate) fn enqueue(&mut self, arrival: Arrival) {
-        self.insert_arrival(arrival, Queue::find_position);
+        self.open_queue(&arrival).push_back(arrival);
     }
 
     /// Like `enqueue`, for a stop that has already had its turn.
     pub(crate) fn enqueue_first(&mut self, arrival: Arrival) {
-        self.insert_arrival(arrival, |_, _| 0);
+        self.open_queue(&arrival).push_front(arrival);
     }
 
-    fn insert_arrival(&mut self, arrival: Arrival, find_position: impl FnOnce(&Queue, &Arrival) -> usize) {
-        let key = arrival.get_queue_key();
+    /// Returns the list to which the caller must add `arrival`.
+    fn open_queue(&mut self, arrival: &Arrival) -> &mut VecDeque<Arrival> {
+        let key = (arrival.get_program().job, arrival.get_queue_key());
         let queue = self.queues.entry(key).or_default();
-        queue.ready_bytes += measure_state(&arrival.state);
-        queue.ready.insert(find_position(queue, &arrival), arrival);
-        if !queue.is_active {
-            queue.is_active = true;
-            self.runnable.push_back(key);
+        queue.ready_bytes += arrival.memory_bytes();
+        if queue.ready.is_empty() {
+            self.runnable.push_queue(key);
         }
+        &mut queue.ready
     }
 
-    /// Takes the next stop to run. Its queue runs nothing else until `release`.
     pub(crate) fn take_next(&mut self) -> Option<Arrival> {
-        let queue = self.queues.get_mut(&self.runnable.pop_front()?).expect("runnable queues exist");
-        let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");
-        queue.ready_bytes -= measure_state(&arrival.state);
-        if let Some(Acquisition::AfterStops(count)) = &mut queue.acquisition {
-            *count -= 1;
+        loop {
+            let mut arrival = self.runnable.take_next(|key| {
+                let Entry::Occupied(mut entry) = self.queues.entry(key) else { unreachable!("runnable queues exist") };
+                let queue = entry.get_mut();
+                let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");
+                queue.ready_bytes -= arrival.memory_bytes();
+                let has_more = !queue.ready.is_empty();
+                if queue.is_unused() {
+                    entry.remove();
+                }
+                (arrival, has_more)
+            })?;
+            let Some(parked) = self.parked.get_mut(&arrival.get_queue_key()) else { return Some(arrival) };
+            parked.resumed_count -= usize::from(std::mem::take(&mut arrival.was_parked));
+            if !parked.is_acquired {
+                self.remove_idle_partition(arrival.get_queue_key());
+                return Some(arrival);
+            }
+            self.park_arrival(arrival);
         }
-        Some(arrival)
     }
 
-    pub(crate) fn release(&mut self, key: QueueKey) {
-        let queue = self.queues.get_mut(&key).expect("active queues exist");
-        if queue.acquisition == Some(Acquisition::AfterStops(0)) {
-            queue.acquisition = Some(Acquisition::Available);
-            return;
-        }
-        queue.is_active = !queue.ready.is_empty();
-        if queue.is_active {
-            self.runnable.push_back(key);
-        } else {
-            self.remove_if_unused(key);
-        }
+    /// Keeps `arrival`, within the share of its queue, until `unpark_partition`.
+    pub(crate) fn park_arrival(&mut self, arrival: Arrival) {
+        let partition = arrival.get_queue_key();
+        self.queues.entry((arrival.get_program().job, partition)).or_default().ready_bytes += arrival.memory_bytes();
+        self.parked.entry(partition).or_default().arrivals.push(arrival);
     }
 
-    fn remove_if_unused(&mut self, key: QueueKey) {
-        if let Entry::Occupied(entry) = self.queues.entry(key)
-            && let queue = entry.get()
-            && !queue.is_active
-            && queue.waiting.is_empty()
-            && queue.requested_bytes == 0
+    pub(crate) fn unpark_partition(&mut self, partition: QueueKey) {
+        let Some(parked) = self.parked.get_mut(&partition) else { return };
+        parked.resumed_count += parked.arrivals.len();
+        for mut arrival in std::mem::take(&mut parked.arrivals).into_iter().rev() {
+            self.queues.entry((arrival.get_program().job, partition)).or_default().ready_bytes -=
+                arrival.memory_bytes();
+            arrival.was_parked = true;
+            self.enqueue_first(arrival);
+        }
+        self.remove_idle_partition(partition);
+    }
+
+    /// Whether stops that were parked are still to run.
+    pub(crate) fn has_resumed_stops(&self, partition: QueueKey) -> bool {
+        self.parked.get(&partition).is_some_and(|parked| parked.resumed_count > 0)
+    }
+
+    /// Parks all stops of `partition`, for a delegate, until `release`. Fails while the stops of the last time are queued.
+    pub(crate) fn try_acquire(&mut self, partition: QueueKey) -> bool {
+        let parked = self.parked.entry(partition).or_default();
+        parked.is_acquired = parked.resumed_count == 0;
+        parked.is_acquired
+    }
+
+    pub(crate) fn release(&mut self, partition: QueueKey) {
+        self.parked.entry(partition).or_default().is_acquired = false;
+        self.unpark_partition(partition);
+    }
+
+    fn remove_idle_partition(&mut self, partition: QueueKey) {
+        if self
+            .parked
+            .get(&partition)
+            .is_some_and(|parked| !parked.is_acquired && parked.resumed_count + parked.arrivals.len() == 0)
         {
-            entry.remove();
+            self.parked.remove(&partition);
+        }
+    }
+
+    fn remove_if_unused(&mut self, key: QueueId) {
+        if self.queues.get(&key).is_some_and(Queue::is_unused) {
+            self.queues.remove(&key);
         }
     }
 
@@ -445,14 +378,16 @@ impl Inbox {
             && context.memory.can_request_state()
             && let Some(key) = self.starved.pop_front()
         {
-            let blocked_bytes = self.get_blocked_bytes(key);
+            let blocked_bytes = self.get_blocked_bytes(key.1);
             let queue = self.queues.get_mut(&key).expect("starved queues exist");
-            let blocked_bytes = if queue.waiting.has_atomic() { 0 } else { blocked_bytes };
+            let next_admission = queue.waiting.front().and_then(|id| self.admissions.get(id));
+            let is_plain = next_admission.is_some_and(|admission| !admission.attempt.is_atomic());
+            let blocked_bytes = if is_plain { blocked_bytes } else { 0 };
             if queue.ready_bytes + blocked_bytes + queue.requested_bytes / REQUEST_WINDOW_FACTOR
                 >= context.memory.partition_limit
             {
                 full_queue_count += 1;
-            } else if let Some(id) = queue.waiting.take_next() {
+            } else if let Some(id) = queue.waiting.pop_front() {
                 full_queue_count = 0;
                 let admission = self.admissions.get_mut(&id);
                 let mut admission =

@@ -1,19 +1,22 @@
 //! Custody transfer. A hop passes `inbox`, `stop_record` and, once it is committed, `outbox`. `rebuild` reads the links of
 //! the custody chain, and `collector` deletes them.
 
+mod arrival;
 mod collector;
 mod inbox;
 mod outbox;
 mod rebuild;
+mod run_queue;
 mod stop_record;
 
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, NodeId, ShardId};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::arrival::{Arrival, Origin};
 pub(crate) use self::collector::LinkCollector;
-pub(crate) use self::inbox::{Arrival, Inbox, Origin};
-pub(crate) use self::outbox::{Outbox, OutboxKey};
+pub(crate) use self::inbox::Inbox;
+use self::outbox::{Outbox, OutboxKey};
 use self::rebuild::Rebuilder;
 pub(crate) use self::stop_record::{FinishedStop, propose_result, propose_stop};
 use super::payloads::PayloadRequests;

@@ -10,8 +10,9 @@ use crate::leader::custody::{FinishedStop, check_epoch, propose_stop};
 use crate::leader::tail::{Inbound, Successor};
 use crate::store::{Key, decode_writes, get_whole_range, keys};
 use crate::token::{FencingToken, QueueKey, TransferId};
+use crate::wire::Batch;
 use crate::wire::{
-    Batch, BatchBase, Body, CommittedStop, CopyRequest, DelegateMessage, DelegatedStop, Rejection, UpdateCause,
+    BatchBase, Body, CommittedStop, CopyRequest, DelegateMessage, DelegatedStop, Rejection, UpdateCause,
 };
 
 enum Verdict {
@@ -95,7 +96,7 @@ impl DelegationServer<'_> {
         let Some(writes) = decode_writes(&writes).ok().filter(|_| is_delegable) else {
             return Ok(Verdict::Rejected(Rejection::Refused));
         };
-        let would_outdate_local_stop = !writes.is_empty() && self.tail.copies.is_watched(transfer.queue);
+        let would_outdate_local_stop = self.tail.watches.blocks_writes(&writes);
         self.tail.advance_cut_clock(transfer.clock, context);
         if !is_current
             || would_outdate_local_stop

@@ -1,15 +1,17 @@
-//! Runs stops, in slices, until they hop or finish.
+//! Runs each stop on the core's thread for at most one slice, and proposes it if it has hopped or finished by then.
 //!
 //! A stop has no effect until its record is proposed, and it keeps its arrival state, so it can be abandoned at
 //! any point and run again.
 
+use std::cell::Cell;
+
 use meshvm_protocol::{Outcome, Placement, ProgramError, Status};
 use meshvm_vm::{State, read_output, read_summary};
 
-use super::{Execution, Executor};
+use super::Executor;
 use crate::context::Context;
 use crate::error::Result;
-use crate::leader::atomic::{AttemptResult, Coordinator, Participant};
+use crate::leader::atomic::{AttemptResult, Coordinator, Participant, create_size_error};
 use crate::leader::custody::{Arrival, FinishedStop, Inbox, Origin, propose_result, propose_stop};
 use crate::leader::delegation::HotPartitions;
 use crate::leader::payloads::PayloadRequests;
@@ -18,15 +20,29 @@ use crate::leader::tail::{Inbound, Successor, Tail};
 use crate::locks::{Footprint, Owner};
 use crate::placement::estimate_stop_cost;
 use crate::state::{Shard, split_trace, strip_trace};
-use crate::stop::{AccessTracker, Attempt, Ending, RunningStop, STOP_OVERHEAD_GAS, Tracer};
+use crate::stop::{
+    AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopRun,
+    Tracer,
+};
 use crate::store::Memtable;
 use crate::token::{FencingToken, TransferKind};
 use crate::wire::PreparedStop;
 
-fn create_ending(status: Status, error: Option<ProgramError>, state: &State) -> Ending {
-    let usage = read_summary(&state.image).map(|summary| summary.usage).unwrap_or_default();
-    let output = read_output(&state.image).unwrap_or_default();
-    Ending::Finished(Outcome { error, output, ..Outcome::new(status, usage) })
+/// After this many long stops in a row, a job's next stop goes to a worker without a first slice.
+const LONG_STOP_COUNT_MAX: u32 = 4;
+
+fn get_long_stop_count<'a>(job: &'a LoadedJob, arrival: &Arrival) -> &'a Cell<u32> {
+    &job.long_stop_counts[usize::from(matches!(arrival.origin, Origin::Transfer { .. }))]
+}
+
+fn create_error(type_name: &str, message: String) -> ProgramError {
+    ProgramError { type_name: type_name.to_owned(), message, traceback: Vec::new(), limit: None, partition: None }
+}
+
+pub(super) fn create_tracker(arrival: &Arrival, attempt: Option<&Attempt>, is_contended: bool) -> AccessTracker {
+    // A plain stop gets its priority when it first waits.
+    let (priority, earlier_bytes) = attempt.map_or((0, 0), |attempt| (attempt.priority, attempt.footprint_bytes));
+    AccessTracker::new(Owner { priority, id: arrival.get_attempt_id() }, is_contended, earlier_bytes)
 }
 
 /// The subsystems that a stop passes on its way from the inbox to the tail.
@@ -48,7 +64,15 @@ impl StopRunner<'_> {
             return Ok(0);
         };
 
-        let (queue, program) = (arrival.get_queue_key(), arrival.get_program());
+        let job = arrival.get_program().job;
+        let gas = STOP_OVERHEAD_GAS + self.run_stop(arrival, shard, context)?;
+        self.inbox.charge_gas(job, gas);
+        Ok(gas)
+    }
+
+    /// Returns the work beyond `STOP_OVERHEAD_GAS`.
+    fn run_stop(&mut self, arrival: Arrival, shard: &Shard, context: &mut Context) -> Result<u64> {
+        let program = arrival.get_program();
         if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind
         {
@@ -67,42 +91,162 @@ impl StopRunner<'_> {
                 let result = tracer.finish_trace(split_trace(image).0);
                 propose_result(inbound, program, status, &result, self.tail, shard, context)?;
             }
-            self.inbox.release(queue);
-            return Ok(STOP_OVERHEAD_GAS);
+            return Ok(0);
         }
         let (ref state, attempt) = self.open_state(&arrival, shard, context)?;
         let is_cancelled = self.tail.get_job_flags().is_cancelled(program.job);
         if is_cancelled || self.participant.must_abort(arrival.get_attempt_id()) {
-            let ending = create_ending(if is_cancelled { Status::Cancelled } else { Status::Conflict }, None, state);
-            self.propose_ending(arrival, attempt, Footprint::default(), ending, shard, context)?;
-        } else if let Some(job) = self.services.runtime.modules.find_job(program.job, shard)? {
-            let stop = match arrival.origin {
-                Origin::Launch(_) => RunningStop::start(&job, &state.input, &mut self.services.runtime),
-                Origin::Transfer { .. } => RunningStop::resume(&job, state, &mut self.services.runtime),
-            };
-            match stop {
-                Ok(stop) => {
-                    let tracker = self.create_tracker(&arrival, attempt.as_ref())?;
-                    let execution = Execution { arrival, stop, attempt, tracker, job, reservation: None };
-                    return self.run_slice(execution, shard, context);
-                }
-                Err(message) => {
-                    let type_name = "InvalidState".to_owned();
-                    let error =
-                        ProgramError { type_name, message, traceback: Vec::new(), limit: None, partition: None };
-                    let ending = create_ending(Status::Failed, Some(error), state);
-                    self.propose_ending(arrival, attempt, Footprint::default(), ending, shard, context)?;
-                }
-            }
-        } else {
-            self.executor.module_waits.add_arrival(arrival, self.payloads, context);
+            let status = if is_cancelled { Status::Cancelled } else { Status::Conflict };
+            return self.end_program(arrival, attempt, status, None, shard, context).map(|()| 0);
         }
-        self.inbox.release(queue);
-        Ok(STOP_OVERHEAD_GAS)
+        let Some(job) = self.services.runtime.modules.find_job(program.job, shard)? else {
+            self.executor.module_waits.add_arrival(arrival, self.payloads, context);
+            return Ok(0);
+        };
+        if get_long_stop_count(&job, &arrival).get() >= LONG_STOP_COUNT_MAX {
+            self.executor.long_stops.add_arrival(arrival, job, &mut self.services.quotas, context);
+            return Ok(0);
+        }
+        let mut stop = match self.begin_stop(&arrival, &job, state) {
+            Ok(stop) => stop,
+            Err(error) => {
+                return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
+            }
+        };
+
+        let is_at_partition = matches!(arrival.origin, Origin::Transfer { .. });
+        let is_contended = self.participant.locks.index_partition(arrival.get_queue_key())?;
+        let needs_tracker = is_at_partition && (is_contended || attempt.is_some());
+        let mut tracker = needs_tracker.then(|| create_tracker(&arrival, attempt.as_ref(), is_contended));
+        let scanned_bytes = if is_at_partition { job.scanned_bytes.get() } else { 0 };
+        let reader = self.tail.read_partition(&stop.partition_prefix, scanned_bytes, shard, context)?;
+        let ending =
+            stop.run_slice(reader, tracker.as_mut().map(|tracker| (&self.participant.locks, tracker)), context)?;
+        if is_at_partition {
+            job.scanned_bytes.set(stop.scanned_bytes);
+        }
+        if ending.is_some() && tracker.is_none() && job.placement != Placement::Move {
+            self.record_delegable_stop(&arrival, &stop, context);
+        }
+        let (end, gas) = (RunEnd::new(ending, &stop), stop.slice_gas_used);
+        let run = StopRun { end, tracker, gas, writes: stop.into_writes(&mut self.services.runtime) };
+        Ok(gas + self.finish_run(arrival, job, attempt, run, shard, context)? as u64 / 8)
+    }
+
+    pub(super) fn begin_stop(
+        &mut self,
+        arrival: &Arrival,
+        job: &LoadedJob,
+        state: &State,
+    ) -> Result<RunningStop, ProgramError> {
+        let stop = match arrival.origin {
+            Origin::Launch(_) => RunningStop::start(job, &state.input, &mut self.services.runtime),
+            Origin::Transfer { .. } => RunningStop::resume(job, state, &mut self.services.runtime),
+        };
+        stop.map_err(|message| create_error("InvalidState", message))
+    }
+
+    /// Acts on a `run` whose reads are current. Returns the size of the new image, or 0 if the stop must run again.
+    #[inline]
+    pub(super) fn finish_run(
+        &mut self,
+        mut arrival: Arrival,
+        job: LoadedJob,
+        attempt: Option<Attempt>,
+        StopRun { end, mut tracker, writes, gas }: StopRun,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<usize> {
+        // Before any wait for a lock, because atomic programs would wait for the input too.
+        if let RunEnd::MissingInput(missing) = end {
+            self.executor.request_input(arrival, missing, gas, tracker.is_some(), self.payloads, context);
+            return Ok(0);
+        }
+        if let Some(tracker) = tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
+            self.block_stop(arrival, tracker, attempt, context);
+            return Ok(0);
+        }
+        if let Some(tracker) = tracker.as_ref().filter(|_| attempt.is_some())
+            && let Some(footprint_bytes) = tracker.get_excessive_bytes()
+        {
+            let error = create_size_error(&tracker.footprint, footprint_bytes);
+            return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
+        }
+        let is_long = matches!(end, RunEnd::Interrupted) || gas > context.config.slice_gas;
+        get_long_stop_count(&job, &arrival).update(|count| if is_long { count.saturating_add(1) } else { 0 });
+        let mut ending = match end {
+            RunEnd::Ended(ending) => ending,
+            RunEnd::Panicked(message) => {
+                context.counters.vm_panics += 1;
+                let error = create_error("InternalError", message);
+                return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
+            }
+            RunEnd::Interrupted | RunEnd::MissingInput(_) => {
+                self.executor.long_stops.add_arrival(arrival, job, &mut self.services.quotas, context);
+                return Ok(0);
+            }
+        };
+
+        let mut footprint = Footprint { writes, ..tracker.map(|tracker| tracker.footprint).unwrap_or_default() };
+        let watches = &self.tail.watches;
+        if watches.blocks_writes(&footprint.writes) || footprint.adds.keys().any(|key| watches.is_protected(key)) {
+            context.counters.writers_deferred += 1;
+            self.inbox.park_arrival(arrival);
+            return Ok(0);
+        }
+        if attempt.is_none() && !footprint.adds.is_empty() {
+            footprint = Footprint { writes: footprint.into_writes(&self.tail.read(shard))?, ..Footprint::default() };
+        }
+        if attempt.is_none() && !self.tail.preserve_written_records(&footprint.writes, shard, context)? {
+            self.inbox.enqueue(arrival);
+            return Ok(0);
+        }
+        if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {
+            arrival.input =
+                self.executor.remote_inputs.leave_at_home(program, &mut state.input, self.services, shard, context);
+        }
+        self.propose_ending(arrival, attempt, footprint, ending, shard, context)
+    }
+
+    pub(super) fn block_stop(
+        &mut self,
+        arrival: Arrival,
+        tracker: AccessTracker,
+        attempt: Option<Attempt>,
+        context: &mut Context,
+    ) {
+        let has_locks = attempt.is_some_and(|attempt| !attempt.participants.is_empty());
+        self.services.contention.record_lock_wait(context.now);
+        self.participant.block_stop(arrival, tracker, has_locks, self.inbox, self.tail, context);
+    }
+
+    /// Ends the program as it arrived, without the writes, the gas and the output of this stop.
+    #[cold]
+    pub(super) fn end_program(
+        &mut self,
+        arrival: Arrival,
+        attempt: Option<Attempt>,
+        status: Status,
+        error: Option<ProgramError>,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let mut image = strip_trace(&arrival.state.image);
+        if arrival.get_attempt_id().is_atomic() {
+            image = Attempt::split(&image)?.0;
+        }
+        let usage = read_summary(&image).map(|summary| summary.usage).unwrap_or_default();
+        let outcome = Outcome { error, output: read_output(&image).unwrap_or_default(), ..Outcome::new(status, usage) };
+        self.propose_ending(arrival, attempt, Footprint::default(), Ending::Finished(outcome), shard, context).map(drop)
     }
 
     /// Returns the state without its trailers and, for an atomic program, the attempt.
-    fn open_state(&mut self, arrival: &Arrival, shard: &Shard, context: &Context) -> Result<(State, Option<Attempt>)> {
+    pub(super) fn open_state(
+        &mut self,
+        arrival: &Arrival,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<(State, Option<Attempt>)> {
         let image = strip_trace(&arrival.state.image);
         let (image, attempt) = match arrival.origin {
             Origin::Launch(program) if shard.ledger.jobs[&program.job].is_atomic => {
@@ -115,93 +259,11 @@ impl StopRunner<'_> {
         Ok((State { image, ..arrival.state.clone() }, Some(attempt)))
     }
 
-    fn create_tracker(&mut self, arrival: &Arrival, attempt: Option<&Attempt>) -> Result<Option<AccessTracker>> {
-        let (id, is_contended) =
-            (arrival.get_attempt_id(), self.participant.locks.index_partition(arrival.get_queue_key())?);
-        if matches!(arrival.origin, Origin::Launch(_)) || !(is_contended || id.is_atomic()) {
-            return Ok(None);
-        }
-        // A plain stop gets its priority when it first waits.
-        let priority = attempt.map_or(0, |attempt| attempt.priority);
-        Ok(Some(AccessTracker::new(Owner { priority, id }, is_contended)))
-    }
-
-    /// Gives one slice to the long stop whose turn it is, and returns whether there was one.
-    pub(crate) fn run_suspended_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<bool> {
-        let index = self.executor.find_resumable_stop(&self.services.runtime.pacer, context.now);
-        let Some(execution) = index.and_then(|index| self.executor.suspended.remove(index)) else { return Ok(false) };
-        self.tail.copies.unwatch_partition(execution.arrival.get_queue_key());
-        if self.tail.get_job_flags().is_cancelled(execution.arrival.get_program().job) {
-            self.requeue(execution.arrival);
-        } else {
-            self.run_slice(execution, shard, context)?;
-        }
-        Ok(true)
-    }
-
-    fn run_slice(&mut self, mut execution: Execution, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let locking = execution.tracker.as_mut().map(|tracker| (&self.participant.locks, tracker));
-        let is_at_partition = matches!(execution.arrival.origin, Origin::Transfer { .. });
-        let scanned_bytes = if is_at_partition { execution.job.scanned_bytes.get() } else { 0 };
-        let reader = self.tail.read_partition(&execution.stop.partition_prefix, scanned_bytes, shard, context)?;
-        let ending = execution.stop.run_slice(reader, locking, &mut self.services.runtime, context)?;
-        if is_at_partition {
-            execution.job.scanned_bytes.set(execution.stop.scanned_bytes);
-        }
-        let gas = execution.stop.slice_gas_used;
-        if execution.stop.has_overrun {
-            self.services.runtime.pacer.overrunning_job = Some(execution.arrival.get_program().job);
-        }
-        // Before any wait for a lock, because atomic programs would wait for the input too.
-        if let Some(missing) = execution.stop.get_missing_input() {
-            let Execution { arrival, stop, tracker, .. } = execution;
-            let is_contended = tracker.is_some();
-            let stop_gas = stop.gas_used.saturating_sub(stop.initial_gas);
-            stop.discard(&mut self.services.runtime);
-            self.inbox.release(arrival.get_queue_key());
-            self.executor.request_input(arrival, missing, stop_gas, is_contended, self.payloads, context);
-            return Ok(STOP_OVERHEAD_GAS + gas);
-        }
-        if let Some(tracker) = execution.tracker.take_if(|tracker| !tracker.conflicts.is_empty()) {
-            let Execution { arrival, stop, attempt, .. } = execution;
-            stop.discard(&mut self.services.runtime);
-            self.inbox.release(arrival.get_queue_key());
-            let has_locks = attempt.is_some_and(|attempt| !attempt.participants.is_empty());
-            self.services.contention.record_lock_wait(context.now);
-            self.participant.block_stop(arrival, tracker, has_locks, self.inbox, self.tail, context);
-            return Ok(STOP_OVERHEAD_GAS + gas);
-        }
-        let Some(mut ending) = ending else {
-            self.suspend(execution, context);
-            return Ok(STOP_OVERHEAD_GAS + gas);
-        };
-        let Execution { mut arrival, stop, attempt, tracker, job, .. } = execution;
-        if tracker.is_none() && job.placement != Placement::Move {
-            self.record_delegable_stop(&arrival, &stop, context);
-        }
-        let mut footprint = tracker.map(|tracker| tracker.footprint).unwrap_or_default();
-        footprint.writes = stop.into_writes(&mut self.services.runtime);
-        if attempt.is_none() && !footprint.adds.is_empty() {
-            footprint = Footprint { writes: footprint.into_writes(&self.tail.read(shard))?, ..Footprint::default() };
-        }
-        if attempt.is_none() && !self.tail.preserve_written_records(&footprint.writes, shard, context)? {
-            self.requeue(arrival);
-            return Ok(STOP_OVERHEAD_GAS + gas);
-        }
-        self.inbox.release(arrival.get_queue_key());
-        if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {
-            arrival.input =
-                self.executor.remote_inputs.leave_at_home(program, &mut state.input, self.services, shard, context);
-        }
-        let image_bytes = self.propose_ending(arrival, attempt, footprint, ending, shard, context)?;
-        Ok(STOP_OVERHEAD_GAS + gas + image_bytes as u64 / 8)
-    }
-
-    /// Counts a finished plain stop toward the load of its partition, unless it needed more than one slice.
+    /// Counts a finished plain stop toward the load of its partition.
     fn record_delegable_stop(&mut self, arrival: &Arrival, stop: &RunningStop, context: &mut Context) {
-        let gas = stop.gas_used.saturating_sub(stop.initial_gas);
+        let gas = stop.slice_gas_used;
         if let Origin::Transfer { token: FencingToken { ref transfer, .. }, holder } = arrival.origin
-            && gas <= context.config.slice_gas
+            && gas <= DELEGATED_GAS_MAX
         {
             let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
             self.hot_partitions.record_stop(transfer.queue, &stop.partition_prefix, cost, stop.has_writes());
@@ -247,25 +309,5 @@ impl StopRunner<'_> {
             context,
         )?;
         Ok(image_bytes)
-    }
-
-    fn suspend(&mut self, mut execution: Execution, context: &Context) {
-        execution.reservation = None;
-        let tracked_bytes = execution.tracker.as_ref().map_or(0, |tracker| tracker.footprint.memory_bytes());
-        execution.reservation =
-            context.memory.suspended_stops.try_reserve(execution.stop.memory_bytes() + tracked_bytes);
-        if execution.reservation.is_some() {
-            self.tail.copies.watch_partition(execution.arrival.get_queue_key());
-            self.executor.suspended.push_back(execution);
-        } else {
-            self.inbox.release(execution.arrival.get_queue_key());
-            self.executor.postponed.push_back(execution.arrival);
-        }
-    }
-
-    /// Releases the partition that `arrival` holds and queues it again.
-    fn requeue(&mut self, arrival: Arrival) {
-        self.inbox.release(arrival.get_queue_key());
-        self.inbox.enqueue(arrival);
     }
 }

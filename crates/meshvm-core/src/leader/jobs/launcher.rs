@@ -20,7 +20,7 @@ use crate::state::{HomeJob, Shard};
 use crate::store::{UnpackedCommands, keys};
 use crate::token::ProgramKey;
 
-/// Programs in motion go first: nothing starts while this many queues are runnable.
+/// Programs in motion go first: a job starts none while this many of its queues are runnable.
 const RUNNABLE_COUNT_MAX: usize = 32;
 /// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
@@ -133,7 +133,7 @@ impl Launcher {
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
                 && context.memory.can_start_program()
-                && inbox.count_runnable() < RUNNABLE_COUNT_MAX;
+                && inbox.count_runnable_queues(job) < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
                 || running_count == 0
                 || shard.ledger.job_flags.is_cancelled(job)

@@ -50,16 +50,43 @@ struct BlockedImport {
 #[derive(Default)]
 pub(crate) struct Imports {
     blocked: Vec<BlockedImport>,
+    /// Batches that would outdate a protected long stop, each with its deadline.
+    deferred: Vec<(ImportBatch, Timestamp, Reservation)>,
     last_serial: u64,
 }
 
 impl Imports {
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        self.blocked.iter().map(|import| import.deadline).min()
+        self.blocked
+            .iter()
+            .map(|import| import.deadline)
+            .chain(self.deferred.iter().map(|&(_, deadline, _)| deadline))
+            .min()
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
-        self.blocked.into_iter().map(|import| import.batch.request)
+        let deferred_batches = self.deferred.into_iter().map(|(batch, ..)| batch);
+        self.blocked.into_iter().map(|import| import.batch).chain(deferred_batches).map(|batch| batch.request)
+    }
+
+    pub(crate) fn has_deferred_batches(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    fn propose_or_defer(
+        &mut self,
+        batch: ImportBatch,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        if find_protected_record(&batch, tail).is_none() {
+            return propose_import(batch, tail, shard, context);
+        }
+        context.counters.writers_deferred += 1;
+        let reservation = context.memory.uncommitted_requests.reserve(batch.records.iter().map(measure_record).sum());
+        self.deferred.push((batch, context.now + LOCK_TIMEOUT, reservation));
+        Ok(())
     }
 
     pub(crate) fn close_import(
@@ -96,8 +123,20 @@ impl Imports {
             return Err(Failure::Immediate(create_busy_error(reason)));
         }
         check_records(&batch.records, shard.id, context)?;
+        Ok(self.admit_batch(batch, locks, tail, shard, context)?)
+    }
+
+    fn admit_batch(
+        &mut self,
+        batch: ImportBatch,
+        locks: &mut LockTable,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<()> {
+        let next_index = read_next_batch_index(batch.import_id, tail, shard)?;
         let conflict = find_youngest_holder(&batch.records, locks)?.filter(|_| Some(batch.batch_index) == next_index);
-        let Some((holder, record_index)) = conflict else { return Ok(propose_import(batch, tail, shard, context)?) };
+        let Some((holder, record_index)) = conflict else { return self.propose_or_defer(batch, tail, shard, context) };
 
         context.counters.imports_blocked += 1;
         self.last_serial += 1;
@@ -128,6 +167,16 @@ impl Imports {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        for (batch, deadline, reservation) in std::mem::take(&mut self.deferred) {
+            match find_protected_record(&batch, tail) {
+                None => self.admit_batch(batch, &mut participant.locks, tail, shard, context)?,
+                Some(_) if context.now < deadline => self.deferred.push((batch, deadline, reservation)),
+                Some(Record { partition, key, .. }) => {
+                    let reason = format!("a long stop is using key {key:?} of partition {partition:?}");
+                    context.refuse(batch.request, create_busy_error(reason));
+                }
+            }
+        }
         for mut import in std::mem::take(&mut self.blocked) {
             let (locks, mut blocker) = (&mut participant.locks, Some(import.blocker));
             if locks.get_holder(import.blocker.0).is_none() {
@@ -145,12 +194,18 @@ impl Imports {
             if let Some((_, index)) = blocker {
                 context.refuse(batch.request, create_busy_error(describe_lock(&batch.records[index])));
             } else {
-                propose_import(batch, tail, shard, context)?;
+                self.propose_or_defer(batch, tail, shard, context)?;
             }
             participant.notify_dependents(owner.id, inbox, tail, context);
         }
         Ok(())
     }
+}
+
+fn find_protected_record<'a>(batch: &'a ImportBatch, tail: &Tail) -> Option<&'a Record> {
+    let is_protected =
+        |record: &&Record| tail.watches.is_protected(&keys::encode_record(&record.partition, &record.key));
+    if tail.watches.has_protected_keys() { batch.records.iter().find(is_protected) } else { None }
 }
 
 fn get_access(record: &Record) -> Access {

@@ -6,12 +6,12 @@
 
 mod before_images;
 mod completion;
-mod copies;
 mod cuts;
 mod job_images;
 mod partition_cache;
 mod proposals;
 mod versions;
+mod watches;
 
 use std::time::Duration;
 
@@ -19,11 +19,11 @@ use meshvm_protocol::{Epoch, Response, ShardId};
 
 pub(crate) use self::before_images::{CutValue, read_cut_page, scan_cut};
 pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopCompletion, Successor};
-use self::copies::Copies;
 pub(crate) use self::cuts::Cuts;
 pub(crate) use self::job_images::{read_launch, read_unfinished_state};
 use self::proposals::Proposals;
 use self::versions::Versions;
+use self::watches::Watches;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
@@ -52,7 +52,7 @@ pub(crate) struct Proposal {
 pub(crate) struct Tail {
     pub shard: ShardId,
     pub epoch: Epoch,
-    pub copies: Copies,
+    pub watches: Watches,
     pub versions: Versions,
     proposals: Proposals,
     cuts: Cuts,
@@ -67,7 +67,7 @@ impl Tail {
         Ok(Self {
             shard: shard.id,
             epoch,
-            copies: Copies::default(),
+            watches: Watches::default(),
             versions: Versions::new(epoch),
             proposals: Proposals::default(),
             cuts: Cuts::load(shard, now)?,
@@ -129,7 +129,7 @@ impl Tail {
             self.log_launch_images(&proposal.writes, context);
             self.log_catalog_images(&proposal.writes, usize::MAX, shard, context)?;
         }
-        self.copies.record_writes(&proposal.writes, proposal.decision_clock.is_some());
+        self.watches.record_writes(&proposal.writes);
         self.versions.record_writes(&proposal.writes, context);
         self.append_command(proposal, context, build_command);
         Ok(())

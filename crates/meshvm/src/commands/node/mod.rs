@@ -66,6 +66,9 @@ struct StartArguments {
     /// Drops the messages to the node ids in this file, for fault tests
     #[arg(long, hide = true, value_name = "FILE")]
     blocked_peers_file: Option<PathBuf>,
+    /// Makes the VM panic after each stop on this partition, for fault tests
+    #[arg(long, hide = true, value_name = "PARTITION")]
+    vm_panic_partition: Option<String>,
     #[command(flatten)]
     membership: MembershipArguments,
     #[command(flatten)]
@@ -130,6 +133,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
 
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
     node_options.blocked_peers_file = arguments.blocked_peers_file;
+    node_options.config.vm_panic_partition = arguments.vm_panic_partition;
     node_options.release_free_memory = Some(crate::allocator::release_free_memory);
     let settings = arguments.settings;
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };

@@ -1,0 +1,105 @@
+//! A stop whose state is at the leader.
+
+use bytes::Bytes;
+use meshvm_protocol::NodeId;
+use meshvm_vm::{InputPart, State};
+
+use crate::context::Context;
+use crate::flow::{Pool, Reservation};
+use crate::token::{AttemptId, FencingToken, InputReference, ProgramKey, QueueKey, TransferId, measure_state};
+
+/// The memory of a queued item beyond its state.
+pub(super) const ITEM_BYTES: usize = 192;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Origin {
+    /// Stop 0 of a launch that this shard stores.
+    Launch(ProgramKey),
+    Transfer {
+        token: FencingToken,
+        holder: NodeId,
+    },
+}
+
+/// A stop that can run.
+pub(crate) struct Arrival {
+    pub origin: Origin,
+    pub state: State,
+    pub input: InputReference,
+    /// How often the stop has missed a part of an input that `state` does not carry.
+    pub input_request_count: usize,
+    /// How often a write has outdated a run of the stop on a worker.
+    pub conflict_count: u8,
+    pub(super) was_parked: bool,
+    reservation: Reservation,
+}
+
+impl Arrival {
+    pub(crate) fn new(origin: Origin, state: State, context: &Context) -> Self {
+        Self {
+            origin,
+            reservation: context.memory.inbox.reserve(ITEM_BYTES + measure_state(&state)),
+            state,
+            input: match origin {
+                Origin::Launch(_) => InputReference::Absent,
+                Origin::Transfer { token, .. } => token.transfer.get_input(),
+            },
+            input_request_count: 0,
+            conflict_count: 0,
+            was_parked: false,
+        }
+    }
+
+    /// Whether dropping the arrival loses nothing that an earlier run of the stop has obtained.
+    pub(crate) fn is_unchanged(&self) -> bool {
+        self.conflict_count == 0
+            && self.input_request_count == 0
+            && (self.input.is_carried() || self.state.input.is_empty())
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        ITEM_BYTES + measure_state(&self.state)
+    }
+
+    /// Counts the state against `pool` instead of its present one.
+    pub(crate) fn move_to_pool(&mut self, pool: &Pool) {
+        self.reservation = pool.reserve(self.memory_bytes());
+    }
+
+    pub(crate) fn add_input_part(&mut self, part: InputPart) {
+        self.reservation.grow(part.bytes.len());
+        self.state.input_parts.push(part);
+        self.input_request_count += 1;
+    }
+
+    pub(crate) fn set_input(&mut self, input: Bytes) {
+        self.reservation.grow(input.len());
+        (self.state.input, self.state.input_parts) = (input, Vec::new());
+    }
+
+    pub(crate) fn get_program(&self) -> ProgramKey {
+        match self.origin {
+            Origin::Launch(program) => program,
+            Origin::Transfer { token, .. } => token.transfer.program,
+        }
+    }
+
+    pub(crate) fn is_transfer(&self, id: TransferId) -> bool {
+        matches!(self.origin, Origin::Transfer { token, .. } if token.id == id)
+    }
+
+    /// The id under which the stop can wait for a lock. Stop 0 cannot.
+    pub(crate) fn get_attempt_id(&self) -> AttemptId {
+        match self.origin {
+            Origin::Launch(program) => program.get_attempt_id(0),
+            Origin::Transfer { token, .. } => token.transfer.get_attempt_id(),
+        }
+    }
+
+    pub(crate) fn get_queue_key(&self) -> QueueKey {
+        match self.origin {
+            Origin::Launch(program) => program.get_queue_key(),
+            Origin::Transfer { token, .. } => token.transfer.queue,
+        }
+    }
+}

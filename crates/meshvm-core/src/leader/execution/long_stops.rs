@@ -1,0 +1,305 @@
+//! The stops that exceed one slice: their queues, their start on a worker, and the validation of its result.
+//!
+//! A long stop holds no partition. Its result counts only if nothing that it accessed was written during its run. If
+//! something was, it runs again while the writers of those keys wait, and after that, those of the whole partition.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use meshvm_protocol::{JobNumber, Status, StopWait};
+use meshvm_vm::read_summary;
+
+use super::runner::{StopRunner, create_tracker};
+use crate::context::Context;
+use crate::error::Result;
+use crate::flow::{JobQuotas, Reservation, TaskId};
+use crate::io::{NEXT_TICK, Timestamp};
+use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::locks::{Access, Holder};
+use crate::state::{JobFlags, Shard, split_trace};
+use crate::stop::{AccessTracker, Attempt, LoadedJob, RunEnd, StopTask, TaskResult};
+use crate::store::{Key, RecordPage};
+use crate::token::TransferId;
+
+/// How far into a job's queue a worker looks for a stop that can start.
+const SEARCH_DEPTH_MAX: usize = 32;
+/// The evicted states of one job that a tick requests again.
+const RECALL_COUNT_MAX: usize = 8;
+/// See `StopTask::assumed_magnitude`.
+const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
+
+struct LongStop {
+    arrival: Arrival,
+    job: LoadedJob,
+    /// What its outdated run has accessed.
+    protected_accesses: Vec<Access>,
+    quota: Reservation,
+}
+
+#[derive(Default)]
+struct JobQueue {
+    stops: VecDeque<LongStop>,
+    /// Admitted transfers whose state was dropped, so that it does not take the memory of other jobs.
+    evicted: VecDeque<TransferId>,
+}
+
+/// Interrupts its task when it is dropped, also with its leader.
+struct TaskHandle(Arc<AtomicBool>);
+
+impl Drop for TaskHandle {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+struct RunningTask {
+    id: TaskId,
+    stop: LongStop,
+    attempt: Option<Attempt>,
+    partition_prefix: Key,
+    start_time: Timestamp,
+    /// It waits here while the tail is full.
+    result: Option<TaskResult>,
+    handle: TaskHandle,
+}
+
+#[derive(Default)]
+pub(crate) struct LongStops {
+    queues: BTreeMap<JobNumber, JobQueue>,
+    running: Vec<RunningTask>,
+}
+
+impl LongStop {
+    fn is_protected(&self) -> bool {
+        !self.protected_accesses.is_empty()
+    }
+
+    fn into_arrival(mut self, context: &Context) -> Arrival {
+        self.arrival.move_to_pool(&context.memory.inbox);
+        self.arrival
+    }
+}
+
+fn has_capacity(job: JobNumber, quotas: &mut JobQuotas, context: &Context) -> bool {
+    context.memory.long_stops.is_below_limit()
+        && quotas.get_usage(job).long_stops.used() < context.memory.job_delay_limit
+}
+
+impl LongStops {
+    pub(super) fn add_arrival(
+        &mut self,
+        mut arrival: Arrival,
+        job: LoadedJob,
+        quotas: &mut JobQuotas,
+        context: &Context,
+    ) {
+        let number = arrival.get_program().job;
+        let queue = self.queues.entry(number).or_default();
+        if let Origin::Transfer { token, .. } = arrival.origin
+            && !queue.stops.is_empty()
+            && arrival.is_unchanged()
+            && !has_capacity(number, quotas, context)
+        {
+            return queue.evicted.push_back(token.id);
+        }
+        arrival.move_to_pool(&context.memory.long_stops);
+        let quota = quotas.get_usage(number).long_stops.reserve(arrival.memory_bytes());
+        queue.stops.push_back(LongStop { arrival, job, protected_accesses: Vec::new(), quota });
+    }
+
+    /// The stops of one job on one partition would usually outdate each other, so they run in turn.
+    fn find_startable_stop(&self, queue: &JobQueue, inbox: &Inbox, may_protect: bool) -> Option<usize> {
+        queue.stops.iter().take(SEARCH_DEPTH_MAX).position(|stop| {
+            let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
+            let mut others =
+                self.running.iter().map(|task| &task.stop).filter(|other| other.arrival.get_queue_key() == partition);
+            others.all(|other| other.arrival.get_program().job != job && !(other.is_protected() && stop.is_protected()))
+                && (!stop.is_protected() || (may_protect && !inbox.has_resumed_stops(partition)))
+        })
+    }
+
+    /// Without `may_protect`, writers still wait for an earlier protected run, and go first.
+    pub(crate) fn iter_startable_jobs(&self, inbox: &Inbox, may_protect: bool) -> impl Iterator<Item = JobNumber> {
+        self.queues
+            .iter()
+            .filter_map(move |(&job, queue)| self.find_startable_stop(queue, inbox, may_protect).map(|_| job))
+    }
+
+    /// Ignores the results of an earlier leader's tasks.
+    pub(crate) fn store_result(&mut self, result: TaskResult) {
+        if let Some(task) = self.running.iter_mut().find(|task| task.id == result.task) {
+            task.result = Some(result);
+        }
+    }
+
+    pub(super) fn describe_wait(&self, id: TransferId) -> Option<StopWait> {
+        if let Some(task) = self.running.iter().find(|task| task.stop.arrival.is_transfer(id)) {
+            let summary = read_summary(split_trace(&task.stop.arrival.state.image).0);
+            return Some(StopWait::Execution(summary.map_or(0, |summary| summary.usage.gas_used)));
+        }
+        let has_transfer = |queue: &JobQueue| {
+            queue.evicted.contains(&id) || queue.stops.iter().any(|stop| stop.arrival.is_transfer(id))
+        };
+        self.queues.values().any(has_transfer).then_some(StopWait::Memory)
+    }
+
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        (!self.queues.is_empty() || !self.running.is_empty()).then_some(NEXT_TICK)
+    }
+
+    /// Returns the stops of cancelled jobs to `inbox`, and requests evicted states for which there is memory.
+    pub(super) fn handle_timeouts(
+        &mut self,
+        job_flags: &JobFlags,
+        quotas: &mut JobQuotas,
+        inbox: &mut Inbox,
+        context: &Context,
+    ) {
+        for task in self.running.iter().filter(|task| job_flags.is_cancelled(task.stop.arrival.get_program().job)) {
+            task.handle.0.store(true, Ordering::Relaxed);
+        }
+        self.queues.retain(|&job, queue| {
+            let recall_count = if job_flags.is_cancelled(job) {
+                queue.stops.drain(..).for_each(|stop| inbox.enqueue(stop.into_arrival(context)));
+                usize::MAX
+            } else if has_capacity(job, quotas, context) {
+                RECALL_COUNT_MAX
+            } else {
+                usize::from(queue.stops.is_empty())
+            };
+            queue
+                .evicted
+                .drain(..recall_count.min(queue.evicted.len()))
+                .for_each(|id| inbox.request_again(id, context));
+            !queue.stops.is_empty() || !queue.evicted.is_empty()
+        });
+    }
+}
+
+impl StopRunner<'_> {
+    /// Takes a stop of `job`, which `iter_startable_jobs` has named. Returns `None` if it needs no worker yet.
+    pub(crate) fn start_task(
+        &mut self,
+        job: JobNumber,
+        may_protect: bool,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<StopTask>> {
+        let long_stops = &mut self.executor.long_stops;
+        let index = long_stops.find_startable_stop(&long_stops.queues[&job], self.inbox, may_protect);
+        let stop = index
+            .and_then(|index| long_stops.queues.get_mut(&job)?.stops.remove(index))
+            .expect("the job has a startable stop");
+        let (state, attempt) = self.open_state(&stop.arrival, shard, context)?;
+        let is_contended = self.participant.locks.index_partition(stop.arrival.get_queue_key())?;
+        let mut tracker = create_tracker(&stop.arrival, attempt.as_ref(), is_contended);
+        // The commit of a present holder cannot be made to wait, and would outdate this run too.
+        self.find_conflicts(&mut tracker, stop.protected_accesses.iter().cloned());
+        if !tracker.conflicts.is_empty() {
+            self.block_stop(stop.into_arrival(context), tracker, attempt, context);
+            return Ok(None);
+        }
+        let running_stop = match self.begin_stop(&stop.arrival, &stop.job, &state) {
+            Ok(running_stop) => running_stop,
+            Err(error) => {
+                return self
+                    .end_program(stop.into_arrival(context), attempt, Status::Failed, Some(error), shard, context)
+                    .map(|()| None);
+            }
+        };
+
+        let partition_prefix = running_stop.partition_prefix.clone();
+        let read_first_page =
+            || RecordPage::read(&self.tail.read(shard), partition_prefix.clone(), context.config.page_bytes_max);
+        let first_page = matches!(stop.arrival.origin, Origin::Transfer { .. }).then(read_first_page).transpose()?;
+        let earlier = self.participant.locks.get_holder(tracker.owner.id).and_then(Holder::get_modifications).cloned();
+        let assumed_magnitude = if stop.arrival.conflict_count < 2 { ASSUMED_MAGNITUDE } else { u64::MAX };
+        let (id, cancellation) = self.services.workers.begin_task(job, context.now);
+        let protected_keys = stop.protected_accesses.iter().map(Access::to_key_range).filter(|range| !range.is_empty());
+        self.tail.watches.begin_watch(id, partition_prefix.clone(), protected_keys.collect());
+        let handle = TaskHandle(cancellation.clone());
+        self.executor.long_stops.running.push(RunningTask {
+            id,
+            stop,
+            attempt,
+            partition_prefix,
+            start_time: context.now,
+            result: None,
+            handle,
+        });
+        context.counters.tasks_started += 1;
+        Ok(Some(StopTask {
+            id,
+            shard: shard.id,
+            stop: running_stop,
+            first_page,
+            tracker,
+            earlier,
+            assumed_magnitude,
+            cancellation,
+            config: context.config.clone(),
+        }))
+    }
+
+    fn find_conflicts(&self, tracker: &mut AccessTracker, accesses: impl Iterator<Item = Access>) {
+        tracker.conflicts.extend(accesses.filter(|access| self.participant.locks.is_blocked(access, tracker.owner)));
+    }
+
+    /// Validates the results that workers have delivered, and proposes the valid ones.
+    pub(crate) fn finish_tasks(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
+        while let Some(index) = self.executor.long_stops.running.iter().position(|task| task.result.is_some())
+            && context.memory.can_run_stop()
+        {
+            let task = self.executor.long_stops.running.remove(index);
+            self.finish_task(task, shard, context)?;
+        }
+        Ok(())
+    }
+
+    fn finish_task(&mut self, task: RunningTask, shard: &Shard, context: &mut Context) -> Result<()> {
+        let RunningTask { id, mut stop, attempt, partition_prefix, start_time, result, .. } = task;
+        let TaskResult { mut run, accessed_keys, .. } = result.expect("the task has ended");
+        let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
+        tracing::trace!(%job, gas = run.gas, duration = ?(context.now - start_time), "a worker has run a stop");
+        let is_unchanged = self.tail.watches.end_watch(id, &accessed_keys);
+        if stop.is_protected() {
+            self.inbox.unpark_partition(partition);
+        }
+        if self.tail.get_job_flags().is_cancelled(job) {
+            self.inbox.enqueue(stop.into_arrival(context));
+            return Ok(());
+        }
+
+        let tracker = run.tracker.as_mut().expect("a worker tracks accesses");
+        let is_too_large = attempt.is_some() && tracker.get_excessive_bytes().is_some();
+        let is_contended = self.participant.locks.index_partition(partition)?;
+        let locks = &self.participant.locks;
+        let is_valid = is_unchanged
+            && tracker.footprint.adds.keys().all(|key| locks.get_added_magnitude(key) <= ASSUMED_MAGNITUDE);
+        let list_accesses = |tracker: &AccessTracker| {
+            let written = run.writes.iter_from(&[]).map(|(key, _)| Access::Write(key.into()));
+            Vec::from_iter(tracker.footprint.iter_accesses().chain(written))
+        };
+        if matches!(run.end, RunEnd::Interrupted) && !is_too_large {
+            context.counters.tasks_preempted += 1;
+        } else if is_valid {
+            if is_contended {
+                self.find_conflicts(tracker, list_accesses(tracker).into_iter());
+            }
+            let loaded_job = stop.job.clone();
+            return self.finish_run(stop.into_arrival(context), loaded_job, attempt, run, shard, context).map(drop);
+        } else {
+            context.counters.tasks_outdated += 1;
+            stop.arrival.conflict_count = stop.arrival.conflict_count.saturating_add(1);
+            stop.protected_accesses = if stop.arrival.conflict_count == 1 {
+                list_accesses(tracker)
+            } else {
+                vec![Access::from_prefix(&partition_prefix)]
+            };
+            stop.quota.grow(stop.protected_accesses.iter().map(Access::memory_bytes).sum());
+        }
+        self.executor.long_stops.queues.entry(job).or_default().stops.push_front(stop);
+        Ok(())
+    }
+}

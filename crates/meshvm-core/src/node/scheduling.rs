@@ -1,0 +1,94 @@
+//! Shares the core's thread and the workers among a node's leaders.
+
+use meshvm_protocol::ShardId;
+
+use super::Node;
+use crate::error::FatalError;
+use crate::replica::Replica;
+use crate::stop::{PageRequest, StopTask, TaskResult};
+use crate::store::RecordPage;
+
+/// The work that one step spends on queued stops, in gas.
+const STEP_GAS: u64 = 400_000;
+const LEADER_TURN_GAS: u64 = STEP_GAS / 4;
+
+/// The stops of fewer transfers do not delay a failover noticeably.
+const BUSY_TRANSFER_COUNT: usize = 200;
+
+impl Node {
+    /// Gives the step's budget to the leaders in turn, and returns whether more stops could run now.
+    pub(super) fn run_programs(&mut self, tasks: &mut Vec<StopTask>) -> Result<bool, FatalError> {
+        let failover_start = self.get_failover_start().filter(|_| self.count_transfers() >= BUSY_TRANSFER_COUNT);
+        let context = &mut self.context;
+
+        let mut leaders: Vec<_> = self.replicas.values_mut().filter_map(Replica::get_working_leader).collect();
+        // Each message of a failover would wait for the stops of the other shards.
+        leaders.retain(|(leader, _)| failover_start.is_none_or(|start| leader.get_start_time() >= start));
+        let first_index = leaders.partition_point(|(_, shard)| shard.id <= self.last_first_shard);
+        leaders.rotate_left(first_index);
+        self.last_first_shard = leaders.first().map_or(ShardId::METADATA, |(_, shard)| shard.id);
+
+        let mut has_started_programs = false;
+        for (leader, shard) in &mut leaders {
+            has_started_programs |= leader.start_programs(&mut self.services, shard, context)?;
+        }
+        // At least one stop of a leader runs in each step.
+        let mut gas =
+            self.services.delegate.run_stops(STEP_GAS, &mut self.services.runtime, context)?.min(STEP_GAS - 1);
+        loop {
+            let gas_before_round = gas;
+            for (leader, shard) in &mut leaders {
+                let (mut runner, turn_end) =
+                    (leader.borrow_runner(&mut self.services), STEP_GAS.min(gas + LEADER_TURN_GAS));
+                while gas < turn_end
+                    && context.memory.can_run_stop()
+                    && let stop_gas @ 1.. = runner.run_next_stop(shard, context)?
+                {
+                    gas += stop_gas;
+                }
+            }
+            if gas == gas_before_round {
+                break;
+            }
+        }
+        context.counters.inline_gas += gas;
+        while context.memory.can_run_stop() {
+            let jobs: Vec<_> = leaders.iter().flat_map(|(leader, _)| leader.iter_startable_jobs()).collect();
+            let Some(job) = self.services.workers.choose_job(&jobs, context.config.worker_count, context.now) else {
+                break;
+            };
+            let candidates =
+                leaders.iter_mut().filter(|(leader, _)| leader.iter_startable_jobs().any(|other| other == job));
+            let next_leader = candidates.min_by_key(|(_, shard)| (shard.id <= self.last_task_shard, shard.id));
+            let (leader, shard) = next_leader.expect("a leader has named the job");
+            self.last_task_shard = shard.id;
+            tasks.extend(leader.start_task(job, &mut self.services, shard, context)?);
+        }
+        leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
+        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops());
+        Ok(has_started_programs
+            || self.services.delegate.has_runnable_stops()
+            || (has_runnable_stops && context.memory.can_run_stop()))
+    }
+
+    /// The work of all stops on the core's thread so far, for which the simulator charges time.
+    pub fn get_inline_gas(&self) -> u64 {
+        self.context.counters.inline_gas
+    }
+
+    /// Answers a running [`StopTask`]. After `None`, its result is ignored.
+    pub fn read_page(&mut self, request: PageRequest) -> Result<Option<RecordPage>, FatalError> {
+        self.context.counters.pages_requested += 1;
+        let Some(Replica { leader: Some(leader), shard, .. }) = self.replicas.get(&request.shard) else {
+            return Ok(None);
+        };
+        leader.read_page(request, shard, &self.context)
+    }
+
+    pub(super) fn handle_task_result(&mut self, result: TaskResult) {
+        self.services.workers.end_task(result.task, self.context.now);
+        if let Some(Replica { leader: Some(leader), .. }) = self.replicas.get_mut(&result.shard) {
+            leader.store_task_result(result);
+        }
+    }
+}

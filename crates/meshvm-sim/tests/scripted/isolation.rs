@@ -1,0 +1,49 @@
+//! Jobs beside long stops. Gas takes virtual time, so a stop that ran on the core's thread would cause elections.
+
+use std::time::Duration;
+
+use meshvm_sim::{JobPlan, ProgramInput, Report, Scenario, run_scenario};
+
+use crate::{LAUNCH_TIME, build_programs, build_scenario, get_time};
+
+/// Runs `heavy_count` programs whose stop loops `spin_count` times, and 200 ms later a small job on the same partitions.
+fn run_jobs(heavy_count: u32, spin_count: u32, small_program: ProgramInput) -> Report {
+    let base = build_scenario(0, []);
+    let build_job = |name: &str, time, mut programs: Vec<ProgramInput>| {
+        programs.iter_mut().for_each(|program| program.id.insert_str(0, name));
+        JobPlan { name: name.into(), batches: vec![(time, programs)], ..base.jobs[0].clone() }
+    };
+    let heavy_program = ProgramInput { stop_count: 1, long_hop: 1, spin_count, ..Default::default() };
+    let jobs = vec![
+        build_job("heavy", LAUNCH_TIME, build_programs(heavy_count, heavy_program)),
+        build_job("small", get_time(200), build_programs(20, small_program)),
+    ];
+    run_scenario(&Scenario { jobs, ..base }, false).unwrap()
+}
+
+fn get_duration(report: &Report, job: &str) -> Duration {
+    let times = report.result_times.iter().filter(|(id, _)| id.starts_with(job)).map(|(_, time)| *time);
+    times.max().unwrap() - get_time(200)
+}
+
+#[test]
+fn small_job_overtakes_long_stops_and_stops_just_within_a_slice_without_an_election() {
+    let reader = ProgramInput { stop_count: 3, read_only_hops: vec![1, 2, 3], ..Default::default() };
+    let election_count = run_jobs(1, 1, reader.clone()).counters["elections_started"];
+    for (heavy_count, spin_count, uses_workers) in [(8, 20_000_000, true), (2000, 100_000, false)] {
+        let report = run_jobs(heavy_count, spin_count, reader.clone());
+        assert_eq!(
+            (report.counters["elections_started"], report.counters["tasks_started"] > 0),
+            (election_count, uses_workers)
+        );
+        let [heavy, small] = ["heavy", "small"].map(|job| get_duration(&report, job));
+        assert!(small < heavy / 5, "{small:?} beside {heavy:?}");
+    }
+}
+
+#[test]
+fn long_stops_and_short_writers_of_their_records_take_turns() {
+    let report = run_jobs(16, 2_000_000, ProgramInput { stop_count: 20, ..Default::default() });
+    assert_eq!(report.counters["result Completed"], 36);
+    assert!((1..=2 * 16).contains(&report.counters["tasks_outdated"]) && report.counters["writers_deferred"] > 0);
+}
