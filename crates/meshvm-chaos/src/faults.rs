@@ -44,11 +44,13 @@ pub enum FaultKind {
     ClientPause,
     /// Run client commands twice at once
     ClientDuplicate,
+    /// Run endless programs for a second, then cancel them
+    BadPrograms,
 }
 
 impl FaultKind {
     pub fn is_node_fault(self) -> bool {
-        !matches!(self, Self::ClientKill | Self::ClientPause | Self::ClientDuplicate)
+        !matches!(self, Self::ClientKill | Self::ClientPause | Self::ClientDuplicate | Self::BadPrograms)
     }
 }
 
@@ -135,7 +137,7 @@ impl Injector<'_> {
                 cluster.kill()?;
                 self.restart_nodes(cluster.nodes(), duration)
             }
-            FaultKind::ClientKill | FaultKind::ClientPause | FaultKind::ClientDuplicate => {
+            FaultKind::ClientKill | FaultKind::ClientPause | FaultKind::ClientDuplicate | FaultKind::BadPrograms => {
                 unreachable!("clients inject their own faults")
             }
         }

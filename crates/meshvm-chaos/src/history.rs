@@ -6,12 +6,14 @@ use meshvm_vm::{Status, Usage};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::bad_programs::BadJob;
 use crate::faults::Fault;
 use crate::repeats::RepeatedCommand;
 use crate::workload::Workload;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct History {
+    pub bad_jobs: Vec<BadJob>,
     pub repeated_commands: Vec<RepeatedCommand>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,

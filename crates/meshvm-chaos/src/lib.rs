@@ -4,6 +4,7 @@
 //! It knows nothing of the protocol. The only code that the checkers share with a node is the compiler and the VM,
 //! which define the uninterrupted run.
 
+mod bad_programs;
 mod checks;
 mod clients;
 mod counters;
@@ -101,6 +102,9 @@ pub fn run_chaos(options: &ChaosOptions) -> Result<Report> {
     clients.set_timeout(options.timeout);
     report.verdicts.push(transactions.check(&clients));
     report.verdicts.push(repeats::check_commands(&history.repeated_commands));
+    report
+        .verdicts
+        .push(bad_programs::check_bad_jobs(&history.bad_jobs, history.final_records.as_deref().unwrap_or_default()));
     report.passed = report.problems.is_empty() && report.verdicts.iter().all(|verdict| verdict.violation_count == 0);
     report.log_directory = options.log_directory.clone();
     if !report.passed && report.log_directory.is_none() {

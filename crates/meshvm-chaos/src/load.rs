@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::bad_programs::run_bad_job;
 use crate::clients::Clients;
 use crate::faults::{FaultKind, Injector};
 use crate::history::{FaultRun, Operation};
@@ -148,6 +149,11 @@ impl<'a> Rounds<'a, '_> {
             let command = RepeatedCommand::new(format!("{}{round_index}-{kind:?}", clients.repeat_prefix), kind);
             let (faults, rng) = (self.options.faults.clone(), SmallRng::from_rng(&mut self.repeat_rng));
             threads.push(scope.spawn(move || command.run(clients, &faults, rng)));
+        }
+
+        if self.options.faults.contains(&FaultKind::BadPrograms) {
+            let job_id = format!("{}{round_index}-bad", clients.repeat_prefix);
+            threads.push(scope.spawn(move || run_bad_job(job_id, clients)));
         }
 
         let title = format!("round {} of {}", round_index + 1, self.options.round_count);

@@ -65,6 +65,8 @@ impl Report {
         let failed_commands = || history.commands.iter().filter(|command| !command.is_successful());
         let killed_count = failed_commands().filter(|command| command.exit_code.is_none()).count();
         self.fault_counts.extend((killed_count > 0).then_some((FaultKind::ClientKill, killed_count)));
+        self.fault_counts
+            .extend((!history.bad_jobs.is_empty()).then_some((FaultKind::BadPrograms, history.bad_jobs.len())));
         for &kind in history.repeated_commands.iter().flat_map(|command| &command.faults) {
             *self.fault_counts.entry(kind).or_default() += 1;
         }
@@ -80,6 +82,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::FreshReads => "Own and committed writes are visible",
         Promise::BudgetsEnforced => "Gas and hop budgets hold",
         Promise::SerializableTransactions => "Atomic programs are serializable",
+        Promise::BadProgramsAreCancelled => "Endless programs can be cancelled",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

@@ -1,5 +1,6 @@
 //! The job catalog on the metadata shard, and the recognition of interrupted jobs.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
@@ -97,10 +98,16 @@ impl Client {
     }
 
     /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
-    pub(crate) async fn send_heartbeats(&self, job_id: &str, owner: Option<u64>) -> ClientError {
+    pub(crate) async fn send_heartbeats(
+        &self,
+        job_id: &str,
+        owner: Option<u64>,
+        is_cancelled: &AtomicBool,
+    ) -> ClientError {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let job = self.update_job(job_id, JobEvent::Heartbeat).await.and_then(refuse_deleted);
+            is_cancelled.fetch_or(job.as_ref().is_ok_and(|job| job.phase == JobPhase::Cancelled), Ordering::Relaxed);
             if let Err(error) = job.and_then(|job| check_owner(job, owner)) {
                 return error;
             }

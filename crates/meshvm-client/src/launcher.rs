@@ -37,6 +37,7 @@ pub(crate) struct RunState {
     pub(crate) new_count: AtomicU64,
     pub(crate) received_count: AtomicU64,
     pub(crate) is_submission_closed: AtomicBool,
+    pub is_cancelled: AtomicBool,
 }
 
 impl Client {

@@ -164,7 +164,7 @@ impl Client {
         }
         let (_, mut heartbeats) = TaskStream::new();
         let (client, job_id, owner) = (self.clone(), job.name.clone(), options.job_id.is_none().then_some(run_id));
-        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner).await) });
+
         let state = Arc::new(RunState {
             planned_count: if options.rate.is_some() { 0 } else { ids.program_count },
             send_limit: launch_client.uses_gateways.then(|| SendLimit::new(self.launch_window().get_bytes_max() / 2)),
@@ -178,7 +178,11 @@ impl Client {
             new_count: Default::default(),
             received_count: Default::default(),
             is_submission_closed: Default::default(),
+            is_cancelled: Default::default(),
         });
+        let heartbeat_state = state.clone();
+        heartbeats
+            .spawn(async move { Err(client.send_heartbeats(&job_id, owner, &heartbeat_state.is_cancelled).await) });
         let type_causes = inputs.get_type_causes();
         let launches = match inputs.partition_prefix() {
             Some(_) => self.stream_recorded_partitions(&job.name, ids),
@@ -360,6 +364,8 @@ async fn launch_inputs(
     while let Some(launches) = chunks.next().await? {
         let mut launches = launches.into_iter();
         while launches.len() > 0 {
+            // No program of a cancelled job runs. The remaining launches only give each input its result.
+            throttle.take_if(|_| state.is_cancelled.load(Relaxed));
             let admitted_count = match &mut throttle {
                 Some(throttle) => throttle.admit_launches(launches.len()).await,
                 None => launches.len(),

@@ -3,6 +3,10 @@
 use serde_json::json;
 
 pub const SOURCE: &str = include_str!("bad_programs.py");
+/// A budget that lasts for many minutes.
+pub const GAS: u64 = 1_000_000_000_000;
+/// The key that the endless stop writes first.
+pub const MARKER_KEY: &str = "bad_programs";
 /// The branches of `spend_gas` in `SOURCE`.
 const KIND_COUNT: usize = 9;
 /// One of this many programs never makes its first hop.

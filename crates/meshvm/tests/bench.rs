@@ -65,6 +65,7 @@ fn latency_and_memory_cases_report_their_figures() {
     for (case, figure) in [
         ("lone", "hop_p50_ms"),
         ("isolation", "bystander_p99_ms_on_idle_cluster"),
+        ("bad-programs", "cancellation_seconds"),
         ("memory", "largest_node_with_pause_anonymous_bytes"),
         ("dense", "ratio_to_default_node_count"),
         ("atomic", "ratio_to_plain"),

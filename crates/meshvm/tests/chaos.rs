@@ -22,7 +22,7 @@ fn promises_hold_under_every_kind_of_fault() {
     {
         assert_eq!(report["fault_counts"][kind], 1, "{report}");
     }
-    for kind in ["client-kill", "client-pause", "client-duplicate"] {
+    for kind in ["client-kill", "client-pause", "client-duplicate", "bad-programs"] {
         assert!(report["fault_counts"][kind].as_u64() > Some(0), "{report}");
     }
     for status in ["completed", "failed", "gas_exhausted", "hops_exhausted"] {

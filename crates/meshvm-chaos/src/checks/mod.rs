@@ -32,6 +32,7 @@ pub enum Promise {
     BudgetsEnforced,
     SerializableTransactions,
     RepeatsRunOnce,
+    BadProgramsAreCancelled,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -112,3 +112,16 @@ def main(request):
         (&json!("TransactionTooLarge"), &json!("reads"))
     );
 }
+
+#[test]
+fn cancellation_ends_a_run_with_a_rate() {
+    let cluster = start_cluster(&[2; 5000]);
+    let client = crate::spawn_run(&cluster, "--job-id slow --rate 2");
+    crate::wait_until_programs_run(&cluster);
+    cluster.run_client(&["job", "cancel", "slow"]).assert_success();
+    let stop_count = crate::count_stops(&cluster);
+    let finished = std::thread::spawn(|| wait_for_exit(client));
+    wait_until("the run has ended", TIMEOUT, || Ok(finished.is_finished())).unwrap();
+    assert_eq!(crate::sort_results(&finished.join().unwrap(), 5000)[4999]["status"], "cancelled");
+    assert_eq!(crate::count_stops(&cluster), stop_count);
+}

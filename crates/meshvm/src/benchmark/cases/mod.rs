@@ -1,6 +1,7 @@
 //! The benchmark cases: their data, and which module measures them.
 
 mod atomic;
+mod bad_programs;
 mod dense;
 mod failover;
 mod isolation;
@@ -46,6 +47,8 @@ pub(crate) enum Case {
     Failover,
     /// The latency of other programs during `hot`, against the same without a hot partition
     Isolation,
+    /// 100 programs beside 3,000 endless ones on their partitions, and the cancellation of those
+    BadPrograms,
     /// 50,000 programs of 64 KB through one partition, with its leader paused and without
     Memory,
     /// `main` on 400 nodes, against the default node count, and the cost of an idle node
@@ -121,6 +124,7 @@ impl Case {
             Self::Pauses => sustained::run_with_pauses(settings, &options),
             Self::Failover => failover::run(settings, &options),
             Self::Isolation => isolation::run(settings, &options),
+            Self::BadPrograms => bad_programs::run(settings, &options),
             Self::Memory => memory::run(settings, &options),
             Self::Dense => dense::run(settings, &options),
             Self::Atomic | Self::AtomicCounter => {
@@ -154,6 +158,7 @@ impl Case {
     fn choose_dataset(self, settings: &Settings) -> DatasetOptions {
         let default_program_count = match self {
             Self::Lone => 200,
+            Self::BadPrograms => 100,
             Self::Atomic | Self::AtomicCounter => 200_000,
             Self::LargeState => 4_000,
             Self::SharedPartition => 30_000,

@@ -69,6 +69,9 @@ struct StartArguments {
     /// Makes the VM panic after each stop on this partition, for fault tests
     #[arg(long, hide = true, value_name = "PARTITION")]
     vm_panic_partition: Option<String>,
+    /// Moves the stops above this much gas to the workers, for fault tests
+    #[arg(long, hide = true, value_name = "GAS")]
+    slice_gas: Option<u64>,
     #[command(flatten)]
     membership: MembershipArguments,
     #[command(flatten)]
@@ -134,6 +137,7 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     let mut node_options = NodeOptions::new(directory.clone(), node, map);
     node_options.blocked_peers_file = arguments.blocked_peers_file;
     node_options.config.vm_panic_partition = arguments.vm_panic_partition;
+    node_options.config.slice_gas = arguments.slice_gas.unwrap_or(node_options.config.slice_gas);
     node_options.release_free_memory = Some(crate::allocator::release_free_memory);
     let settings = arguments.settings;
     let settings = if is_restart { settings.merge_with_stored(directory)? } else { settings };
