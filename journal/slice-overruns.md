@@ -1,5 +1,7 @@
 # Slices that overrun
 
+[Workers](workers.md) have replaced this mechanism.
+
 ## Problem
 
 The VM yields only between instructions. `sorted()` of a million items is one instruction of about 35 million gas,

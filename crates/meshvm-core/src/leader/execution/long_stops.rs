@@ -32,6 +32,7 @@ const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
 struct LongStop {
     arrival: Arrival,
     job: LoadedJob,
+    has_claims: bool,
     /// What its outdated run has accessed.
     protected_accesses: Vec<Access>,
     quota: Reservation,
@@ -87,10 +88,12 @@ fn has_capacity(job: JobNumber, quotas: &mut JobQuotas, context: &Context) -> bo
 }
 
 impl LongStops {
+    /// A stop that `has_claims` delays the atomic programs behind it, so it goes first.
     pub(super) fn add_arrival(
         &mut self,
         mut arrival: Arrival,
         job: LoadedJob,
+        has_claims: bool,
         quotas: &mut JobQuotas,
         context: &Context,
     ) {
@@ -98,6 +101,7 @@ impl LongStops {
         let queue = self.queues.entry(number).or_default();
         if let Origin::Transfer { token, .. } = arrival.origin
             && !queue.stops.is_empty()
+            && !has_claims
             && arrival.is_unchanged()
             && !has_capacity(number, quotas, context)
         {
@@ -105,7 +109,9 @@ impl LongStops {
         }
         arrival.move_to_pool(&context.memory.long_stops);
         let quota = quotas.get_usage(number).long_stops.reserve(arrival.memory_bytes());
-        queue.stops.push_back(LongStop { arrival, job, protected_accesses: Vec::new(), quota });
+        let index =
+            if has_claims { queue.stops.iter().take_while(|stop| stop.has_claims).count() } else { queue.stops.len() };
+        queue.stops.insert(index, LongStop { arrival, job, has_claims, protected_accesses: Vec::new(), quota });
     }
 
     /// The stops of one job on one partition would usually outdate each other, so they run in turn.

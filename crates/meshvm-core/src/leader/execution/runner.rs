@@ -104,7 +104,7 @@ impl StopRunner<'_> {
             return Ok(0);
         };
         if get_long_stop_count(&job, &arrival).get() >= LONG_STOP_COUNT_MAX {
-            self.executor.long_stops.add_arrival(arrival, job, &mut self.services.quotas, context);
+            self.queue_for_worker(arrival, job, context);
             return Ok(0);
         }
         let mut stop = match self.begin_stop(&arrival, &job, state) {
@@ -182,7 +182,7 @@ impl StopRunner<'_> {
                 return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
             }
             RunEnd::Interrupted | RunEnd::MissingInput(_) => {
-                self.executor.long_stops.add_arrival(arrival, job, &mut self.services.quotas, context);
+                self.queue_for_worker(arrival, job, context);
                 return Ok(0);
             }
         };
@@ -206,6 +206,11 @@ impl StopRunner<'_> {
                 self.executor.remote_inputs.leave_at_home(program, &mut state.input, self.services, shard, context);
         }
         self.propose_ending(arrival, attempt, footprint, ending, shard, context)
+    }
+
+    fn queue_for_worker(&mut self, arrival: Arrival, job: LoadedJob, context: &Context) {
+        let has_claims = self.participant.has_claims(arrival.get_attempt_id());
+        self.executor.long_stops.add_arrival(arrival, job, has_claims, &mut self.services.quotas, context);
     }
 
     pub(super) fn block_stop(
