@@ -179,14 +179,14 @@ function describeJob(job) {
 }
 
 async function refreshJobs() {
-  const { jobs } = await fetchJson("/v1/jobs");
-  const responses = await Promise.allSettled(jobs.slice(-JOB_COUNT_MAX).reverse().map(fetchJobStatus));
+  const { jobs, next_before } = await fetchJson(`/v1/jobs?limit=${JOB_COUNT_MAX}`);
+  const responses = await Promise.allSettled(jobs.reverse().map(fetchJobStatus));
   const statuses = responses.flatMap((response) => response.value ?? []);
   finishedJobs = new Map(statuses.filter(isFinished).map((job) => [job.id, job]));
   renderTable("jobs", ["Job", "State", "Progress", "#Finished", "#Failed", "#Per second"], statuses.map(describeJob));
   const failure = responses.find((response) => response.reason);
   if (failure) throw failure.reason;
-  const note = jobs.length > JOB_COUNT_MAX ? `the latest ${JOB_COUNT_MAX} of ${jobs.length}` : "";
+  const note = next_before ? `the latest ${JOB_COUNT_MAX}` : "";
   renderMessage("jobs-note", "", jobs.length ? note : "none yet; start one with meshvm run");
 }
 
