@@ -150,6 +150,11 @@ impl Node {
                     context.send(sender, replica.create_redirect(&self.raft_services, context));
                 }
             }
+            Body::Elected { shard, epoch, leader, dimension_count } => {
+                let create_body = |dimension_count| Body::Elected { shard, epoch, leader, dimension_count };
+                context.router.broadcast(dimension_count, create_body, context.now);
+                self.handle_message(sender, Body::Redirect { shard, epoch, leader: Some(leader) })?;
+            }
             Body::Redirect { shard, .. } if !context.has_shard(shard) => {}
             Body::Redirect { shard, leader: None, .. } => {
                 context.routes.refute_leader(shard, sender, &context.map, context.now)

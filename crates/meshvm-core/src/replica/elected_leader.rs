@@ -24,13 +24,14 @@ pub(crate) struct ElectedLeader {
 }
 
 impl ElectedLeader {
-    /// Tells the nodes that the shard has recently sent to. Under load, those are also its senders.
+    /// Tells all nodes, each of which would otherwise wait for a timeout at the previous leader (journal/routing.md).
     pub(crate) fn announce(shard: &Shard, epoch: Epoch, context: &mut Context) -> Self {
         tracing::debug!(shard = %shard.id, %epoch, "elected");
-        let queues = shard.ledger.outbox.iter().filter(|(_, queue)| !queue.unacknowledged.is_empty());
-        let nodes = queues.map(|(&destination, _)| context.get_presumed_leader(destination));
-        for node in nodes.collect::<BTreeSet<_>>() {
-            context.send(node, Body::Redirect { shard: shard.id, epoch, leader: Some(context.node) });
+        let (shard, leader) = (shard.id, context.node);
+        // Every node presumes that the preferred replica has won the first election.
+        if epoch > Epoch(1) || context.map.get_replicas(shard)[0] != leader {
+            let create_body = |dimension_count| Body::Elected { shard, epoch, leader, dimension_count };
+            context.router.broadcast(u8::MAX, create_body, context.now);
         }
         Self { epoch, election_time: context.now, early_messages: Vec::new(), senders: BTreeSet::new() }
     }

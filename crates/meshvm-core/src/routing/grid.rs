@@ -64,6 +64,22 @@ impl Grid {
         self.dimensions.iter().map(list_line).collect()
     }
 
+    /// The nodes to which `node` passes a broadcast that it must spread over its first `dimension_count` dimensions,
+    /// each with the number of dimensions that are left to it.
+    pub(super) fn list_broadcast_targets(&self, node: NodeId, dimension_count: u8) -> Vec<(NodeId, u8)> {
+        let Ok(own_index) = self.members.binary_search(&node) else { return Vec::new() };
+        let mut targets = Vec::new();
+        for (dimension, &(stride, length)) in (0..dimension_count).zip(&self.dimensions) {
+            let start = own_index - own_index / stride % length * stride;
+            for index in (0..length).map(|coordinate| start + coordinate * stride).filter(|&index| index != own_index) {
+                // The last row may be incomplete.
+                let target = self.members.get(index).or(self.members.get(index - index % stride));
+                targets.extend(target.map(|&target| (target, dimension)));
+            }
+        }
+        targets
+    }
+
     /// The other nodes of the lines that lead from `node` toward `destination`, from a position that `turn` selects.
     pub(super) fn iter_detours(&self, node: NodeId, destination: NodeId, turn: usize) -> impl Iterator<Item = NodeId> {
         let indexes = self.iter_differences(node, destination).flat_map(move |[stride, length, start, _]| {
@@ -97,6 +113,13 @@ mod tests {
                             destination
                         );
                     }
+                    let (mut pending, mut reached) = (vec![(source, u8::MAX)], Vec::new());
+                    while let Some((node, remaining_count)) = pending.pop() {
+                        reached.push(node);
+                        pending.extend(grid.list_broadcast_targets(node, remaining_count));
+                    }
+                    reached.sort_unstable();
+                    assert_eq!(reached, members, "the broadcast of {source}");
                     let neighbours: BTreeSet<_> =
                         members.iter().flat_map(|&destination| grid.iter_next_nodes(source, destination)).collect();
                     assert!(neighbours.len() <= dimension_count as usize * side + WIDTH_MULTIPLE);

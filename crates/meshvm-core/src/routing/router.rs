@@ -81,6 +81,13 @@ impl Router {
         self.grid.count_dimensions() > 1
     }
 
+    /// Sends `create_body(n)` to the nodes that continue a broadcast, each over `n` dimensions of the grid.
+    pub(crate) fn broadcast(&mut self, dimension_count: u8, create_body: impl Fn(u8) -> Body, now: Timestamp) {
+        for (target, remaining_count) in self.grid.list_broadcast_targets(self.node, dimension_count) {
+            self.enqueue(target, create_body(remaining_count).into(), now);
+        }
+    }
+
     /// How long the node should collect messages for other hosts, so that they share packets.
     pub(crate) fn get_round_duration(&self, now: Timestamp) -> Duration {
         let excess_rate = (self.message_rate.get_messages_per_second(now) - BUSY_MESSAGE_RATE).max(0.0);

@@ -86,6 +86,13 @@ pub(crate) enum Body {
     FindFinished(Vec<ShardId>),
     Finished(Vec<(ShardId, RangeSet<u64>)>),
     FindLeader(ShardId),
+    /// A broadcast of a new leader, which the receiver spreads over `dimension_count` dimensions of the grid.
+    Elected {
+        shard: ShardId,
+        epoch: Epoch,
+        leader: NodeId,
+        dimension_count: u8,
+    },
     /// Answers `FindLeader`, a misdirected message or a fenced offer.
     Redirect {
         shard: ShardId,
@@ -314,6 +321,7 @@ impl PeerMessage {
             Body::Finished(..) => "finished",
             Body::FindLeader(_) => "find_leader",
             Body::Redirect { .. } => "redirect",
+            Body::Elected { .. } => "elected",
             Body::SnapshotRequest { .. } => "snapshot_request",
             Body::SnapshotChunk(..) => "snapshot_chunk",
             Body::Gateway(_) => "gateway",
