@@ -27,7 +27,7 @@ impl Node {
             if body.get_lane() == Lane::Transfer
                 && !matches!(
                     body,
-                    Body::Ping
+                    Body::Ping(_)
                         | Body::Pong
                         | Body::Gateway(_)
                         | Body::Membership(_)
@@ -58,7 +58,7 @@ impl Node {
                 self.membership.redirect_sender(sender, shard, context)
             }
             Body::Gateway(message) => self.handle_gateway_message(sender, message)?,
-            Body::Ping => context.router.answer_ping(sender, context.now),
+            Body::Ping(clock) => context.router.answer_ping(sender, clock, context.now),
             Body::Pong => context.router.record_pong(sender),
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?

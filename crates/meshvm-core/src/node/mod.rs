@@ -125,8 +125,9 @@ impl Node {
 
         let work_deadline = (has_more_work || self.context.has_local_messages()).then_some(now);
         self.schedule_timers();
-        self.deadline = find_earliest([work_deadline, self.timers.get_deadline(), self.context.router.get_deadline()])
-            .unwrap_or(now);
+        self.deadline =
+            find_earliest([work_deadline, self.timers.get_deadline(), self.context.router.get_deadline(now)])
+                .unwrap_or(now);
         Ok(self.deadline)
     }
 
@@ -138,7 +139,7 @@ impl Node {
     /// How long the driver should collect inputs and effects before it passes them on. The delay is a fraction of the
     /// CPU time that the transfers in flight need anyway, so an idle node has none (journal/batching.md).
     pub fn get_batching_delay(&self) -> Duration {
-        if self.services.contention.has_recent_lock_wait(self.context.now) || self.get_failover_start().is_some() {
+        if self.is_latency_critical() {
             return Duration::ZERO;
         }
         if self.context.config.spans_hosts {
@@ -191,6 +192,10 @@ impl Node {
         Ok(found)
     }
 
+    fn is_latency_critical(&self) -> bool {
+        self.services.contention.has_recent_lock_wait(self.context.now) || self.get_failover_start().is_some()
+    }
+
     fn advance_clock(&mut self, now: Timestamp) {
         if now > self.context.now {
             let pause = self.raft_services.liveness.record_step(now, self.deadline);
@@ -198,6 +203,7 @@ impl Node {
             if let Some(pause) = pause {
                 self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
             }
+            self.context.router.advance_schedule(self.is_latency_critical(), now);
         }
     }
 }

@@ -48,6 +48,13 @@ impl Grid {
         })
     }
 
+    /// Returns the dimension in which `node` and `peer` are neighbours, if they are.
+    pub(super) fn find_dimension(&self, node: NodeId, peer: NodeId) -> Option<usize> {
+        let mut differences = self.iter_differences(node, peer);
+        let ([stride, ..], None) = (differences.next()?, differences.next()) else { return None };
+        self.dimensions.iter().position(|dimension| dimension.0 == stride)
+    }
+
     /// The neighbours of `node` that are one leg closer to `destination`, the preferred one first.
     pub(super) fn iter_next_nodes(&self, node: NodeId, destination: NodeId) -> impl Iterator<Item = NodeId> {
         let differences = self.iter_differences(node, destination);

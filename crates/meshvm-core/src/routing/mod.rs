@@ -7,6 +7,7 @@ mod grid;
 mod load;
 mod router;
 mod routes;
+mod schedule;
 
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::router::Router;

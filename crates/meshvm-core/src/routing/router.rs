@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use super::grid::Grid;
 use super::load::MessageRate;
+use super::schedule::Schedule;
 use crate::config::Config;
 use crate::io::Timestamp;
 use crate::wire::{Body, PeerMessage, RelayHeader};
@@ -26,20 +27,25 @@ const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 /// This many deferred messages are worth a packet.
 const DEFERRED_COUNT_MAX: usize = 16;
 /// Allows the longest path and two detours. The last relay sends directly.
-const RELAY_COUNT_MAX: u8 = 4;
+const RELAY_COUNT_MAX: u8 = 5;
 /// A grid gets another dimension when its side would be longer than this.
-const SIDE_LENGTH_MAX: usize = 20;
+const SIDE_LENGTH_MAX: usize = 12;
 /// From this many messages per second on, packets cost a node more than relays do.
 const BUSY_MESSAGE_RATE: f64 = 200.0;
+/// From this many on, the node follows the `schedule`.
+const SCHEDULED_MESSAGE_RATE: f64 = 1000.0;
 /// A round lasts this long per message per second.
 const ROUND_DURATION_PER_RATE: Duration = Duration::from_micros(2);
 const ROUND_DURATION_MAX: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 struct Link {
+    /// `None` unless the peer is a neighbour in the grid.
+    dimension: Option<usize>,
     pending: Vec<PeerMessage>,
     /// When `pending` leaves at the latest; `None` if it is empty or the link is due.
     deferral_end: Option<Timestamp>,
+    has_urgent_message: bool,
     next_ping: Timestamp,
     first_unanswered_ping: Option<Timestamp>,
 }
@@ -54,12 +60,28 @@ pub(crate) struct Router {
     message_rate: MessageRate,
     /// The message rate from which the node uses `grid`.
     relaying_rate: f64,
+    schedule: Schedule,
+    spans_hosts: bool,
+    /// Whether the node follows `schedule` at present.
+    is_scheduled: bool,
 }
 
 impl Router {
     pub(crate) fn new(node: NodeId, map: &ClusterMap, config: &Config) -> Self {
-        let (grid, links, due_links, deferred_links, message_rate, relaying_rate) = Default::default();
-        let mut router = Self { node, grid, links, due_links, deferred_links, message_rate, relaying_rate };
+        let (grid, links, due_links, deferred_links, message_rate, relaying_rate, schedule, spans_hosts, is_scheduled) =
+            Default::default();
+        let mut router = Self {
+            node,
+            grid,
+            links,
+            due_links,
+            deferred_links,
+            message_rate,
+            relaying_rate,
+            schedule,
+            spans_hosts,
+            is_scheduled,
+        };
         router.update_members(map, config);
         router
     }
@@ -74,6 +96,34 @@ impl Router {
         };
         self.grid = Grid::new(map.members.keys().copied().collect(), dimension_count);
         self.relaying_rate = if is_large { 0.0 } else { BUSY_MESSAGE_RATE };
+        self.spans_hosts = config.spans_hosts;
+        self.links.values_mut().for_each(|link| link.dimension = None);
+        for &peer in map.members.keys().filter(|_| dimension_count > 1) {
+            if let Some(dimension) = self.grid.find_dimension(self.node, peer) {
+                self.links.entry(peer).or_default().dimension = Some(dimension);
+            }
+        }
+    }
+
+    /// Call it when the clock has advanced. With `is_urgent`, no message waits for its phase.
+    pub(crate) fn advance_schedule(&mut self, is_urgent: bool, now: Timestamp) {
+        let is_busy = self.message_rate.get_messages_per_second(now) >= SCHEDULED_MESSAGE_RATE;
+        self.is_scheduled = is_busy && self.spans_hosts && self.has_relays() && !is_urgent;
+        self.schedule.advance(now);
+    }
+
+    fn count_phases_until(&self, dimension: Option<usize>) -> u64 {
+        let dimension = dimension.filter(|_| self.is_scheduled);
+        dimension.map_or(0, |dimension| self.schedule.count_phases_until(dimension, self.grid.count_dimensions()))
+    }
+
+    fn count_phases_until_link(&self, peer: NodeId) -> u64 {
+        self.count_phases_until(self.links.get(&peer).and_then(|link| link.dimension))
+    }
+
+    /// Leaders propose once per cycle, so that their entries share packets and syncs.
+    pub(crate) fn may_propose(&self) -> bool {
+        self.count_phases_until(Some(0)) == 0
     }
 
     /// Whether a busy node sends through relays.
@@ -90,6 +140,9 @@ impl Router {
 
     /// How long the node should collect messages for other hosts, so that they share packets.
     pub(crate) fn get_round_duration(&self, now: Timestamp) -> Duration {
+        if self.is_scheduled {
+            return self.schedule.get_phase_end(now) - now;
+        }
         let excess_rate = (self.message_rate.get_messages_per_second(now) - BUSY_MESSAGE_RATE).max(0.0);
         ROUND_DURATION_PER_RATE.mul_f64(excess_rate).min(ROUND_DURATION_MAX)
     }
@@ -116,7 +169,8 @@ impl Router {
         if header.relay_count >= RELAY_COUNT_MAX {
             return None;
         }
-        let next_nodes: SmallVec<[_; 4]> = self.grid.iter_next_nodes(self.node, header.destination).collect();
+        let mut next_nodes: SmallVec<[_; 4]> = self.grid.iter_next_nodes(self.node, header.destination).collect();
+        next_nodes.sort_by_key(|&node| self.count_phases_until_link(node));
         let mut least_silent = None;
         for next_node in next_nodes {
             let silence = self.probe_link(next_node, now);
@@ -163,12 +217,13 @@ impl Router {
         if now >= link.next_ping {
             link.next_ping = now + PING_INTERVAL;
             link.first_unanswered_ping.get_or_insert(now);
-            self.enqueue(peer, Body::Ping.into(), now);
+            self.enqueue(peer, Body::Ping(self.schedule.read_clock(now)).into(), now);
         }
         self.get_silence(peer, now)
     }
 
-    pub(crate) fn answer_ping(&mut self, peer: NodeId, now: Timestamp) {
+    pub(crate) fn answer_ping(&mut self, peer: NodeId, peer_clock: Duration, now: Timestamp) {
+        self.schedule.observe_clock(peer_clock, now);
         self.enqueue(peer, Body::Pong.into(), now);
     }
 
@@ -188,6 +243,7 @@ impl Router {
         } else if link.pending.is_empty() {
             self.deferred_links.push_back((*link.deferral_end.insert(now + DEFERRAL_TIME), peer));
         }
+        link.has_urgent_message |= message.is_urgent();
         link.pending.push(message);
     }
 
@@ -204,14 +260,22 @@ impl Router {
             }
             self.deferred_links.pop_front();
         }
-        for peer in self.due_links.drain(..) {
+        for peer in std::mem::take(&mut self.due_links) {
+            if self.count_phases_until_link(peer) > 0 && !self.links[&peer].has_urgent_message {
+                self.due_links.push(peer);
+                continue;
+            }
             let link = self.links.get_mut(&peer).expect("links are never removed");
+            link.has_urgent_message = false;
             messages.extend(std::mem::take(&mut link.pending).into_iter().map(|message| (peer, message)));
         }
     }
 
     /// When `drain_due` must be called at the latest.
-    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+    pub(crate) fn get_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        if !self.due_links.is_empty() || !self.may_propose() {
+            return Some(self.schedule.get_phase_end(now));
+        }
         self.deferred_links.front().map(|&(end, _)| end)
     }
 }

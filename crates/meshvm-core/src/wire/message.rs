@@ -1,5 +1,7 @@
 //! Messages between nodes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
 use meshvm_vm::State;
@@ -59,8 +61,8 @@ pub(crate) enum Body {
         is_idle: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
-    /// Tests one link, so neither is relayed.
-    Ping,
+    /// Tests one link, so neither is relayed. It carries the clock of the grid's schedule.
+    Ping(Duration),
     Pong,
     /// For the leader of a shard.
     Custody(ShardId, CustodyMessage),
@@ -270,7 +272,7 @@ impl PeerMessage {
     /// answer at most one may be, or the routing timeout would expire.
     pub(crate) fn is_deferrable(&self) -> bool {
         match &self.body {
-            Body::Ping | Body::Pong => true,
+            Body::Ping(_) | Body::Pong => true,
             _ if self.relay.is_none() => false,
             Body::Receipts { congested_queues, .. } => congested_queues.is_empty(),
             Body::Finished(_) | Body::Custody(_, CustodyMessage::DropLink(_)) => true,
@@ -303,7 +305,7 @@ impl PeerMessage {
     pub fn kind(&self) -> &'static str {
         match &self.body {
             Body::Consensus { .. } => "consensus",
-            Body::Ping | Body::Pong => "ping",
+            Body::Ping(_) | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
             Body::StateRequest { .. } => "state_request",

@@ -203,7 +203,7 @@ impl Tail {
 
     /// Appends the batches that are due to the log.
     pub(crate) fn flush_batches(&mut self, group: &mut Group, context: &mut Context) {
-        while group.can_propose() && self.proposals.is_next_batch_due() {
+        while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
             self.proposals.propose_next(self.epoch, |entry| {
                 context.counters.entries_proposed += 1;
                 context.counters.entry_bytes_proposed += entry.len() as u64;
