@@ -201,7 +201,8 @@ BUGS = {
                 "let inbound = Inbound::new(&token, delegate);",
                 """let (inbound, destination) = (Inbound::new(&token, delegate), stop.destination);
                 let queue = self.tail.ledger.outbox.entry(destination).or_default();
-                let token = self.custody.outbox.delegate((destination, queue.next_sequence), stop.outbound, context);
+                let key = (destination, queue.next_sequence);
+                let token = self.custody.outbox.delegate(key, stop.outbound, delegate, context);
                 let stops = vec![CommittedStop { inbound: inbound.id, destination, token }];
                 context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops)));
                 queue.next_sequence += 1;""",
@@ -217,7 +218,7 @@ BUGS = {
         )
     ),
     "delegate-grant-never-expires": plant("leader/delegation/grants.rs", "grant.deadline <= context.now", "false"),
-    "delegate-renewal-never-expires": plant("leader/delegation/mod.rs", "*expiry > now", "true"),
+    "delegate-renewal-never-expires": plant("leader/delegation/renewals.rs", "transfer.expiry > now", "true"),
     "delegate-state-never-moves": plant(
         "placement/holdings.rs", "self.stops.remove(&key) else { return };", "None::<Box<Holding>> else { return };"
     ),

@@ -283,6 +283,11 @@ impl Generator {
         let job = &mut scenario.jobs[0];
         job.placement = Placement::Auto;
         let launch_time = job.batches[0].0;
+        for fault in scenario.faults.iter_mut().step_by(4).take(4) {
+            fault.time = launch_time + self.draw_duration(50_000..=2_000_000);
+            fault.target =
+                Target::SenderOf { kind: ["batch", "grant", "grant_request", "committed"][self.0.random_range(0..4)] };
+        }
         for (time, programs) in job.batches.iter_mut().take(3) {
             *time = launch_time;
             for program in programs.iter_mut().filter(|program| program.padding.len() < 100_000) {

@@ -44,6 +44,7 @@ const LEAK_GAUGES: &[&str] = &[
     "lock_bytes",
     "blocked_stops",
     "ghost_bytes",
+    "delegation_bytes",
     "inbox_bytes",
     "resident_input_bytes",
     "outbox_length",

@@ -25,12 +25,13 @@ impl Leader {
         match message {
             CustodyMessage::Offer { token, state, .. } => {
                 if check_epoch(&[token], sender, context) {
+                    self.delegation.renewals.remove_transfer(token.id, sender);
                     self.handle_offer(token, Some(state), sender, shard, context);
                 }
             }
             CustodyMessage::Probe(mut tokens) => {
                 if check_epoch(&tokens, sender, context) {
-                    tokens.retain(|token| !self.delegation.is_renewed(token));
+                    tokens.retain(|token| !self.delegation.renewals.contains(token, context));
                     tokens.into_iter().for_each(|token| self.handle_offer(token, None, sender, shard, context));
                 }
             }

@@ -94,6 +94,7 @@ impl Node {
                 "ghost_bytes",
                 (memory.moving_ghosts.used() + memory.waiting_ghosts.used() + memory.delegated_states.used()) as u64,
             ),
+            ("delegation_bytes", (memory.diverted_states.used() + memory.copy_versions.used()) as u64),
             ("inbox_bytes", (memory.inbox.used() + memory.requested_states.used()) as u64),
             ("uncommitted_bytes", (memory.uncommitted_stops.used() + memory.uncommitted_requests.used()) as u64),
             ("resident_input_bytes", memory.resident_inputs.used() as u64),

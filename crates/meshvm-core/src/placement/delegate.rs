@@ -25,9 +25,10 @@ use crate::io::Timestamp;
 use crate::state::split_trace;
 use crate::stop::Runtime;
 use crate::token::{FencingToken, QueueKey, TransferId, hash_state, measure_state};
-use crate::wire::{CommittedStop, DelegateMessage, DelegateRequest, PayloadId, Rejection, UpdateCause};
+use crate::wire::{CommittedStop, DelegateMessage, DelegateRequest, PayloadId, Rejection, Renewal, UpdateCause};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+const RENEWAL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 
 type PartitionKey = (ShardId, QueueKey);
 
@@ -181,7 +182,7 @@ impl Delegate {
                 }
             }
             DelegateMessage::GrantRefused(queue) => {
-                let is_refused = |key: HoldingKey, holding: &Holding| {
+                let is_refused = |key: HoldingKey, holding: &Holding, _: &Context| {
                     (key.0, holding.token.transfer.queue) == (shard, queue)
                         && matches!(holding.phase, Phase::AwaitingGrant)
                 };
@@ -193,6 +194,9 @@ impl Delegate {
                 for (id, rejection) in stops {
                     self.handle_rejection((shard, id), batch_id, rejection, runtime, context);
                 }
+            }
+            DelegateMessage::Superseded(ids) => {
+                ids.into_iter().for_each(|id| self.holdings.remove_unproposed((shard, id)))
             }
             DelegateMessage::Committed(stops) => {
                 stops.into_iter().for_each(|stop| self.continue_program(shard, stop, runtime, context))
@@ -330,11 +334,11 @@ impl Delegate {
 
     fn move_states(
         &mut self,
-        is_selected: impl Fn(HoldingKey, &Holding) -> bool,
+        is_selected: impl Fn(HoldingKey, &Holding, &Context) -> bool,
         runtime: &mut Runtime,
         context: &mut Context,
     ) {
-        let stops = self.holdings.stops.iter().filter(|&(&key, holding)| is_selected(key, holding));
+        let stops = self.holdings.stops.iter().filter(|&(&key, holding)| is_selected(key, holding, context));
         for key in Vec::from_iter(stops.map(|(&key, _)| key)) {
             self.holdings.move_to_leader(key, runtime, context);
         }
@@ -353,8 +357,13 @@ impl Delegate {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.requested_jobs.clear();
         context.assignments.expire_assignments(now);
-        let is_overdue = |_, holding: &Holding| {
-            holding.deadline <= now || matches!(holding.phase, Phase::AwaitingInput { deadline, .. } if deadline <= now)
+        let is_overdue = |(shard, _), holding: &Holding, context: &Context| match holding.phase {
+            Phase::AwaitingInput { deadline, .. } => deadline <= now,
+            // The leader of an assigned partition is committing stops, and would be no faster with the states.
+            _ => {
+                now - holding.arrival_time >= HOLDING_TIMEOUT
+                    && context.assignments.get(shard, holding.token.transfer.queue).is_none()
+            }
         };
         self.move_states(is_overdue, runtime, context);
         let holdings = &mut self.holdings;
@@ -366,8 +375,14 @@ impl Delegate {
         for (&(shard, id), holding) in &mut holdings.stops {
             stops.entry((shard, holding.token.transfer.queue)).or_default().push(id);
             if holding.next_renewal <= now {
-                holding.next_renewal = now + context.routes.get_timeout_min();
-                renewals.entry(shard).or_default().push((id, holding.token.source_epoch));
+                let interval =
+                    (2 * (now - holding.arrival_time)).clamp(context.routes.get_timeout_min(), RENEWAL_INTERVAL_MAX);
+                holding.next_renewal = now + interval;
+                renewals.entry(shard).or_default().push(Renewal {
+                    id,
+                    source_epoch: holding.token.source_epoch,
+                    interval,
+                });
             }
         }
         renewals
@@ -406,7 +421,7 @@ fn create_holding(
         miss_count: 0,
         failure_count: 0,
         input_request_count: 0,
-        deadline: context.now + HOLDING_TIMEOUT,
+        arrival_time: context.now,
         next_renewal: context.now + context.routes.get_timeout_min(),
         reservation,
     })

@@ -17,7 +17,7 @@ use crate::store::KeyRange;
 use crate::token::{FencingToken, TransferId, measure_state};
 use crate::wire::{Acknowledgement, PayloadId};
 
-/// After this, a holding moves to the leader, and a ghost is left to its custodian unless its destination is congested.
+/// After this, a holding moves to the leader and a ghost is left to its custodian, unless the partition is hot or congested.
 pub(super) const HOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The destination shard and the transfer.
@@ -53,7 +53,7 @@ pub(super) struct Holding {
     /// The runs under a grant, or in a batch, that were not committed.
     pub failure_count: u32,
     pub input_request_count: usize,
-    pub deadline: Timestamp,
+    pub arrival_time: Timestamp,
     pub next_renewal: Timestamp,
     pub reservation: Reservation,
 }
@@ -139,6 +139,12 @@ impl Holdings {
     /// Removes a stop whose transfer the destination has committed.
     pub(super) fn remove_consumed(&mut self, key: HoldingKey, context: &mut Context) -> Option<Box<Holding>> {
         self.stops.remove(&key).inspect(|holding| forward_acknowledgement(key, holding.previous_delegate, context))
+    }
+
+    pub(super) fn remove_unproposed(&mut self, key: HoldingKey) {
+        if self.stops.get(&key).is_some_and(|holding| !matches!(holding.phase, Phase::Proposed { .. })) {
+            self.stops.remove(&key);
+        }
     }
 
     /// Drops the state of a transfer that the destination has committed, unless the next token is still to come.

@@ -138,13 +138,19 @@ impl PartitionRunner<'_> {
     /// Makes the runs that need no grant, until the step has used `gas_max`.
     pub(super) fn run_ungranted_stops(&mut self, gas_max: u64, context: &mut Context) -> Result<()> {
         let (is_read_mostly, mut batch) = (self.partition.is_read_mostly(context), None);
+        let coverage_min = match context.assignments.get(self.partition.shard, self.partition.queue) {
+            Some(_) if is_read_mostly => Coverage::Current,
+            Some(_) => Coverage::Outdated,
+            // Without other delegates, a grant arrives as soon as a copy would.
+            None => Coverage::Missing,
+        };
         while *self.gas < gas_max
             && let Some(id) = self.partition.runnable.pop_front()
         {
             let (key, cache) = ((self.partition.shard, id), &self.partition.cache);
             let holding = self.holdings.stops.get_mut(&key).filter(|holding| matches!(holding.phase, Phase::Runnable));
             let Some(holding) = holding else { continue };
-            if is_read_mostly && cache.get_coverage(&[]) != Coverage::Current {
+            if cache.get_coverage(&[]) < coverage_min {
                 self.enqueue_stop(key, Phase::AwaitingRecords, context);
                 continue;
             }
@@ -249,6 +255,7 @@ fn has_remote_input(holding: &Holding) -> bool {
 }
 
 /// On a whole copy, a stop can only lack parts of its input, and probably as many as the job's last stop did.
+/// A program's first stop has not yet kept the parts that all its stops read.
 fn needs_trial(holding: &Holding, cache: &RecordCache, runtime: &mut Runtime) -> bool {
     let mut get_expected_count = || {
         let job = runtime.modules.get(holding.token.transfer.program.job);
@@ -257,5 +264,7 @@ fn needs_trial(holding: &Holding, cache: &RecordCache, runtime: &mut Runtime) ->
     cache.is_partial()
         || has_remote_input(holding)
             && cache.get_coverage(&[]) != Coverage::Missing
-            && (holding.failure_count > 0 || holding.input_request_count < get_expected_count())
+            && (holding.failure_count > 0
+                || holding.token.transfer.stop_index == 0
+                || holding.input_request_count < get_expected_count())
 }

@@ -1,5 +1,7 @@
 //! The messages between a delegate and the leader of a partition (see `placement`).
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, NodeId, ShardId};
 use meshvm_vm::State;
@@ -121,6 +123,14 @@ pub(crate) struct CommittedStop {
     pub token: FencingToken,
 }
 
+/// The delegate has the state of the transfer `id`, and will say so again after `interval`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Renewal {
+    pub id: TransferId,
+    pub source_epoch: Epoch,
+    pub interval: Duration,
+}
+
 /// For the leader of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DelegateRequest {
@@ -129,8 +139,7 @@ pub(crate) enum DelegateRequest {
     /// Adds to the delegate's earlier request, if that still waits.
     Grant(CopyRequest),
     Commit(Batch),
-    /// The delegate has the states of these transfers, which the custodians of these epochs have offered.
-    Renew(Vec<(TransferId, Epoch)>),
+    Renew(Vec<Renewal>),
 }
 
 /// For the delegate on a node, about one shard.
@@ -153,6 +162,8 @@ pub(crate) enum DelegateMessage {
         stops: Vec<(TransferId, Rejection)>,
     },
     Committed(Vec<CommittedStop>),
+    /// Another node has the states of these transfers too.
+    Superseded(Vec<TransferId>),
     PayloadResponse {
         payload: PayloadId,
         data: Bytes,
@@ -194,6 +205,7 @@ impl DelegateMessage {
                 update.writes.len() + ITEM_BYTES * (update.refreshed_ranges.len() + update.replaced_ranges.len())
             }
             Self::Rejected { stops, .. } => size_of_val(&stops[..]),
+            Self::Superseded(ids) => size_of_val(&ids[..]),
             Self::Committed(stops) => ITEM_BYTES * stops.len(),
             Self::PayloadResponse { data, .. } => data.len(),
             Self::Assignment { .. } | Self::GrantRefused(_) => 0,
@@ -206,7 +218,7 @@ impl DelegateMessage {
             Self::Offer(..) => "offer",
             Self::Update(UpdateCause::Grant(_), _) => "grant",
             Self::Update(..) => "copy",
-            Self::GrantRefused(_) | Self::Rejected { .. } => "rejection",
+            Self::GrantRefused(_) | Self::Rejected { .. } | Self::Superseded(_) => "rejection",
             Self::Committed(_) => "committed",
             Self::PayloadResponse { .. } => "payload_response",
         }

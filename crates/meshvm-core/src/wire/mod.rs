@@ -10,7 +10,7 @@ mod raft;
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
 pub(crate) use self::delegation::{
     Assignment, Batch, BatchBase, CommittedStop, CopyRequest, CopyUpdate, CopyVersion, DelegateMessage,
-    DelegateRequest, DelegatedStop, PreparedStop, Rejection, UpdateCause,
+    DelegateRequest, DelegatedStop, PreparedStop, Rejection, Renewal, UpdateCause,
 };
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
 pub(crate) use self::membership::{MembershipMessage, Report};

@@ -86,6 +86,7 @@ impl Custody {
 
     /// Starts the rebuilds for which there is memory, and logs the acknowledgements that are due.
     pub(crate) fn finish_step(&mut self, tail: &mut Tail, payloads: &mut PayloadRequests, context: &mut Context) {
+        self.outbox.lost_states.drain(..).for_each(|key| self.rebuilder.enqueue(key));
         self.rebuilder.start_queued(&self.outbox, payloads, context);
         if let Some(transfers) = self.outbox.take_acknowledgements(tail.is_next_batch_due(), context.now) {
             tail.update_ledger(&Command::Acknowledge(transfers), Completion::Nothing);

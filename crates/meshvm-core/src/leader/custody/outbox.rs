@@ -17,7 +17,7 @@ use crate::leader::services::LeaderServices;
 use crate::placement::{Destination, offer_state, send_state};
 use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
-use crate::wire::CustodyMessage;
+use crate::wire::{Body, CustodyMessage};
 
 // Probes only repair losses: a change of leader is followed by a probe at once. Their delays are multiples of the
 // routing timeout.
@@ -53,9 +53,19 @@ fn record_delay(transfer: &Transfer, services: &mut LeaderServices) -> Reservati
     services.quotas.get_usage(transfer.program.job).delayed_states.reserve(transfer.state_bytes as usize)
 }
 
+/// Whether a delegate may have the state, which would spare this leader a rebuild.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DelegateStatus {
+    Absent,
+    Holding(NodeId),
+    /// It was asked to send the state. If the transfer stays unacknowledged, it has failed.
+    Requested,
+}
+
 struct Outbound {
     transfer: Transfer,
     ghost: Option<Ghost>,
+    delegate: DelegateStatus,
     /// Counts the transfer against its job once it is known to wait.
     delay: Option<Reservation>,
     last_offer: Timestamp,
@@ -67,7 +77,15 @@ struct Outbound {
 
 impl Outbound {
     fn without_ghost(transfer: Transfer, probe_factor: u32, now: Timestamp) -> Self {
-        Self { transfer, ghost: None, delay: None, last_offer: now, probe_factor, timed_since: None }
+        Self {
+            transfer,
+            ghost: None,
+            delegate: DelegateStatus::Absent,
+            delay: None,
+            last_offer: now,
+            probe_factor,
+            timed_since: None,
+        }
     }
 }
 
@@ -79,6 +97,8 @@ pub(crate) struct Outbox {
     next_scan: Timestamp,
     unlogged_acknowledgements: Vec<OutboxKey>,
     log_deadline: Timestamp,
+    /// The transfers whose delegate has not delivered the requested state.
+    pub(super) lost_states: Vec<OutboxKey>,
 }
 
 impl Outbox {
@@ -100,6 +120,7 @@ impl Outbox {
             next_scan: context.now,
             unlogged_acknowledgements: Vec::new(),
             log_deadline: context.now,
+            lost_states: Vec::new(),
         };
         outbox.probe_overdue_transfers(services, context);
         outbox
@@ -145,7 +166,7 @@ impl Outbox {
     ) {
         let (destination, token) = (key.0, self.create_token(key.1, transfer));
         if services.delegate.plan_fetch(destination, &token, &services.runtime, context) {
-            self.delegate(key, transfer, context);
+            self.delegate(key, transfer, context.node, context);
             return services.delegate.begin_fetch(destination, token, state, &mut services.runtime, context);
         }
         let has_sent_state = offer_state(Destination::new(destination), token, &state, &mut services.runtime, context);
@@ -156,6 +177,7 @@ impl Outbox {
             Outbound {
                 transfer,
                 ghost,
+                delegate: DelegateStatus::Absent,
                 delay: (!has_sent_state).then(|| record_delay(&transfer, services)),
                 last_offer: context.now,
                 probe_factor,
@@ -171,8 +193,18 @@ impl Outbox {
     }
 
     /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
-    pub(crate) fn delegate(&mut self, key: OutboxKey, transfer: Transfer, context: &Context) -> FencingToken {
-        let outbound = Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now);
+    pub(crate) fn delegate(
+        &mut self,
+        key: OutboxKey,
+        transfer: Transfer,
+        delegate: NodeId,
+        context: &Context,
+    ) -> FencingToken {
+        let outbound = Outbound {
+            delegate: DelegateStatus::Holding(delegate),
+            timed_since: Some(context.now),
+            ..Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now)
+        };
         self.unacknowledged.insert(key, outbound);
         self.create_token(key.1, transfer)
     }
@@ -192,7 +224,18 @@ impl Outbox {
                 outbound.ghost = Ghost::try_keep(state.clone(), true, context);
                 state
             }
-            (None, None) => return false,
+            (None, None) => match outbound.delegate {
+                DelegateStatus::Holding(node)
+                    if node != context.node && !context.router.is_silent(node, context.now) =>
+                {
+                    (outbound.delegate, outbound.last_offer, outbound.probe_factor) =
+                        (DelegateStatus::Requested, context.now, 1);
+                    let id = TransferId { source: self.shard, sequence: key.1 };
+                    context.send(node, Body::StateRequest { destination: key.0, id, is_forwarded: false });
+                    return true;
+                }
+                _ => return false,
+            },
         };
         (outbound.last_offer, outbound.probe_factor, outbound.timed_since) = (context.now, FIRST_PROBE_FACTOR, None);
         let transfer = outbound.transfer;
@@ -244,6 +287,10 @@ impl Outbox {
         for (&key, outbound) in &mut self.unacknowledged {
             if context.now - outbound.last_offer < timeout * outbound.probe_factor {
                 continue;
+            }
+            if outbound.delegate == DelegateStatus::Requested {
+                outbound.delegate = DelegateStatus::Absent;
+                self.lost_states.push(key);
             }
             outbound.last_offer = context.now;
             outbound.probe_factor = (2 * outbound.probe_factor).clamp(FIRST_PROBE_FACTOR, PROBE_FACTOR_MAX);

@@ -108,6 +108,7 @@ impl DelegationServer<'_> {
         let hot_partitions = &mut self.delegation.hot_partitions;
         hot_partitions.record_stop(transfer.queue, prefix, cost_microseconds, !writes.is_empty());
         hot_partitions.renew_senders(shard.id, transfer.queue, [token.custodian, delegate], context);
+        self.delegation.renewals.remove_transfer(token.id, delegate);
         self.custody.inbox.admit_without_state(token, delegate);
         let inbound = Inbound::new(&token, delegate);
         let successor = Successor::Delegate(inbound);

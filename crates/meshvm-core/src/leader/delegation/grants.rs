@@ -78,6 +78,7 @@ impl Grants {
 impl DelegationServer<'_> {
     /// Grants each requested partition that is free.
     pub(crate) fn issue_grants(&mut self, context: &mut Context) -> Result<()> {
+        self.delegation.renewals.notify_delegates(self.shard.id, context);
         if self.delegation.grants.requests.is_empty() || !context.memory.can_run_stop() {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! Measures the share of the leader's core that each partition needs, and assigns delegates to the hot ones.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,6 +18,9 @@ use crate::store::{Key, PartitionCopy};
 use crate::token::QueueKey;
 use crate::wire::{Assignment, Body, DelegateMessage};
 
+/// Batches arrive in bursts, so a partition stays assigned for this long after it was last hot.
+const COOLING_TIME: Duration = Duration::from_millis(400);
+
 /// The stops of one partition in the current interval, wherever they ran.
 #[derive(Default)]
 struct Sample {
@@ -30,6 +34,7 @@ struct Sample {
 struct HotPartition {
     prefix: Key,
     load: PartitionLoad,
+    last_hot_time: Timestamp,
     assignment: Assignment,
     /// The relays next to the leader cannot divert the states by themselves, so every sender gets the assignment.
     needs_senders: bool,
@@ -106,13 +111,19 @@ impl HotPartitions {
         self.epoch = tail.epoch;
         self.partitions.retain(|&queue, partition| {
             partition.load.add_sample(measure(&self.samples.remove(&queue).unwrap_or_default()));
-            partition.load.is_hot(true, node_load, context) && !locks.is_in_use(queue)
+            if partition.load.is_hot(true, node_load, context) {
+                partition.last_hot_time = context.now;
+            }
+            context.now - partition.last_hot_time < COOLING_TIME && !locks.is_in_use(queue)
         });
         for (queue, sample) in self.samples.drain() {
             let load = measure(&sample);
             if load.is_hot(false, node_load, context) && !locks.is_in_use(queue) {
                 context.counters.hot_partitions_detected += 1;
-                self.partitions.insert(queue, HotPartition { prefix: sample.prefix, load, ..HotPartition::default() });
+                self.partitions.insert(
+                    queue,
+                    HotPartition { prefix: sample.prefix, load, last_hot_time: context.now, ..HotPartition::default() },
+                );
             }
         }
         for queue in Vec::from_iter(self.iter_queues()) {

@@ -6,44 +6,33 @@
 mod batches;
 mod grants;
 mod hot_partitions;
+mod renewals;
 mod updates;
 
-use meshvm_protocol::{Epoch, NodeId, PARTITION_BYTES_MAX};
-use rustc_hash::FxHashMap;
+use meshvm_protocol::{NodeId, PARTITION_BYTES_MAX};
 
 use self::grants::Grants;
 pub(crate) use self::hot_partitions::HotPartitions;
+use self::renewals::Renewals;
 use super::custody::Custody;
 use super::tail::Tail;
 use crate::context::Context;
 use crate::error::Result;
-use crate::flow::Reservation;
 use crate::io::Timestamp;
 use crate::locks::LockTable;
 use crate::placement::{LOAD_INTERVAL, NodeLoad};
 use crate::state::Shard;
-use crate::token::{FencingToken, TransferId};
 use crate::wire::{Batch, CopyRequest, DelegateRequest, UpdateCause};
-
-/// A renewal lasts for this many routing timeouts.
-const RENEWAL_TIMEOUT_FACTOR: u32 = 2;
-const RENEWAL_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Delegation {
     pub hot_partitions: HotPartitions,
     grants: Grants,
-    /// The transfers whose state a delegate has reported, with the epoch of its token and the expiry.
-    renewals: FxHashMap<TransferId, (Epoch, Timestamp, Reservation)>,
+    pub renewals: Renewals,
     next_tick: Timestamp,
 }
 
 impl Delegation {
-    /// Whether a probe with `token` needs no request for the state.
-    pub(crate) fn is_renewed(&self, token: &FencingToken) -> bool {
-        self.renewals.get(&token.id).is_some_and(|(epoch, ..)| *epoch == token.source_epoch)
-    }
-
     pub(crate) fn get_deadline(&self, tail: &Tail) -> Option<Timestamp> {
         let is_idle = self.hot_partitions.is_idle() && self.grants.is_empty() && self.renewals.is_empty();
         (!is_idle || !tail.versions.is_empty()).then_some(self.next_tick)
@@ -80,11 +69,12 @@ impl DelegationServer<'_> {
             }
             DelegateRequest::Grant(request) => self.delegation.grants.add_request(delegate, request),
             DelegateRequest::Commit(batch) => self.commit_batch(delegate, batch, context)?,
-            DelegateRequest::Renew(transfers) => {
-                let expiry = context.now + RENEWAL_TIMEOUT_FACTOR * context.routes.get_timeout();
-                self.delegation.renewals.extend(transfers.into_iter().map_while(|(id, epoch)| {
-                    Some((id, (epoch, expiry, context.memory.waiting_tokens.try_reserve(RENEWAL_BYTES)?)))
-                }));
+            DelegateRequest::Renew(renewals) => {
+                for renewal in renewals {
+                    let is_admitted =
+                        self.shard.ledger.is_consumed(renewal.id) || self.custody.inbox.is_admitted(renewal.id);
+                    self.delegation.renewals.add_renewal(delegate, renewal, is_admitted, context);
+                }
             }
         }
         Ok(())
@@ -96,7 +86,7 @@ impl DelegationServer<'_> {
             return Ok(());
         }
         self.delegation.next_tick = now + LOAD_INTERVAL;
-        self.delegation.renewals.retain(|_, (_, expiry, _)| *expiry > now);
+        self.delegation.renewals.expire_renewals(now);
         self.delegation.grants.expire_grants(&mut self.custody.inbox, context);
         self.tail.versions.expire_partitions(now);
         self.delegation.hot_partitions.update_assignments(node_load, self.tail, self.locks, self.shard, context)?;
