@@ -39,6 +39,9 @@ pub(super) struct Settings {
     /// The stops per second from which a shard's leader may hand its other shards to peers [default: 5000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) hot_stop_rate: Option<u32>,
+    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 10]
+    #[arg(long = "delegate-load", value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) delegate_load_percent: Option<u32>,
     /// The bytes per second at which this node copies shards from other nodes [default: 64MiB]
     #[arg(long = "rebuild-rate", value_name = "SIZE", value_parser = parse_byte_count)]
     pub(super) rebuild_bytes_per_second: Option<u64>,
@@ -106,6 +109,9 @@ impl Settings {
             config.memory_budget_bytes = byte_count.try_into()?;
         }
         config.hot_stop_rate = self.hot_stop_rate.unwrap_or(config.hot_stop_rate);
+        if let Some(percent) = self.delegate_load_percent {
+            config.delegate_core_share = f64::from(percent) / 100.0;
+        }
         if let Some(seconds) = self.rebuild_timeout_seconds {
             config.rebuild_timeout = Duration::from_secs(seconds.into());
         }
