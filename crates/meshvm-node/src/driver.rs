@@ -25,6 +25,8 @@ use crate::{NodeError, NodeOptions};
 
 /// A shorter sleep would save less than it costs.
 const SLEEP_DURATION_MIN: Duration = Duration::from_micros(200);
+/// A delegate that holds a grant prolongs its round by up to this.
+const TURN_EXTENSION_MAX: Duration = Duration::from_millis(40);
 
 pub(crate) struct Driver {
     links: PeerLinks,
@@ -203,6 +205,9 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
             let now = self.read_clock();
+            if self.node.holds_grant() && now < round_end + TURN_EXTENSION_MAX {
+                continue;
+            }
             if deadline > now || now >= round_end {
                 return Ok(deadline);
             }

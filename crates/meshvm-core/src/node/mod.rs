@@ -154,6 +154,11 @@ impl Node {
             || self.replicas.values().filter_map(|replica| replica.leader.as_ref()).any(Leader::awaits_batch)
     }
 
+    /// Whether other nodes wait for the next steps, so that the driver should postpone its other work.
+    pub fn holds_grant(&self) -> bool {
+        self.services.delegate.holds_grant()
+    }
+
     fn get_failover_start(&self) -> Option<Timestamp> {
         self.raft_services.failover_priority.get_start(self.context.now)
     }

@@ -301,6 +301,10 @@ impl Delegate {
         !self.due_partitions.is_empty()
     }
 
+    pub(crate) fn holds_grant(&self) -> bool {
+        self.due_partitions.iter().any(|key| self.partitions.get(key).is_some_and(|partition| partition.turn.is_some()))
+    }
+
     pub(crate) fn count_stops(&self) -> usize {
         self.holdings.stops.len()
     }

@@ -53,6 +53,11 @@ fn record_delay(transfer: &Transfer, services: &mut LeaderServices) -> Reservati
     services.quotas.get_usage(transfer.program.job).delayed_states.reserve(transfer.state_bytes as usize)
 }
 
+/// The wait for a delegate's turn says nothing about the latency of other hops.
+fn awaits_turn(destination: ShardId, transfer: &Transfer, context: &Context) -> bool {
+    context.assignments.get(destination, transfer.queue).is_some_and(|assignment| !assignment.is_read_mostly)
+}
+
 /// Whether a delegate may have the state, which would spare this leader a rebuild.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum DelegateStatus {
@@ -171,7 +176,8 @@ impl Outbox {
         }
         let has_sent_state = offer_state(Destination::new(destination), token, &state, &mut services.runtime, context);
         let ghost = Ghost::try_keep(state, !has_sent_state, context);
-        let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR } else { PROBE_FACTOR_MAX };
+        let awaits_turn = awaits_turn(destination, &transfer, context);
+        let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR << u32::from(awaits_turn) } else { PROBE_FACTOR_MAX };
         self.unacknowledged.insert(
             key,
             Outbound {
@@ -181,7 +187,7 @@ impl Outbox {
                 delay: (!has_sent_state).then(|| record_delay(&transfer, services)),
                 last_offer: context.now,
                 probe_factor,
-                timed_since: has_sent_state.then_some(context.now),
+                timed_since: (has_sent_state && !awaits_turn).then_some(context.now),
             },
         );
     }
@@ -202,7 +208,7 @@ impl Outbox {
     ) -> FencingToken {
         let outbound = Outbound {
             delegate: DelegateStatus::Holding(delegate),
-            timed_since: Some(context.now),
+            timed_since: (!awaits_turn(key.0, &transfer, context)).then_some(context.now),
             ..Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now)
         };
         self.unacknowledged.insert(key, outbound);
