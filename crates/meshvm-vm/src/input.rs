@@ -11,12 +11,33 @@ use crate::State;
 /// A stop passes on at most this many of the parts that it has read, because the next stop often reads them too.
 const RETAINED_PART_COUNT_MAX: usize = 16;
 const RETAINED_PART_BYTES_MAX: usize = 1024;
+/// A program that has not reused a part passes its parts on only at the end of its first stop, and of one in this many.
+/// The interval is odd, so that it meets both halves of a program that reads each part in two consecutive stops.
+const RETENTION_TRIAL_INTERVAL: u32 = 7;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum PartOrigin {
+    /// The current stop has missed it.
+    Requested,
+    /// One earlier stop has read it.
+    Retained,
+    /// Several earlier stops have read it.
+    Reused,
+}
 
 /// The bytes of the input from `offset` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputPart {
     pub offset: usize,
     pub bytes: Bytes,
+    origin: PartOrigin,
+}
+
+impl InputPart {
+    /// Returns the answer to a [`MissingInput`].
+    pub fn new(offset: usize, bytes: Bytes) -> Self {
+        Self { offset, bytes, origin: PartOrigin::Requested }
+    }
 }
 
 /// The first read of a stop that no single part could serve.
@@ -76,11 +97,20 @@ impl Input {
         self.missing_bounds.get().map(|(start, end)| MissingInput { range: start..end, input_length: self.length })
     }
 
-    /// Returns the state of `image`, with the input if it is whole, and otherwise with the parts that were read.
-    pub(crate) fn build_state(&self, image: Bytes) -> State {
-        let read_parts =
-            self.parts.iter().filter(|(part, was_read)| was_read.get() && part.bytes.len() <= RETAINED_PART_BYTES_MAX);
-        let input_parts = read_parts.map(|(part, _)| part.clone()).take(RETAINED_PART_COUNT_MAX).collect();
+    /// Returns the state of `image` at its hop number `hop_count`. It has the input if that is whole, and otherwise the
+    /// parts that the next stop is likely to read.
+    pub(crate) fn build_state(&self, image: Bytes, hop_count: u32) -> State {
+        let read_parts = self.parts.iter().filter_map(|(part, was_read)| was_read.get().then_some(part));
+        let expects_reuse = hop_count % RETENTION_TRIAL_INTERVAL == 2
+            || read_parts.clone().count() > 1
+            || read_parts.clone().any(|part| part.origin == PartOrigin::Retained)
+            || self.parts.iter().any(|(part, _)| part.origin == PartOrigin::Reused);
+        let retain_part = |part: &InputPart| {
+            let origin = if part.origin == PartOrigin::Requested { PartOrigin::Retained } else { PartOrigin::Reused };
+            InputPart { origin, ..part.clone() }
+        };
+        let retained_parts = read_parts.filter(|part| expects_reuse && part.bytes.len() <= RETAINED_PART_BYTES_MAX);
+        let input_parts = retained_parts.map(retain_part).take(RETAINED_PART_COUNT_MAX).collect();
         State { image, input: self.whole.clone(), input_parts }
     }
 
@@ -89,5 +119,35 @@ impl Input {
         if self.missing_bounds.get().is_none() {
             *self = Self::default();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads one byte per stop, in parts of 100 bytes. Returns the numbers of parts that were requested and passed on.
+    fn count_parts(get_offset: impl Fn(usize) -> usize) -> (usize, usize) {
+        let (mut parts, mut requested_count, mut retained_count) = (Vec::new(), 0, 0);
+        for (offset, hop_count) in (0..70).map(get_offset).zip(2..) {
+            if Input::from_parts(10_000, &parts).get(offset..offset + 1).is_none() {
+                parts.push(InputPart::new(offset, vec![0; 100].into()));
+                requested_count += 1;
+            }
+            let input = Input::from_parts(10_000, &parts);
+            assert!(input.get(offset..offset + 1).is_some());
+            parts = input.build_state(Bytes::new(), hop_count).input_parts;
+            retained_count += parts.len();
+        }
+        (requested_count, retained_count)
+    }
+
+    #[test]
+    fn parts_are_passed_on_while_later_stops_read_them() {
+        assert_eq!(count_parts(|_| 500), (1, 70));
+        assert_eq!(count_parts(|stop_index| stop_index * 10), (7, 70));
+        assert_eq!(count_parts(|stop_index| stop_index * 50), (35, 70));
+        assert_eq!(count_parts(|stop_index| stop_index.div_ceil(2) * 100), (39, 64));
+        assert_eq!(count_parts(|stop_index| stop_index * 100), (70, 10));
     }
 }

@@ -240,7 +240,7 @@ impl Delegate {
             holding.reservation.grow(bytes.len());
             holding.input_request_count += 1;
             match range {
-                Some((start, _)) => holding.state.input_parts.push(InputPart { offset: start as usize, bytes }),
+                Some((start, _)) => holding.state.input_parts.push(InputPart::new(start as usize, bytes)),
                 None => (holding.state.input, holding.state.input_parts) = (bytes, Vec::new()),
             }
             self.resume_stop(key);

@@ -13,10 +13,16 @@ use crate::limits::MEMORY_BYTES_MAX;
 use crate::objects::{Origin, get_used_entry_words};
 use crate::value::{Block, Kind, Span, Value};
 
+/// The longest span that counts against [`CopyOptions::short_input_bytes`].
+const SHORT_INPUT_SPAN_BYTES_MAX: usize = 64;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CopyOptions {
     /// Also copies the referenced parts of the input.
     pub copies_input: bool,
+    /// Even without `copies_input`, short spans of the input are copied up to this total length. They are not counted
+    /// in [`Collector::input_bytes`], so the collection must be committed.
+    pub short_input_bytes: usize,
     /// Drops the unused capacity of lists, dicts and strs.
     pub trims_capacity: bool,
     pub packs_dicts: bool,
@@ -173,10 +179,7 @@ impl Collector {
         if span.length == 0 {
             return Ok(value.with_span_offset(0));
         }
-        if span.is_in_input {
-            self.input_bytes += span.length;
-        }
-        if if span.is_in_input { !self.options.copies_input } else { span.offset < self.start * WORD_BYTES } {
+        if if span.is_in_input { !self.admit_input_span(span) } else { span.offset < self.start * WORD_BYTES } {
             return Ok(value);
         }
         if span.length <= WORD_BYTES && !value.has_tag(Kind::RecordSource) {
@@ -195,6 +198,16 @@ impl Collector {
         };
         self.span_copies.insert(value, copy);
         Ok(copy)
+    }
+
+    /// Counts a reference into the input, and returns whether its bytes are copied.
+    fn admit_input_span(&mut self, span: Span) -> bool {
+        if span.length <= SHORT_INPUT_SPAN_BYTES_MAX.min(self.options.short_input_bytes) {
+            self.options.short_input_bytes -= span.length;
+            return true;
+        }
+        self.input_bytes += span.length;
+        self.options.copies_input
     }
 
     fn forward_short_span(&mut self, heap: &Heap, value: Value) -> Result<Value> {

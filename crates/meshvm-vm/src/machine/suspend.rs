@@ -21,6 +21,10 @@ const CENSUS_HOP_INTERVAL: u32 = 64;
 const INPUT_COPY_DIVISOR: usize = 4;
 /// Larger parts stay in the input, because a copy counts against the limit of the state.
 const INPUT_COPY_BYTES_MAX: usize = 64 << 10;
+/// An input of this length may stay at its home. The first hop then copies the short strs that stop 0 has taken from it,
+/// up to `SHORT_INPUT_COPY_BYTES`, because each would cost a later stop a round trip.
+const REMOTE_INPUT_BYTES_MIN: usize = 8 << 10;
+const SHORT_INPUT_COPY_BYTES: usize = 256;
 
 impl Interpreter {
     pub(super) fn suspend(&mut self, module: &Module, partition: Value) -> Result<State> {
@@ -46,7 +50,9 @@ impl Interpreter {
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
         self.clear_dead_registers(module);
-        self.collect_garbage(module, CopyOptions { packs_dicts: true, ..CopyOptions::default() })?;
+        let may_leave_input = self.stop.hop_count == 0 && self.heap.input.len() >= REMOTE_INPUT_BYTES_MIN;
+        let short_input_bytes = if may_leave_input { SHORT_INPUT_COPY_BYTES } else { 0 };
+        self.collect_garbage(module, CopyOptions { packs_dicts: true, short_input_bytes, ..CopyOptions::default() })?;
         let patch_length = if module.snapshot.is_some() { self.heap.patches.get_saved_length() } else { 0 };
         let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES) + patch_length;
         let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.shared_words.len();
@@ -74,7 +80,7 @@ impl Interpreter {
         self.heap.charge(image_bytes / IMAGE_BYTES_PER_GAS)?;
         self.stop.hop_count = hop_count;
         let image = self.write_image(module, partition);
-        Ok(self.heap.input.build_state(image))
+        Ok(self.heap.input.build_state(image, hop_count))
     }
 
     fn save_output(&mut self) -> Result<()> {
@@ -116,7 +122,7 @@ impl Interpreter {
         let patched_values = self.heap.patches.iterate_value_offsets().map(|offset| self.heap.words[offset]);
         let original_roots: Vec<_> = self.stack[..stack_length].iter().copied().chain(patched_values).collect();
         let mut roots = original_roots.clone();
-        let options = CopyOptions { copies_input: false, trims_capacity: must_compact, packs_dicts: true };
+        let options = CopyOptions { trims_capacity: must_compact, packs_dicts: true, ..CopyOptions::default() };
         self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, options, &mut roots)?;
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
         let copy_bytes_max = if is_near_limit { 0 } else { INPUT_COPY_BYTES_MAX };

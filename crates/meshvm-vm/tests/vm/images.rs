@@ -186,3 +186,20 @@ fn dicts_with_the_same_keys_share_them() {
     // An item of the list, three fields and six values for each row.
     assert!(runner.states[1].image.len() < 1000 * 10 * 8 + 1000, "{}", runner.states[1].image.len());
 }
+
+#[test]
+fn short_strs_that_stop_0_took_from_a_large_input_travel_in_the_image() {
+    let mut runner = Runner::new(
+        "from meshvm import hop
+def main(request):
+    name, text = request['name'], request['text']
+    hop('a')
+    return [name, len(text)]",
+    );
+    let expected = runner.run(&format!(r#"{{"name": "invoice/12345", "text": "{}"}}"#, "x".repeat(10_000)));
+    let state = meshvm_vm::State { input: Default::default(), ..runner.states[0].clone() };
+    runner.machine.resume_with_parts(&runner.module, runner.budget, &state).unwrap();
+    let outcome = runner.run_to_end("a".to_owned());
+    assert_eq!(runner.machine.get_missing_input(), None);
+    assert_eq!((format_result(&outcome).as_str(), &outcome), (r#"["invoice/12345",10000]"#, &expected));
+}

@@ -193,7 +193,7 @@ impl Executor {
         payloads.end_request(payload);
         if let Some(mut arrival) = self.remote_inputs.waits.remove(&payload) {
             match range {
-                Some((start, _)) => arrival.add_input_part(InputPart { offset: start as usize, bytes }),
+                Some((start, _)) => arrival.add_input_part(InputPart::new(start as usize, bytes)),
                 None => arrival.set_input(bytes),
             }
             inbox.enqueue_first(arrival);
