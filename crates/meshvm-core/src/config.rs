@@ -54,6 +54,8 @@ pub struct Config {
     /// Whether some peers are on other hosts. A packet then costs far more than a message, so a busy node uses relays
     /// in a smaller cluster too, and works in longer rounds.
     pub spans_hosts: bool,
+    /// Compresses states and other large messages that cross hosts.
+    pub compresses_transfers: bool,
 }
 
 impl Default for Config {
@@ -78,6 +80,7 @@ impl Default for Config {
             delegate_core_share: 0.1,
             relay_threshold: 128,
             spans_hosts: false,
+            compresses_transfers: true,
         }
     }
 }

@@ -26,8 +26,6 @@ pub struct NodeOptions {
     /// The threads that take over socket I/O while the core's thread is busy. By default, this node's share of the
     /// host's cores, from 1 to 4, and none on a host with one core.
     pub io_thread_count: Option<usize>,
-    /// Whether large states are compressed when they leave their host (journal/routing.md).
-    pub compresses_transfers: bool,
     /// Off by default, so that without credentials, processes of the same user connect through a Unix socket, at half
     /// the CPU time per message (journal/transport.md). Turn it on to apply firewall rules or delays to local traffic.
     pub is_tcp_only: bool,
@@ -51,7 +49,6 @@ impl NodeOptions {
             credentials: None,
             http_router: None,
             io_thread_count: None,
-            compresses_transfers: true,
             is_tcp_only: false,
             release_free_memory: None,
             blocked_peers_file: None,

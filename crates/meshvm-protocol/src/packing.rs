@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
+use lz4_flex::block::{compress_into, get_maximum_output_size};
 use zstd::bulk::{Compressor, Decompressor};
 
 const RAW: u8 = 0;
@@ -10,8 +11,12 @@ const ZSTD: u8 = 1;
 const LZ4: u8 = 2;
 /// Below this length, compression costs more time than it saves.
 const COMPRESSIBLE_BYTES_MIN: usize = 256;
+/// The format byte and the unpacked length.
+const LZ4_HEADER_BYTES: usize = 1 + size_of::<u32>();
+const LZ4_BUFFER_BYTES_MAX: usize = 128 << 10;
 
 thread_local! {
+    static LZ4_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
@@ -36,11 +41,24 @@ pub fn pack(data: &[u8]) -> Bytes {
 
 /// Like [`pack`], with a fraction of its CPU time and working memory, but without entropy coding.
 pub fn pack_quickly(data: &[u8]) -> Bytes {
-    let compressed = (data.len() >= COMPRESSIBLE_BYTES_MIN).then(|| lz4_flex::block::compress_prepend_size(data));
-    match compressed.filter(|compressed| compressed.len() < data.len()) {
-        Some(compressed) => [&[LZ4], &compressed[..]].concat().into(),
-        None => [&[RAW], data].concat().into(),
+    if data.len() < COMPRESSIBLE_BYTES_MIN {
+        return [&[RAW], data].concat().into();
     }
+    LZ4_BUFFER.with_borrow_mut(|buffer| {
+        let (capacity, mut large_buffer) = (LZ4_HEADER_BYTES + get_maximum_output_size(data.len()), Vec::new());
+        let buffer = if capacity <= LZ4_BUFFER_BYTES_MAX { buffer } else { &mut large_buffer };
+        if buffer.len() < capacity {
+            *buffer = vec![0; capacity];
+        }
+        match compress_into(data, &mut buffer[LZ4_HEADER_BYTES..]).map(|length| LZ4_HEADER_BYTES + length) {
+            Ok(length) if length <= data.len() => {
+                buffer[0] = LZ4;
+                buffer[1..LZ4_HEADER_BYTES].copy_from_slice(&(data.len() as u32).to_le_bytes());
+                Bytes::copy_from_slice(&buffer[..length])
+            }
+            _ => [&[RAW], data].concat().into(),
+        }
+    })
 }
 
 /// Inverts [`pack`] and [`pack_quickly`].

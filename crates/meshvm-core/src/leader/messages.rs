@@ -26,7 +26,7 @@ impl Leader {
             CustodyMessage::Offer { token, state, .. } => {
                 if check_epoch(&[token], sender, context) {
                     self.delegation.renewals.remove_transfer(token.id, sender);
-                    self.handle_offer(token, Some(state), sender, shard, context);
+                    self.handle_offer(token, Some(state.unpack()), sender, shard, context);
                 }
             }
             CustodyMessage::Probe(mut tokens) => {

@@ -167,7 +167,9 @@ impl Delegate {
                     context.assignments.insert(shard, queue, assignment, context.now);
                 }
             }
-            DelegateMessage::Offer(token, state) => self.handle_offer(sender, shard, token, state, runtime, context),
+            DelegateMessage::Offer(token, state) => {
+                self.handle_offer(sender, shard, token, state.unpack(), runtime, context)
+            }
             DelegateMessage::Update(cause, update) => {
                 let key = (shard, QueueKey::hash(update.partition.as_bytes()));
                 // A grant must be returned even if its stops are gone.

@@ -5,8 +5,8 @@ use meshvm_vm::State;
 
 use crate::context::Context;
 use crate::stop::Runtime;
-use crate::token::{FencingToken, TransferKind, measure_state};
-use crate::wire::{Body, CustodyMessage, DelegateMessage, PayloadId, RelayHeader};
+use crate::token::{FencingToken, TransferKind};
+use crate::wire::{Body, CustodyMessage, DelegateMessage, OfferedState, PayloadId, RelayHeader};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Destination {
@@ -55,9 +55,13 @@ pub(crate) fn send_state(
     let may_divert =
         may_divert && token.transfer.is_plain_hop() && runtime.modules.get_placement(job) != Some(Placement::Move);
     let delegate = choose_delegate(shard, &token, context).filter(|_| may_divert);
+    let is_remote =
+        context.has_shard(shard) && delegate.unwrap_or_else(|| context.get_presumed_leader(shard)) != context.node;
+    let state =
+        OfferedState::new(state, is_remote && context.config.spans_hosts && context.config.compresses_transfers);
     if delegate != Some(context.node) {
         context.counters.states_sent += 1;
-        context.counters.state_bytes_sent += measure_state(&state) as u64;
+        context.counters.state_bytes_sent += state.count_bytes() as u64;
     }
     if let Some(delegate) = delegate {
         return context.send(delegate, Body::Delegate(shard, DelegateMessage::Offer(token, state)));

@@ -23,7 +23,7 @@ const DELTA_ALLOWANCE_BYTES: usize = 8 << 10;
 /// Shorter links compress better together, in their entry.
 const PACKED_BYTES_MIN: usize = 1024;
 /// Above the VM's limits on a state and on an outcome.
-const IMAGE_BYTES_MAX: usize = 128 << 20;
+pub(crate) const IMAGE_BYTES_MAX: usize = 128 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Header<'a> {

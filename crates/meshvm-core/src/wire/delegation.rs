@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, NodeId, ShardId};
-use meshvm_vm::State;
 use serde::{Deserialize, Serialize};
 
 use super::message::{ITEM_BYTES, PayloadId};
+use super::offered_state::OfferedState;
 use crate::store::KeyRange;
-use crate::token::{FencingToken, LinkLocation, QueueKey, Transfer, TransferId, measure_state};
+use crate::token::{FencingToken, LinkLocation, QueueKey, Transfer, TransferId};
 
 /// Names the contents of one partition, uncommitted writes included. The sequences come from one counter per
 /// process, because a node whose handover fails leads again in the same epoch.
@@ -151,7 +151,7 @@ pub(crate) enum DelegateMessage {
         assignment: Assignment,
     },
     /// An offer to the shard, which its sender or a relay has diverted.
-    Offer(FencingToken, State),
+    Offer(FencingToken, OfferedState),
     Update(UpdateCause, Box<CopyUpdate>),
     /// The partition has locks, so its states must move to the leader.
     GrantRefused(QueueKey),
@@ -200,7 +200,7 @@ impl DelegateRequest {
 impl DelegateMessage {
     pub(super) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Offer(_, state) => measure_state(state),
+            Self::Offer(_, state) => state.count_bytes(),
             Self::Update(_, update) => {
                 update.writes.len() + ITEM_BYTES * (update.refreshed_ranges.len() + update.replaced_ranges.len())
             }

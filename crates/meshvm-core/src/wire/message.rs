@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
-use meshvm_vm::State;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -12,10 +11,11 @@ use super::audit::AuditResponse;
 use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
 use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
+use super::offered_state::OfferedState;
 use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::state::EntryId;
 use crate::store::LinkId;
-use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId, measure_state};
+use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId};
 
 /// A generous size for the fixed fields of one item of a message.
 pub(super) const ITEM_BYTES: usize = 64;
@@ -145,7 +145,7 @@ pub(crate) enum CustodyMessage {
     /// With `may_divert`, a relay may give the offer to a delegate instead.
     Offer {
         token: FencingToken,
-        state: State,
+        state: OfferedState,
         may_divert: bool,
     },
     /// Offers without state, all from one source shard and epoch.
@@ -220,7 +220,7 @@ impl GroupMessage {
 impl CustodyMessage {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Offer { state, .. } => measure_state(state),
+            Self::Offer { state, .. } => state.count_bytes(),
             Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
             Self::PayloadResponse { data, .. } => data.len(),
             Self::Delegation(request) => request.estimate_bytes(),
@@ -280,9 +280,14 @@ impl PeerMessage {
         }
     }
 
-    /// Whether most of a large message is compressed already, as launches and results are.
+    /// Whether most of a large message is compressed already, as launches, states and results are.
     pub fn is_packed(&self) -> bool {
-        matches!(self.body, Body::Gateway(_))
+        matches!(
+            self.body,
+            Body::Gateway(_)
+                | Body::Custody(_, CustodyMessage::Offer { .. })
+                | Body::Delegate(_, DelegateMessage::Offer(..))
+        )
     }
 
     /// Whether a partition stands still while the message is on its way (see [`crate::Node::awaits_urgent_message`]).

@@ -5,6 +5,7 @@ mod delegation;
 mod gateway;
 mod membership;
 mod message;
+mod offered_state;
 mod raft;
 
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
@@ -18,4 +19,5 @@ pub(crate) use self::message::{
     Acknowledgement, Body, CommitQuery, CustodyMessage, GroupMessage, InputRange, PayloadId, RelayHeader,
 };
 pub use self::message::{Lane, PeerMessage};
+pub(crate) use self::offered_state::OfferedState;
 pub(crate) use self::raft::{LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, SnapshotChunk};

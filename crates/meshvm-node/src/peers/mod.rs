@@ -86,7 +86,7 @@ impl PeerLinks {
             cluster_id: options.map.cluster_id,
             addresses: Mutex::default(),
             credentials: options.credentials.clone(),
-            compresses_transfers: options.compresses_transfers,
+            compresses_transfers: options.config.compresses_transfers,
             blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
             inbound_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(INBOUND_BYTES_MAX)),
             // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.

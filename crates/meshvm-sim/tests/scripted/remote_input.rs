@@ -49,3 +49,18 @@ fn parts_are_right_whichever_node_fails() {
     let counters = check_scenarios(scenarios, &["input_parts_requested", "inputs_requested", "states_rebuilt"]);
     assert_eq!(counters["result Completed"], 12 * u64::from(PROGRAM_COUNT));
 }
+
+#[test]
+fn states_are_compressed_between_hosts() {
+    let [plain_bytes, packed_bytes] = [false, true].map(|compresses_transfers| {
+        let mut scenario = build_scenario(0, []);
+        (scenario.config.spans_hosts, scenario.config.compresses_transfers) = (true, compresses_transfers);
+        let template = ProgramInput { stop_count: 8, padding: "0123456".repeat(300), ..Default::default() };
+        scenario.jobs[0].batches[0].1 = build_programs(10, template);
+        let counters = check_scenarios([scenario], &["states_sent"]);
+        assert_eq!(counters["fenced_states"], 0);
+        counters["state_bytes_sent"] / counters["states_sent"]
+    });
+    // A state that stays on its node is not compressed.
+    assert!(3 * packed_bytes < 2 * plain_bytes, "{packed_bytes} and {plain_bytes} bytes per state");
+}

@@ -99,7 +99,7 @@ impl Settings {
     pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {
         options.listen_address = self.listen.clone();
         options.config.relay_threshold = self.relay_threshold.unwrap_or(options.config.relay_threshold);
-        options.compresses_transfers = !self.is_uncompressed.unwrap_or_default();
+        options.config.compresses_transfers = !self.is_uncompressed.unwrap_or_default();
         options.is_tcp_only = self.is_tcp_only.unwrap_or_default();
         options.io_thread_count = self.io_thread_count.map(usize::from);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
