@@ -1,5 +1,6 @@
 //! One connection between two nodes. Both use it, so that TCP's acknowledgements travel with data.
 
+use meshvm_core::PeerMessage;
 use meshvm_protocol::NodeId;
 use meshvm_transport::{FrameReader, FrameWriter, TransportError};
 use tokio::sync::oneshot;
@@ -47,9 +48,10 @@ async fn receive_messages(
     loop {
         let (mut messages, mut bytes) = (Vec::new(), 0);
         while let Some((frame, length)) = reader.decode_buffered::<PeerFrame>()? {
-            let message = frame.into_message()?;
-            bytes += length.max(message.estimate_bytes()) + size_of_val(&message);
-            messages.push(message);
+            let first_index = messages.len();
+            frame.append_to(&mut messages)?;
+            let decoded = &messages[first_index..];
+            bytes += length.max(decoded.iter().map(PeerMessage::estimate_bytes).sum()) + size_of_val(decoded);
         }
         if !messages.is_empty() {
             inbox.push(Event::Messages { sender, messages, _permit: quota.acquire(bytes).await });

@@ -172,10 +172,11 @@ impl LinkTask {
         writer: &mut FrameWriter,
         messages: Vec<PeerMessage>,
     ) -> Result<(), TransportError> {
-        let (message_count, mut byte_count) = (messages.len(), 0);
-        for message in messages {
-            let kind = message.kind();
-            match writer.push(&if self.compresses { PeerFrame::compress(message) } else { PeerFrame::Plain(message) }) {
+        let (mut unsent, mut byte_count) = (&messages[..], 0);
+        while let Some(kind) = unsent.first().map(PeerMessage::kind)
+            && let Some(frame) = PeerFrame::take_next(&mut unsent, self.compresses)
+        {
+            match writer.push(&frame) {
                 Ok(length) => byte_count += length,
                 Err(error) => tracing::error!("cannot send {kind} to node {}: {error}", self.peer),
             }
@@ -183,7 +184,7 @@ impl LinkTask {
                 writer.flush().await?;
             }
         }
-        self.context.metrics.messages_sent.add(message_count);
+        self.context.metrics.messages_sent.add(messages.len());
         self.context.metrics.network_bytes_sent.add(byte_count);
         if self.batches.is_empty() { writer.flush().await } else { Ok(()) }
     }
