@@ -243,7 +243,7 @@ mod tests {
                     is_unconfirmed: false,
                     problem: (role == Recovering).then(|| "waiting for node 3".to_owned()),
                 });
-                NodeStatus { node, replicas: replicas.collect(), counters: [].into(), gauges: [].into() }
+                NodeStatus { node, replicas: replicas.collect(), ..Default::default() }
             });
             (node, status)
         });

@@ -25,7 +25,7 @@ use axum::{Json, Router};
 use futures_util::Stream;
 use futures_util::future::join_all;
 use meshvm_client::{Client, ClientError, ClientOptions, Credentials, query_node_status};
-use meshvm_protocol::NodeStatus;
+use meshvm_protocol::{HotPartition, NodeStatus};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
@@ -33,6 +33,7 @@ use tokio::task::JoinSet;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::error::ApiError;
+pub use crate::metrics::MetricSources;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("openapi.json");
 /// The limit of a JSON request body. Imports are streamed and have none.
@@ -53,6 +54,7 @@ static HANDLER_RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
 
 struct Api {
     node_address: String,
+    metric_sources: MetricSources,
     options: ClientOptions,
     client: OnceCell<Client>,
     uploads: Arc<Semaphore>,
@@ -80,7 +82,7 @@ impl Api {
 
 /// Creates the API of the node at `node_address`. With `credentials`, requests need their bearer token; without, they
 /// must be addressed to a loopback host. No thread or connection exists before the first request.
-pub fn create_router(node_address: String, credentials: Option<Credentials>) -> Router {
+pub fn create_router(node_address: String, credentials: Option<Credentials>, metric_sources: MetricSources) -> Router {
     let options = ClientOptions {
         credentials,
         unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX,
@@ -90,7 +92,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>) -> 
     let uploads = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX));
     let imports = Semaphore::new(CONCURRENT_IMPORT_COUNT_MAX);
     let call_bytes = Semaphore::new(JSON_BODY_BYTES_MAX);
-    let api = Arc::new(Api { node_address, options, client: OnceCell::new(), uploads, imports, call_bytes });
+    let api =
+        Arc::new(Api { node_address, metric_sources, options, client: OnceCell::new(), uploads, imports, call_bytes });
     let router = Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .route("/metrics", get(metrics::get_metrics))
@@ -138,11 +141,15 @@ async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
 async fn get_nodes(State(api): ApiState) -> Result<Json<Value>, ApiError> {
     let client = api.get_client().await?;
     let map = client.fetch_map().await?;
-    let nodes = map.members.iter().map(async |(&id, member)| {
-        let status = client.query_member_status(id, NODE_STATUS_TIMEOUT).await;
+    let statuses = join_all(map.members.keys().map(|&id| client.query_member_status(id, NODE_STATUS_TIMEOUT))).await;
+    let nodes = map.members.iter().zip(&statuses).map(|((id, member), status)| {
         json!({"id": id, "address": member.address, "status": status.as_ref().ok(), "error": status.as_ref().err()})
     });
-    Ok(Json(json!({"data_shard_count": map.data_shard_count(), "nodes": join_all(nodes).await})))
+    Ok(Json(json!({
+        "data_shard_count": map.data_shard_count(),
+        "hot_partitions": HotPartition::merge_statuses(statuses.iter().flatten()),
+        "nodes": Vec::from_iter(nodes),
+    })))
 }
 
 async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, ApiError> {

@@ -17,7 +17,9 @@ async fn send_request(
     let request = Request::builder().method(method).uri(path);
     let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
     // Without a port, the address cannot be connected to.
-    let router = meshvm_http::create_router("no-node".to_owned(), credentials);
+    let metric_sources =
+        meshvm_http::MetricSources { data_directory: Default::default(), describe_metric: str::to_owned };
+    let router = meshvm_http::create_router("no-node".to_owned(), credentials, metric_sources);
     let response = router.oneshot(request.body(Body::from(body)).unwrap()).await.unwrap();
     let status = response.status().as_u16();
     (status, serde_json::from_slice(&to_bytes(response.into_body(), usize::MAX).await.unwrap()).unwrap_or_default())

@@ -3,9 +3,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use meshvm_protocol::{RequestError, Response};
+use meshvm_protocol::{Request, RequestError, Response};
 use meshvm_transport::{CallId, FrameReader, FrameWriter, TransportError};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -30,6 +30,8 @@ pub(crate) struct ClientServer {
 /// The way back to the client for one request.
 pub(crate) struct Responder {
     call_id: CallId,
+    /// `None` for a request whose duration is not measured.
+    received_at: Option<Instant>,
     responses: mpsc::UnboundedSender<QueuedResponse>,
     response_quota: Arc<OutboundQuota>,
     call_permit: OwnedSemaphorePermit,
@@ -39,6 +41,7 @@ pub(crate) struct Responder {
 struct QueuedResponse {
     frame: (CallId, Response),
     reserved_bytes: usize,
+    received_at: Option<Instant>,
     _call_permit: OwnedSemaphorePermit,
 }
 
@@ -52,7 +55,12 @@ impl Responder {
         }
         let frame = (self.call_id, response);
         // The client may have disconnected.
-        let _ = self.responses.send(QueuedResponse { frame, reserved_bytes, _call_permit: self.call_permit });
+        let _ = self.responses.send(QueuedResponse {
+            frame,
+            reserved_bytes,
+            received_at: self.received_at,
+            _call_permit: self.call_permit,
+        });
     }
 }
 
@@ -81,11 +89,14 @@ impl ClientServer {
         let call_quota = InboundQuota::new(CALL_COUNT_MAX);
         loop {
             while let Some(((call_id, request), length)) = reader.decode_buffered()? {
+                let is_timed = matches!(&request, Request::Shard(_, request) | Request::Forward(.., request) if !request.is_long_poll());
+                let received_at = is_timed.then(Instant::now);
                 let call_permit = call_quota.acquire(1).await;
                 let is_large = length > SMALL_REQUEST_BYTES_MAX;
                 let _request_permit = if is_large { Some(self.request_quota.acquire(length).await) } else { None };
                 let (responses, response_quota) = (responses.clone(), response_quota.clone());
-                let responder = Responder { call_id, responses, response_quota, call_permit, _request_permit };
+                let responder =
+                    Responder { call_id, received_at, responses, response_quota, call_permit, _request_permit };
                 self.inbox.push(Event::Request(request, responder));
             }
             reader.fill_buffer().await?;
@@ -98,7 +109,10 @@ impl ClientServer {
         mut responses: mpsc::UnboundedReceiver<QueuedResponse>,
         response_quota: &OutboundQuota,
     ) -> Result<(), TransportError> {
-        while let Some(QueuedResponse { frame, reserved_bytes, .. }) = responses.recv().await {
+        while let Some(QueuedResponse { frame, reserved_bytes, received_at, .. }) = responses.recv().await {
+            if let Some(received_at) = received_at {
+                self.metrics.request_duration.lock().unwrap().record_duration(received_at.elapsed());
+            }
             let length = writer
                 .push(&frame)
                 .or_else(|error| writer.push(&(frame.0, Response::Error(RequestError::Invalid(error.to_string())))))?;

@@ -15,6 +15,7 @@ mod io_runtime;
 mod lifecycle;
 mod listener;
 mod memory_monitor;
+mod metric_descriptions;
 mod metrics;
 mod options;
 mod peers;
@@ -23,4 +24,5 @@ mod workers;
 
 pub use lifecycle::{NodeError, NodeHandle, run_node};
 pub use meshvm_core::{Config, install_panic_hook};
+pub use metric_descriptions::describe_metric;
 pub use options::NodeOptions;

@@ -1,8 +1,9 @@
 //! The driver's counters, and the process's use of CPU and memory.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use meshvm_protocol::NodeStatus;
+use meshvm_protocol::{Histogram, NodeStatus};
 use meshvm_storage::LogStatistics;
 use rustix::time::ClockId;
 
@@ -19,6 +20,7 @@ impl Counter {
 
 #[derive(Default)]
 pub(crate) struct Metrics {
+    pub(crate) request_duration: Mutex<Histogram>,
     /// Frames to peers and to clients, without TLS and TCP overhead.
     pub(crate) network_bytes_sent: Counter,
     pub(crate) messages_sent: Counter,
@@ -47,6 +49,12 @@ impl Metrics {
 
         status.counters.extend(read_host_cpu_microseconds().map(|time| ("host_cpu_microseconds".into(), time)));
         status.counters.extend(count_host_tcp_segments().map(|count| ("host_tcp_segments".into(), count)));
+
+        for (name, histogram) in
+            [("request_duration", &self.request_duration), ("log_sync_duration", &log.sync_duration)]
+        {
+            status.histograms.insert(name.to_owned(), histogram.lock().unwrap().clone());
+        }
 
         // The memory gauges are absent on systems without this file.
         let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();

@@ -8,6 +8,7 @@ mod cluster_map;
 mod cut;
 mod disk_acceptance;
 pub mod format;
+mod histogram;
 mod ids;
 mod job;
 mod packing;
@@ -33,6 +34,7 @@ pub use cut::{
     CutStatus,
 };
 pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
+pub use histogram::Histogram;
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,
@@ -52,7 +54,7 @@ pub use request::{
     BATCH_BYTES, Call, FORWARDED_PAGE_BYTES, MembershipChange, OPEN_IMPORT_COUNT_MAX, Record, RecordCursor,
     RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
-pub use status::{Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
+pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
 pub use trace::{
     StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry, read_trace,
 };

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Epoch, Incarnation, NodeId, ShardId};
+use crate::{ClusterId, Epoch, Histogram, Incarnation, NodeId, ShardId};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub const HOT_PARTITION_COUNT_MAX: usize = 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
     pub replicas: Vec<ReplicaStatus>,
@@ -14,6 +16,53 @@ pub struct NodeStatus {
     pub counters: BTreeMap<String, u64>,
     /// Current values, such as `ghost_bytes`.
     pub gauges: BTreeMap<String, u64>,
+    /// Durations since the process started, such as `commit_duration`.
+    pub histograms: BTreeMap<String, Histogram>,
+    /// The silent nodes among those with which this one shares a shard.
+    pub unreachable_peers: Vec<NodeId>,
+    /// Of the shards that the node leads, averaged over about 10 s.
+    pub stops_per_second: f64,
+    /// The partitions with the most of those stops, hottest first.
+    pub hot_partitions: Vec<HotPartition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotPartition {
+    pub partition: String,
+    pub shard: ShardId,
+    pub stops_per_second: f64,
+    /// Its fraction of the stops of the node, or of the cluster in a list for the cluster.
+    pub share: f64,
+}
+
+impl HotPartition {
+    /// Returns the hottest partitions of all `statuses`. After a change of leader, two nodes report one partition.
+    pub fn merge_statuses<'a>(statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Vec<Self> {
+        let (mut rates, mut total_rate) = (BTreeMap::<_, f64>::new(), 0.0);
+        for status in statuses {
+            total_rate += status.stops_per_second;
+            for hot in &status.hot_partitions {
+                *rates.entry((hot.partition.as_str(), hot.shard)).or_default() += hot.stops_per_second;
+            }
+        }
+        Self::select_hottest(rates, total_rate)
+    }
+
+    /// `rates` has the stops per second of each partition and its shard.
+    pub fn select_hottest<'a>(
+        rates: impl IntoIterator<Item = ((&'a str, ShardId), f64)>,
+        total_rate: f64,
+    ) -> Vec<Self> {
+        let mut rates = Vec::from_iter(rates);
+        rates.sort_by(|(_, first), (_, second)| second.total_cmp(first));
+        let hottest = rates.into_iter().take(HOT_PARTITION_COUNT_MAX).map(|((partition, shard), rate)| Self {
+            partition: partition.to_owned(),
+            shard,
+            stops_per_second: rate,
+            share: rate / total_rate,
+        });
+        hottest.collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -79,7 +79,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     let mut simulation = Simulation::new(scenario, &context);
     let result = simulation.run_phases();
     for status in simulation.list_statuses() {
-        let NodeStatus { node, replicas, counters, gauges } = &status;
+        let NodeStatus { node, replicas, counters, gauges, .. } = &status;
         let scheduler = context.get_scheduler();
         replicas.iter().for_each(|replica| scheduler.trace_event(format_args!("node {node}: {replica:?}")));
         scheduler.trace_event(format_args!("node {node}: {gauges:?} {counters:?}"));

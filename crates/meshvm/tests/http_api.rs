@@ -1,5 +1,7 @@
 //! The HTTP API of real nodes.
 
+#[path = "http_api/metrics.rs"]
+mod metrics;
 mod support;
 
 use meshvm_harness::ClusterOptions;

@@ -162,7 +162,7 @@ impl State {
             problem: None,
         };
         let replicas = map.all_shards().map(describe_replica).collect();
-        NodeStatus { node, replicas, counters: BTreeMap::new(), gauges: BTreeMap::new() }
+        NodeStatus { node, replicas, ..Default::default() }
     }
 
     fn apply_request(&mut self, map: &ClusterMap, shard: ShardId, request: ShardRequest) -> Response {

@@ -11,7 +11,7 @@ use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
 use crate::flow::{Congestion, Memory};
 use crate::io::Timestamp;
-use crate::metrics::Counters;
+use crate::metrics::{Counters, Distributions};
 use crate::routing::{Assignments, Router, Routes};
 use crate::store::Disk;
 
@@ -24,6 +24,7 @@ pub(crate) struct Context {
     pub disk: Disk,
     pub memory: Memory,
     pub counters: Counters,
+    pub distributions: Distributions,
     pub routes: Routes,
     pub router: Router,
     pub assignments: Assignments,
@@ -45,6 +46,7 @@ impl Context {
             disk,
             memory: Memory::new(config.memory_budget_bytes),
             counters: Counters::default(),
+            distributions: Distributions::default(),
             assignments: Assignments::default(),
             congestion: Congestion::default(),
             outgoing: Outgoing::default(),

@@ -258,7 +258,7 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        let (completions, _reservations) = self.tail.take_applied(shard.applied.index);
+        let (completions, _reservations) = self.tail.take_applied(shard.applied.index, context);
         assert_eq!(completions.len(), outcomes.len(), "commands in entry {:?}", shard.applied);
         for pair in completions.into_iter().zip(outcomes) {
             match pair {
@@ -282,8 +282,10 @@ impl Leader {
                 (Completion::Stop(stop), Applied::Stop { sequence }) => {
                     self.custody.complete_stop(stop, sequence, shard.applied.index, services, context)
                 }
-                (Completion::Result(inbound, _), outcome) => {
-                    context.counters.results_committed += u64::from(outcome != Applied::Fenced);
+                (Completion::Result(inbound, _, end), outcome) => {
+                    if outcome != Applied::Fenced {
+                        end.record_commit(&mut context.counters, &mut context.distributions);
+                    }
                     self.custody.acknowledge_inbound(inbound, context);
                 }
                 (Completion::NotCommitted(query, reply_to), Applied::Other) => {

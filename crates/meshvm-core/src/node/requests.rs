@@ -1,13 +1,17 @@
 //! Answers the client requests that concern the node as a whole, and passes the others to their shard's replica.
 
+use std::collections::BTreeSet;
+
 use meshvm_protocol::{
-    Initialization, NodeRecoveryState, NodeStatus, Request, RequestError, Response, ShardId, ShardRequest,
+    HotPartition, Initialization, NodeRecoveryState, NodeStatus, ReplicaRole, Request, RequestError, Response, ShardId,
+    ShardRequest,
 };
 
 use super::Node;
 use crate::error::FatalError;
 use crate::io::RequestId;
 use crate::leader::Leader;
+use crate::metrics::Distributions;
 use crate::recovery::accept_disks;
 use crate::replica::Replica;
 
@@ -89,6 +93,16 @@ impl Node {
     pub fn get_status(&self) -> NodeStatus {
         let (context, memory) = (&self.context, &self.context.memory);
         let sum = |measure: fn(&Replica) -> u64| self.replicas.values().map(measure).sum::<u64>();
+        let is_unreachable = |node| node != context.node && !self.raft_services.liveness.is_alive(node, context.now);
+        let iter_unreachable_voters = |shard| {
+            context.map.get_replica_set(shard).configuration.iter_voters().filter(move |&node| is_unreachable(node))
+        };
+        let unreachable_peers = BTreeSet::from_iter(self.replicas.keys().copied().flat_map(iter_unreachable_voters));
+        let replicas: Vec<_> =
+            self.replicas.values().map(|replica| replica.get_status(&self.raft_services, context)).collect();
+        let under_replicated_shards = replicas.iter().filter(|replica| {
+            replica.role == ReplicaRole::Leader && iter_unreachable_voters(replica.shard).next().is_some()
+        });
         let gauges = [
             (
                 "ghost_bytes",
@@ -113,11 +127,26 @@ impl Node {
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),
             ("stored_cuts", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_stored_cuts))),
             ("map_version", context.map.version),
+            ("cluster_nodes", context.map.members.len() as u64),
+            ("cluster_dead_nodes", context.map.dead_nodes.len() as u64),
+            ("cluster_shards", u64::from(context.map.data_shard_count()) + 1),
+            ("unreachable_peers", unreachable_peers.len() as u64),
+            ("leaderless_shards", replicas.iter().filter(|replica| replica.leader.is_none()).count() as u64),
+            ("under_replicated_shards", under_replicated_shards.count() as u64),
+            ("memory_budget_bytes", context.config.memory_budget_bytes as u64),
             ("led_shards", sum(|replica| replica.leader.is_some().into())),
         ];
+        let Distributions { partitions, commit_duration, program_duration } = &context.distributions;
+        let histograms = [("commit_duration", commit_duration), ("program_duration", program_duration)];
+        let (stops_per_second, rates) = partitions.compute_rates(context.now);
+        let rates = rates.map(|(partition, rate)| ((partition, context.map.locate_partition(partition)), rate));
         NodeStatus {
             node: context.node,
-            replicas: self.replicas.values().map(|replica| replica.get_status(&self.raft_services, context)).collect(),
+            replicas,
+            histograms: histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())).into(),
+            unreachable_peers: unreachable_peers.into_iter().collect(),
+            stops_per_second,
+            hot_partitions: HotPartition::select_hottest(rates, stops_per_second),
             counters: context.counters.to_map(),
             gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect(),
         }

@@ -31,6 +31,7 @@ pub struct LogStatistics {
     pub zero_bytes_written: AtomicU64,
     pub sync_count: AtomicU64,
     pub last_sync_microseconds: AtomicU64,
+    pub sync_duration: std::sync::Mutex<meshvm_protocol::Histogram>,
 }
 
 struct QueuedRecord {
@@ -112,6 +113,7 @@ impl Committer {
         let result = writer.commit_group(group, length as u64).map(|()| writer.position);
         let duration = start.elapsed();
         writer.statistics.last_sync_microseconds.store(duration.as_micros() as u64, Ordering::Relaxed);
+        writer.statistics.sync_duration.lock().unwrap().record_duration(duration);
         let is_small = length <= INLINE_BYTES_MAX && writer.preallocator.get_written_end() == written_end;
         let is_slow = is_small && duration > INLINE_DURATION_MAX;
         self.inline_allowed_at = start + duration + if is_slow { duration * SUSPENSION_FACTOR } else { duration / 2 };

@@ -148,7 +148,7 @@ mod tests {
         for (cpu_microseconds, stop_count, rss_bytes) in [(100, 7, 1), (200, 10, 9), (30, 20, 2), (40, 21, 3)] {
             let counters = [(CPU_COUNTER.into(), cpu_microseconds), (STOP_COUNTER.into(), stop_count)].into();
             let gauges = [("rss_bytes".into(), rss_bytes)].into();
-            totals.add_status(NodeStatus { node: NodeId(1), replicas: Vec::new(), counters, gauges });
+            totals.add_status(NodeStatus { node: NodeId(1), counters, gauges, ..Default::default() });
         }
         assert_eq!((totals.counters[STOP_COUNTER], totals.gauges["rss_bytes"]), (3 + 21, 9));
     }

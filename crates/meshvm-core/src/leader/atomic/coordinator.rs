@@ -17,7 +17,8 @@ use crate::error::{FatalError, Result};
 use crate::leader::custody::Custody;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, DecisionCompletion, Inbound, Proposal, Tail};
-use crate::state::{Command, Decision, Shard, strip_trace};
+use crate::metrics::ProgramEnd;
+use crate::state::{Command, Decision, Shard, split_trace, strip_trace};
 use crate::stop::{Attempt, Tracer};
 use crate::store::{Memtable, TableReader, keys};
 use crate::token::{AttemptId, FencingToken, ProgramKey};
@@ -203,6 +204,7 @@ impl Coordinator {
             inbound,
             decision: decision.clone(),
             is_final,
+            end: ProgramEnd::new(status, split_trace(image).1, context.config.clock_origin + context.now.0),
             has_waited: attempt.has_waited,
         });
         tail.propose(
@@ -231,9 +233,9 @@ impl Coordinator {
         for key in decision.participants.iter().copied().zip(sequences) {
             custody.outbox.offer_token(key, decision.to_transfer(), context);
         }
-        context.counters.results_committed += u64::from(is_final);
         context.counters.attempts_repeated += u64::from(!is_final);
         if is_final {
+            completion.end.record_commit(&mut context.counters, &mut context.distributions);
             self.finishing_serials.remove(&program.serial);
             self.wounded_serials.remove(&program.serial);
         }

@@ -8,7 +8,8 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Inbound, Proposal, StopCompletion, Successor, Tail};
-use crate::state::{Command, Shard, StopRecord};
+use crate::metrics::ProgramEnd;
+use crate::state::{Command, Shard, StopRecord, split_trace};
 use crate::store::{LinkId, Memtable};
 use crate::token::{LinkLocation, ProgramKey, measure_state};
 use crate::wire::{Acknowledgement, Body, CommittedStop, CustodyMessage, DelegateMessage, PreparedStop};
@@ -60,7 +61,9 @@ pub(crate) fn propose_result(
     context: &mut Context,
 ) -> Result<()> {
     let reservation = Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + packed_outcome.len()));
-    let proposal = Proposal { completion: Completion::Result(inbound, program), reservation, ..Proposal::default() };
+    let end = ProgramEnd::new(status, split_trace(packed_outcome).1, context.config.clock_origin + context.now.0);
+    let proposal =
+        Proposal { completion: Completion::Result(inbound, program, end), reservation, ..Proposal::default() };
     tail.propose(proposal, shard, context, |entry, _| Command::Result {
         inbound: inbound.id,
         program,

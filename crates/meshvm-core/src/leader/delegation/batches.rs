@@ -110,6 +110,8 @@ impl DelegationServer<'_> {
         hot_partitions.renew_senders(shard.id, transfer.queue, [token.custodian, delegate], context);
         self.delegation.renewals.remove_transfer(token.id, delegate);
         self.custody.inbox.admit_without_state(token, delegate);
+        let read_name = || String::from_utf8(crate::store::keys::get_partition_name(prefix)?.to_vec()).ok();
+        context.distributions.partitions.record_stop(transfer.queue.get_hash(), context.now, read_name);
         let inbound = Inbound::new(&token, delegate);
         let successor = Successor::Delegate(inbound);
         let stop = FinishedStop { inbound: Some(inbound), stop, writes, footprint: None, successor };

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 
+use bytes::Bytes;
 use meshvm_protocol::{Outcome, Placement, ProgramError, Status};
 use meshvm_vm::{State, read_output, read_summary};
 
@@ -37,6 +38,15 @@ fn get_long_stop_count<'a>(job: &'a LoadedJob, arrival: &Arrival) -> &'a Cell<u3
 
 fn create_error(type_name: &str, message: String) -> ProgramError {
     ProgramError { type_name: type_name.to_owned(), message, traceback: Vec::new(), limit: None, partition: None }
+}
+
+fn read_partition_name(arrival: &Arrival) -> Option<String> {
+    Some(read_summary(&strip_trailers(arrival).ok()?).ok()?.partition.to_owned())
+}
+
+fn strip_trailers(arrival: &Arrival) -> Result<Bytes> {
+    let image = strip_trace(&arrival.state.image);
+    Ok(if arrival.get_attempt_id().is_atomic() { Attempt::split(&image)?.0 } else { image })
 }
 
 pub(super) fn create_tracker(arrival: &Arrival, attempt: Option<&Attempt>, is_contended: bool) -> AccessTracker {
@@ -236,10 +246,7 @@ impl StopRunner<'_> {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        let mut image = strip_trace(&arrival.state.image);
-        if arrival.get_attempt_id().is_atomic() {
-            image = Attempt::split(&image)?.0;
-        }
+        let image = strip_trailers(&arrival)?;
         let usage = read_summary(&image).map(|summary| summary.usage).unwrap_or_default();
         let outcome = Outcome { error, output: read_output(&image).unwrap_or_default(), ..Outcome::new(status, usage) };
         self.propose_ending(arrival, attempt, Footprint::default(), Ending::Finished(outcome), shard, context).map(drop)
@@ -301,6 +308,10 @@ impl StopRunner<'_> {
         let (predecessor, inbound) = match &arrival.origin {
             Origin::Launch(_) => (None, None),
             Origin::Transfer { token, holder } => {
+                context
+                    .distributions
+                    .partitions
+                    .record_stop(token.transfer.queue.get_hash(), context.now, || read_partition_name(&arrival));
                 (Some((token, &arrival.state.image[..])), Some(Inbound::new(token, *holder)))
             }
         };

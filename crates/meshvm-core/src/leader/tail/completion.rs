@@ -5,6 +5,7 @@ use meshvm_protocol::{JobNumber, NodeId, Response, ShardId};
 use meshvm_vm::State;
 
 use crate::io::RequestId;
+use crate::metrics::ProgramEnd;
 use crate::state::Decision;
 use crate::token::{AttemptId, FencingToken, LinkLocation, ProgramKey, Transfer, TransferId};
 use crate::wire::CommitQuery;
@@ -43,6 +44,7 @@ pub(crate) struct DecisionCompletion {
     pub inbound: Inbound,
     pub decision: Decision,
     pub is_final: bool,
+    pub end: ProgramEnd,
     pub has_waited: bool,
 }
 
@@ -60,7 +62,7 @@ pub(crate) enum Completion {
         new_count: u64,
     },
     Stop(StopCompletion),
-    Result(Inbound, ProgramKey),
+    Result(Inbound, ProgramKey, ProgramEnd),
     Wound(AttemptId),
     NotCommitted(CommitQuery, ShardId),
     Decision(DecisionCompletion),
@@ -72,7 +74,7 @@ impl Completion {
     pub(super) fn get_home_program(&self) -> Option<ProgramKey> {
         match self {
             Self::Stop(StopCompletion { inbound: None, outbound, .. }) => Some(outbound.program),
-            Self::Result(_, program) => Some(*program),
+            Self::Result(_, program, _) => Some(*program),
             Self::Decision(completion) => Some(completion.decision.program),
             _ => None,
         }
@@ -82,7 +84,7 @@ impl Completion {
     pub(super) fn get_inbound(&self) -> Option<Inbound> {
         match self {
             Self::Stop(stop) => stop.inbound,
-            Self::Result(inbound, _) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
+            Self::Result(inbound, ..) | Self::Release(inbound) | Self::Decision(DecisionCompletion { inbound, .. }) => {
                 Some(*inbound)
             }
             _ => None,

@@ -204,7 +204,7 @@ impl Tail {
     /// Appends the batches that are due to the log.
     pub(crate) fn flush_batches(&mut self, group: &mut Group, context: &mut Context) {
         while context.router.may_propose() && group.can_propose() && self.proposals.is_next_batch_due() {
-            self.proposals.propose_next(self.epoch, |entry| {
+            self.proposals.propose_next(self.epoch, context.now, |entry| {
                 context.counters.entries_proposed += 1;
                 context.counters.entry_bytes_proposed += entry.len() as u64;
                 group.propose(entry)
@@ -213,8 +213,9 @@ impl Tail {
     }
 
     /// Removes the applied entry `index`, and returns the completions and the reservations of its commands.
-    pub(crate) fn take_applied(&mut self, index: u64) -> (Vec<Completion>, Vec<Reservation>) {
+    pub(crate) fn take_applied(&mut self, index: u64, context: &mut Context) -> (Vec<Completion>, Vec<Reservation>) {
         let batch = self.proposals.take_applied(index);
+        context.distributions.commit_duration.record_duration(context.now - batch.proposed_at);
         (batch.completions, batch.reservations)
     }
 

@@ -10,6 +10,7 @@ use super::partition_cache::PartitionCache;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
+use crate::io::Timestamp;
 use crate::state::{Command, EntryBuilder, Shard};
 use crate::store::{Key, Memtable, TableReader};
 
@@ -24,6 +25,7 @@ pub(super) struct Batch {
     pub reservations: Vec<Reservation>,
     /// The index of its entry, once proposed.
     index: u64,
+    pub proposed_at: Timestamp,
 }
 
 impl Batch {
@@ -92,9 +94,10 @@ impl Proposals {
     }
 
     /// Passes the next batch to `append`, which returns the index of its entry.
-    pub(super) fn propose_next(&mut self, epoch: Epoch, append: impl FnOnce(Vec<u8>) -> u64) {
+    pub(super) fn propose_next(&mut self, epoch: Epoch, now: Timestamp, append: impl FnOnce(Vec<u8>) -> u64) {
         let batch = &mut self.batches[self.proposed_count];
         batch.index = append(mem::take(&mut batch.entry).build(epoch));
+        batch.proposed_at = now;
         self.proposed_count += 1;
     }
 

@@ -11,7 +11,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use meshvm_client::{ClientOptions, enforce_retention};
-use meshvm_node::{NodeOptions, run_node};
+use meshvm_http::MetricSources;
+use meshvm_node::{NodeOptions, describe_metric, run_node};
 use meshvm_protocol::{ClusterMap, NodeId, NodeState};
 
 use self::changes::{ChangeArguments, JoinArguments, change_state};
@@ -147,7 +148,9 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     let retention = enforce_retention(own_address.clone(), client_options);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     std::thread::Builder::new().name("retention".to_owned()).spawn(move || runtime.block_on(retention))?;
-    node_options.http_router = Some(meshvm_http::create_router(own_address, node_options.credentials.clone()));
+    let metric_sources = MetricSources { data_directory: directory.clone(), describe_metric };
+    node_options.http_router =
+        Some(meshvm_http::create_router(own_address, node_options.credentials.clone(), metric_sources));
     settings.store(directory)?;
     run_node(node_options)?;
     Ok(ExitCode::SUCCESS)
