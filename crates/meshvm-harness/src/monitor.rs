@@ -98,8 +98,12 @@ impl Monitor {
     }
 
     async fn call_node(&self, address: &str, request: Request, timeout: Duration) -> Result<Response> {
+        let open_connection = lock(&self.connections).get(address).filter(|open| !open.is_closed()).cloned();
+        if open_connection.is_none() {
+            // A slow name server must not make the node seem silent.
+            meshvm_transport::resolve_address(address).await.context(address.to_owned())?;
+        }
         let call = async {
-            let open_connection = lock(&self.connections).get(address).filter(|open| !open.is_closed()).cloned();
             let connection = match open_connection {
                 Some(connection) => connection,
                 None => Connection::connect(address, self.credentials.as_ref()).await?,

@@ -120,7 +120,7 @@ async fn open_connection(
     {
         return run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", send_hello(halves, hello)).await?;
     }
-    let socket = run_with_timeout(TCP_CONNECT_TIMEOUT, "connecting", TcpStream::connect(address)).await??;
+    let socket = connect_socket(address).await?;
     configure_socket(&socket)?;
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_user_timeout(acknowledgement_timeout)?;
@@ -139,6 +139,17 @@ async fn open_connection(
         send_hello(halves, hello).await
     };
     run_with_timeout(HANDSHAKE_TIMEOUT, "the handshake", handshake).await?
+}
+
+async fn connect_socket(address: &str) -> Result<TcpStream, TransportError> {
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    for candidate in crate::resolve_address(address).await? {
+        match run_with_timeout(TCP_CONNECT_TIMEOUT, "connecting", TcpStream::connect(candidate)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) | Err(error) => last_error = error,
+        }
+    }
+    Err(last_error.into())
 }
 
 async fn send_hello(

@@ -9,6 +9,7 @@ mod error;
 mod frame;
 mod handshake;
 mod local;
+mod resolver;
 
 pub use client::{CallId, Connection};
 pub use credentials::{Credentials, CredentialsError, create_credentials};
@@ -18,3 +19,4 @@ pub use handshake::{
     Accepted, HttpStream, PeerHello, Role, ServerIdentity, accept, accept_local, connect, connect_to_peer,
 };
 pub use local::listen_locally;
+pub use resolver::resolve_address;
