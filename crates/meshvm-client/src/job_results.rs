@@ -4,14 +4,17 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use meshvm_protocol::{JobNumber, JobProgress, JobRecord, ShardId};
-use tokio::sync::mpsc;
+use meshvm_protocol::{BATCH_BYTES, JobNumber, JobProgress, JobRecord, ShardId};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT, refuse_deleted};
 use crate::job_control::JobSnapshot;
 use crate::result_cursor::ResultCursor;
 use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStream};
+
+/// With a limited read-ahead, batches of this size add little to the memory of the pages.
+const SMALL_BATCH_BYTES: usize = 64 << 10;
 
 /// Yields the result of each program that was launched when it was opened, once.
 pub struct JobResults {
@@ -64,7 +67,7 @@ impl Client {
 
     /// Takes the retries of a job, newest first, and then the job.
     fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
-        let (client, (sender, mut latest_batches)) = (self.clone(), TaskStream::new());
+        let (client, (sender, mut latest_batches)) = (self.clone(), TaskStream::with_capacity(self.page_count_max));
         latest_batches.spawn(async move {
             let mut replaced_ids = HashSet::new();
             for (job, snapshot) in jobs {
@@ -121,19 +124,24 @@ impl Client {
         let program_count = count_final_results(&shards);
         let unread_count = Arc::new(AtomicU64::new(program_count));
         let client = self.prepare_fan_out(program_count);
-        let (sender, mut batches) = TaskStream::new();
+        let (sender, mut batches) = TaskStream::with_capacity(self.page_count_max);
+        let page_permits = Arc::new(Semaphore::new(self.page_count_max.unwrap_or(shards.len())));
+        let batch_bytes = if self.page_count_max.is_some() { SMALL_BATCH_BYTES } else { BATCH_BYTES };
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
             let (mut cursor, sender, unread_count) =
                 (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
+            let page_permits = page_permits.clone();
             batches.spawn(async move {
                 while cursor.next_index < progress.get_final_result_count() {
-                    let mut page = cursor.read_page(unread_count.load(Relaxed)).await?;
+                    cursor.wait_for_round(unread_count.load(Relaxed)).await;
+                    let _permit = page_permits.acquire().await;
+                    let mut page = cursor.read_page(0).await?;
                     page.truncate((progress.get_final_result_count() - cursor.next_index) as usize);
                     cursor.advance_past(&page);
                     let mut results: VecDeque<_> = page.into_iter().map(|result| (result, None)).collect();
                     unread_count.fetch_sub(results.len() as u64, Relaxed);
                     while !results.is_empty() {
-                        if sender.send(ResultBatch::unpack_from(&mut results)?).await.is_err() {
+                        if sender.send(ResultBatch::unpack_up_to(batch_bytes, &mut results)?).await.is_err() {
                             return Ok(());
                         }
                     }

@@ -68,8 +68,13 @@ impl Client {
         }
     }
 
+    /// A producer must reserve its item before it reads the page.
+    pub(crate) fn create_page_stream<T>(&self) -> (mpsc::Sender<T>, TaskStream<T>) {
+        TaskStream::with_capacity(self.page_count_max.or(Some(EXPORT_CONCURRENCY)))
+    }
+
     fn stream_records(&self, shards: Vec<ShardId>, query: RecordQuery) -> TaskStream<Vec<u8>> {
-        let (sender, mut blocks) = TaskStream::new();
+        let (sender, mut blocks) = self.create_page_stream();
         let client = self.clone();
         blocks.spawn(async move {
             let read_shard = |shard| client.send_shard_records(shard, query.clone(), &sender);
@@ -85,11 +90,13 @@ impl Client {
         output: &mpsc::Sender<Vec<u8>>,
     ) -> Result<()> {
         while query.limit != Some(0) {
+            let Ok(slot) = output.reserve().await else { break };
             let (records, has_more) = self.read_records(shard, query.clone()).await?;
             let Some(last) = records.last() else { break };
             query.start_after = Some(RecordCursor { partition: last.partition.clone(), key: last.key.clone() });
             query.limit = query.limit.map(|limit| limit.saturating_sub(records.len() as u64));
-            if output.send(format_records(records).await?).await.is_err() || !has_more {
+            slot.send(format_records(records).await?);
+            if !has_more {
                 break;
             }
         }

@@ -36,16 +36,24 @@ impl ResultCursor {
     }
 
     /// Lets results accumulate while the job has many (`unfinished_count`) to come, so that a large job does not cost
-    /// one request per result and the last results are not delayed. Pass the page to `advance_past`.
-    pub(crate) fn read_page(&self, unfinished_count: u64) -> impl Future<Output = Result<Vec<ProgramResult>>> + use<> {
-        let (client, &Self { shard, job, next_index, .. }) = (self.client.clone(), self);
-        let poll_count = (unfinished_count / RESULTS_PER_POLL).min(client.map().data_shard_count().into());
-        let delay = (POLL_COST * poll_count as u32).min(POLL_DELAY_MAX);
+    /// one request per result and the last results are not delayed.
+    pub(crate) fn wait_for_round(&self, unfinished_count: u64) -> impl Future<Output = ()> + use<> {
+        let poll_count = (unfinished_count / RESULTS_PER_POLL).min(self.client.map().data_shard_count().into());
+        let (delay, next_index) = ((POLL_COST * poll_count as u32).min(POLL_DELAY_MAX), self.next_index);
         async move {
             // The timer's resolution is 1 ms.
             if next_index > 0 && delay >= Duration::from_millis(1) {
                 sleep_until(find_next_round(Instant::now(), delay)).await;
             }
+        }
+    }
+
+    /// Reads after `wait_for_round`. Pass the page to `advance_past`.
+    pub(crate) fn read_page(&self, unfinished_count: u64) -> impl Future<Output = Result<Vec<ProgramResult>>> + use<> {
+        let (client, &Self { shard, job, next_index, .. }) = (self.client.clone(), self);
+        let round = self.wait_for_round(unfinished_count);
+        async move {
+            round.await;
             client.read_results(shard, job, next_index).await
         }
     }

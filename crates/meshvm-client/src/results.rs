@@ -94,8 +94,15 @@ impl ResultBatch {
     /// Takes results, each with its latency, until the batch is full. They are compressed, so the results of one
     /// response can take thousands of times its size.
     pub(crate) fn unpack_from(results: &mut VecDeque<(ProgramResult, Option<Duration>)>) -> Result<Self> {
+        Self::unpack_up_to(BATCH_BYTES, results)
+    }
+
+    pub(crate) fn unpack_up_to(
+        byte_count: usize,
+        results: &mut VecDeque<(ProgramResult, Option<Duration>)>,
+    ) -> Result<Self> {
         let mut batch = Self::default();
-        while batch.json_lines.len() < BATCH_BYTES
+        while batch.json_lines.len() < byte_count
             && let Some((result, latency)) = results.pop_front()
         {
             let outcome = result.unpack_outcome().map_err(|error| ClientError::InvalidResponse(error.to_string()))?;

@@ -17,7 +17,11 @@ pub struct TaskStream<T> {
 impl<T> TaskStream<T> {
     /// The stream ends when every clone of the sender is dropped and every task has succeeded.
     pub(crate) fn new() -> (mpsc::Sender<T>, Self) {
-        let (sender, receiver) = mpsc::channel(CAPACITY);
+        Self::with_capacity(None)
+    }
+
+    pub(crate) fn with_capacity(capacity: Option<usize>) -> (mpsc::Sender<T>, Self) {
+        let (sender, receiver) = mpsc::channel(capacity.unwrap_or(CAPACITY));
         (sender, Self { receiver, tasks: JoinSet::new() })
     }
 

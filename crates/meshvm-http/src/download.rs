@@ -5,12 +5,30 @@ use std::io::{self, BufWriter, Write};
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures_util::{Stream, TryStreamExt, stream};
-use meshvm_client::{ClientError, OutputEncoder, OutputFormat, TableKind};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use meshvm_client::{Client, ClientError, OutputEncoder, OutputFormat, TableKind};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::stream_json_lines;
+use crate::{Api, stream_json_lines};
+
+/// So many downloads read `PARALLEL_PAGE_COUNT` pages at a time. Any further one reads a single page, and waits for none.
+pub(crate) const PARALLEL_DOWNLOAD_COUNT_MAX: usize = 4;
+const PARALLEL_PAGE_COUNT: usize = 8;
+
+pub(crate) struct Download {
+    /// Its streams hold little memory when the HTTP client stops reading.
+    pub client: Client,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Api {
+    pub(crate) async fn begin_download(&self) -> Result<Download, ClientError> {
+        let _permit = self.parallel_downloads.clone().try_acquire_owned().ok();
+        let page_count = if _permit.is_some() { PARALLEL_PAGE_COUNT } else { 1 };
+        Ok(Download { client: self.get_client().await?.limit_read_ahead(page_count), _permit })
+    }
+}
 
 /// Each writer holds a row group in memory.
 static PARQUET_WRITERS: Semaphore = Semaphore::const_new(2);
@@ -30,10 +48,14 @@ impl Write for BodyWriter {
 
 /// Converts `blocks` of JSON lines. An error aborts the chunked body, so that it cannot pass for a complete one.
 pub(crate) fn stream_rows(
+    download: Download,
     format: OutputFormat,
     kind: TableKind,
     blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static,
 ) -> Response {
+    let blocks = blocks.inspect(move |_| {
+        let _owned_by_stream = &download;
+    });
     let content_type = match format {
         OutputFormat::JsonLines => return stream_json_lines(blocks),
         OutputFormat::Gzip => "application/gzip",

@@ -108,7 +108,8 @@ pub(crate) async fn read_results(
 ) -> Result<Response, ApiError> {
     let Query(ResultsQuery { status, format }) = query?;
     let statuses = status.split_terminator(',').map(parse_variant).collect::<Result<Vec<_>, _>>()?;
-    let results = api.get_client().await?.open_results(&id?).await?;
+    let download = api.begin_download().await?;
+    let results = download.client.open_results(&id?).await?;
     let headers = [
         ("meshvm-program-count", results.program_count.to_string()),
         ("meshvm-unknown-count", results.unknown_count.to_string()),
@@ -117,5 +118,5 @@ pub(crate) async fn read_results(
     let blocks = stream::try_unfold((results, statuses), async |(mut results, statuses)| {
         Ok(results.next_batch().await?.map(|batch| (batch.select_lines(&statuses), (results, statuses))))
     });
-    Ok((headers, stream_rows(format, TableKind::Results, blocks)).into_response())
+    Ok((headers, stream_rows(download, format, TableKind::Results, blocks)).into_response())
 }

@@ -13,13 +13,13 @@ use meshvm_protocol::{JobSource, Placement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tokio::sync::SemaphorePermit;
 
 use crate::error::ApiError;
 use crate::jobs::JobId;
+use crate::json_body::BodyPermit;
 use crate::{Api, ApiState};
 
-/// A call with a longer body counts as an upload.
+/// A call with a longer body is parsed on a blocking thread.
 const SMALL_CALL_BYTES_MAX: u64 = 64 << 10;
 
 #[derive(Deserialize)]
@@ -108,14 +108,14 @@ enum InputOrigin {
     Retained(String),
 }
 
-/// Reads a JSON body of any content type and passes it to the CPU-bound `process`, as one of the admitted uploads.
+/// Reads a JSON body of any content type and passes it to the CPU-bound `process`.
 async fn process_body<T: Send + 'static>(
     api: &Api,
     request: Request,
     process: fn(&[u8]) -> Result<T, ApiError>,
-) -> Result<(T, SemaphorePermit<'_>), ApiError> {
-    let permit = api.admit_upload().await;
-    let body = Bytes::from_request(request, &()).await?;
+) -> Result<(T, BodyPermit<'_>), ApiError> {
+    let (body, permit) = api.json_bodies.read_body(request.into_body()).await?;
+    let _parser_permit = api.admit_parser().await;
     Ok((tokio::task::spawn_blocking(move || process(&body)).await.map_err(ApiError::internal)??, permit))
 }
 
@@ -134,10 +134,10 @@ pub(crate) async fn check_program(State(api): ApiState, request: Request) -> Res
 }
 
 pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
-    let ((source, arguments, origin, options), permit) = process_body(&api, request, parse_launch).await?;
+    let ((source, arguments, origin, options), _permit) = process_body(&api, request, parse_launch).await?;
+    let parser_permit = api.admit_parser().await;
     let (definition, source) = arguments.compile_job(source, None).await?;
-    // A request that waits for another job must not delay other uploads.
-    let _permit = matches!(origin, InputOrigin::Request(_)).then_some(permit);
+    drop(parser_permit);
     let client = api.get_client().await?;
     let inputs = match origin {
         InputOrigin::Request(inputs) => inputs,

@@ -5,6 +5,7 @@ mod dashboard;
 mod download;
 mod error;
 mod jobs;
+mod json_body;
 mod launches;
 mod metrics;
 mod non_finite;
@@ -33,17 +34,20 @@ use tokio::task::JoinSet;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::error::ApiError;
+use crate::json_body::BodyQuota;
 pub use crate::metrics::MetricSources;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("openapi.json");
 /// The limit of a JSON request body. Imports are streamed and have none.
 const JSON_BODY_BYTES_MAX: usize = 32 << 20;
-/// Together with the next three limits, this bounds the memory that uploads take from the node.
+/// Together with the next three limits, this bounds the memory that imports take from the node.
 const CONCURRENT_UPLOAD_COUNT_MAX: usize = 4;
 const UNACKNOWLEDGED_BYTES_MAX: u32 = 16 << 20;
 const IMPORT_THREAD_COUNT_MAX: usize = 1;
 /// Includes slow feeds, which are not uploads. Each has two threads.
 const CONCURRENT_IMPORT_COUNT_MAX: usize = 64;
+/// The JSON bodies that are parsed or compiled at a time.
+const CONCURRENT_PARSER_COUNT_MAX: usize = 4;
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -59,6 +63,9 @@ struct Api {
     client: OnceCell<Client>,
     uploads: Arc<Semaphore>,
     imports: Semaphore,
+    json_bodies: BodyQuota,
+    parsers: Semaphore,
+    parallel_downloads: Arc<Semaphore>,
     /// Bounds the bodies of the calls that wait for their results.
     call_bytes: Semaphore,
 }
@@ -75,8 +82,8 @@ impl Api {
         query_node_status(&self.node_address, &self.options).await
     }
 
-    async fn admit_upload(&self) -> SemaphorePermit<'_> {
-        self.uploads.acquire().await.expect("the semaphore is never closed")
+    async fn admit_parser(&self) -> SemaphorePermit<'_> {
+        self.parsers.acquire().await.expect("the semaphore is never closed")
     }
 }
 
@@ -92,8 +99,18 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
     let uploads = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX));
     let imports = Semaphore::new(CONCURRENT_IMPORT_COUNT_MAX);
     let call_bytes = Semaphore::new(JSON_BODY_BYTES_MAX);
-    let api =
-        Arc::new(Api { node_address, metric_sources, options, client: OnceCell::new(), uploads, imports, call_bytes });
+    let api = Arc::new(Api {
+        node_address,
+        metric_sources,
+        options,
+        client: OnceCell::new(),
+        uploads,
+        imports,
+        call_bytes,
+        json_bodies: BodyQuota::new(),
+        parsers: Semaphore::new(CONCURRENT_PARSER_COUNT_MAX),
+        parallel_downloads: Arc::new(Semaphore::new(download::PARALLEL_DOWNLOAD_COUNT_MAX)),
+    });
     let router = Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .route("/metrics", get(metrics::get_metrics))

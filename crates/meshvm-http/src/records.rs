@@ -50,7 +50,8 @@ pub(crate) async fn read_records(
     State(api): ApiState,
     query: Result<Query<ScanQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let client = api.get_client().await?;
+    let download = api.begin_download().await?;
+    let client = &download.client;
     let Query(query @ ScanQuery { format, .. }) = query?;
     let mut blocks = match query {
         ScanQuery { partition: Some(_), partitions: Some(_), .. } => {
@@ -67,7 +68,7 @@ pub(crate) async fn read_records(
     // Waiting for the first block lets an early failure set the status code.
     let first_block = stream::iter(blocks.next().await?.map(Ok));
     let rest = stream::try_unfold(blocks, async |mut blocks| Ok(blocks.next().await?.map(|block| (block, blocks))));
-    Ok(stream_rows(format, TableKind::Records, first_block.chain(rest)))
+    Ok(stream_rows(download, format, TableKind::Records, first_block.chain(rest)))
 }
 
 pub(crate) async fn import_records(

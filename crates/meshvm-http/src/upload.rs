@@ -1,5 +1,5 @@
 //! The body of an import. It counts as one of the node's few concurrent uploads only while it needs their memory, so
-//! slow feeds delay neither each other nor launches.
+//! slow feeds delay nothing. Fast ones take turns.
 
 use std::io;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ impl Upload {
         let frame = loop {
             if Instant::now() >= self.interval_end {
                 self.interval_end = Instant::now() + INTERVAL;
-                permit.take_if(|_| self.byte_count <= UNADMITTED_BYTES_MAX);
+                *permit = None;
                 if std::mem::replace(&mut self.record_count, self.progress.record_count()) < self.record_count {
                     self.byte_count = 0;
                 }

@@ -2,6 +2,7 @@
 //! `Busy` in place of large responses, and is disconnected if it stops reading.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use meshvm_protocol::{Request, RequestError, Response};
 use meshvm_transport::{CallId, FrameReader, FrameWriter, TransportError};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
+use crate::connection_slots::Slot;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
@@ -18,6 +20,8 @@ const CALL_COUNT_MAX: usize = 4096;
 /// Requests up to this length are limited only by count, so that queries pass while launches and imports wait.
 const SMALL_REQUEST_BYTES_MAX: usize = 2048;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long an evicted connection waits for the responses to the requests that it has passed on.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const BUSY_RETRY_DELAY_MS: u32 = 50;
 
 pub(crate) struct ClientServer {
@@ -71,18 +75,35 @@ impl ClientServer {
         Self { request_quota, response_limits, inbox, metrics }
     }
 
-    pub(crate) async fn serve(&self, reader: FrameReader, writer: FrameWriter) -> Result<(), TransportError> {
+    pub(crate) async fn serve(
+        &self,
+        mut reader: FrameReader,
+        writer: FrameWriter,
+        slot: &Slot,
+    ) -> Result<(), TransportError> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let response_quota = OutboundQuota::new(self.response_limits.clone());
+        let mut sending = pin!(self.send_responses(writer, receiver, &response_quota));
         tokio::select! {
-            result = self.send_responses(writer, receiver, &response_quota) => result,
-            result = self.receive_requests(reader, sender, &response_quota) => result,
+            result = &mut sending => return result,
+            result = self.receive_requests(&mut reader, sender, &response_quota) => return result,
+            () = slot.wait_for_eviction() => {}
+        }
+        // The client repeats them on its next connection. Unread input would make the close a reset.
+        let discard_requests = async {
+            loop {
+                reader.read::<(CallId, Request)>().await?;
+            }
+        };
+        tokio::select! {
+            result = tokio::time::timeout(DRAIN_TIMEOUT, sending) => result.map_err(io::Error::from)?,
+            result = discard_requests => result,
         }
     }
 
     async fn receive_requests(
         &self,
-        mut reader: FrameReader,
+        reader: &mut FrameReader,
         responses: mpsc::UnboundedSender<QueuedResponse>,
         response_quota: &Arc<OutboundQuota>,
     ) -> Result<(), TransportError> {

@@ -6,6 +6,7 @@
 //! core through one channel of batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).
 
 mod clients;
+mod connection_slots;
 mod disk;
 mod driver;
 mod fault_injection;

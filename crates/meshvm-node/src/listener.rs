@@ -1,4 +1,7 @@
 //! Accepts connections on the node's one port and its Unix socket.
+//!
+//! Handshakes, clients and HTTP connections each have a share of the file descriptors, and together half of them. Peers
+//! need no share. HTTP has its own because its handlers are clients, and so must not wait for their own callers.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -11,7 +14,8 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
 use crate::NodeOptions;
 use crate::clients::ClientServer;
-use crate::http::serve_http;
+use crate::connection_slots::{ConnectionSlots, Slot};
+use crate::http::HttpServer;
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
@@ -20,6 +24,12 @@ use crate::peers::LANE_COUNT;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One in this many of the permitted file descriptors is kept for files and outgoing connections.
 const RESERVED_DESCRIPTOR_DIVISOR: u64 = 4;
+/// For clients, and again for HTTP.
+const CLIENT_DESCRIPTOR_DIVISOR: u64 = 5;
+const HANDSHAKE_DESCRIPTOR_DIVISOR: u64 = 10;
+/// How long a connection keeps its descriptor although others wait.
+const CLIENT_AGE_MIN: Duration = Duration::from_millis(250);
+const HANDSHAKE_AGE_MIN: Duration = Duration::from_secs(1);
 
 enum Socket {
     Tcp(TcpStream),
@@ -45,7 +55,9 @@ struct Server {
     identity: ServerIdentity,
     inbox: Inbox,
     clients: ClientServer,
-    http_router: axum::Router,
+    http: HttpServer,
+    client_slots: Arc<ConnectionSlots>,
+    http_slots: Arc<ConnectionSlots>,
 }
 
 pub(crate) async fn accept_connections(
@@ -56,8 +68,18 @@ pub(crate) async fn accept_connections(
     metrics: Arc<Metrics>,
     spawner: Arc<Spawner>,
 ) {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let client_count = (descriptor_limit / CLIENT_DESCRIPTOR_DIVISOR) as usize;
+    let handshake_slots =
+        ConnectionSlots::new((descriptor_limit / HANDSHAKE_DESCRIPTOR_DIVISOR) as usize, HANDSHAKE_AGE_MIN);
     let server = Arc::new(Server {
-        http_router: options.http_router.unwrap_or_default(),
+        client_slots: ConnectionSlots::new(client_count, CLIENT_AGE_MIN),
+        http_slots: ConnectionSlots::new(client_count, CLIENT_AGE_MIN),
+        http: HttpServer::new(
+            options.http_router.unwrap_or_default(),
+            options.config.memory_budget_bytes,
+            client_count,
+        ),
         clients: ClientServer::new(options.config.memory_budget_bytes, inbox.clone(), metrics),
         identity: ServerIdentity {
             cluster_id: options.map.cluster_id,
@@ -66,7 +88,6 @@ pub(crate) async fn accept_connections(
         },
         inbox,
     });
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     loop {
         let accepted = tokio::select! {
             result = listener.accept() => result.map(|(socket, address)| (Socket::Tcp(socket), address.to_string())),
@@ -76,9 +97,9 @@ pub(crate) async fn accept_connections(
         };
         match accepted.and_then(|accepted| accepted.0.check_descriptor(descriptor_limit).map(|()| accepted)) {
             Ok((socket, address)) => {
-                let server = server.clone();
+                let (server, handshake_slot) = (server.clone(), handshake_slots.acquire_slot().await);
                 spawner.spawn(async move {
-                    match server.serve_connection(socket).await {
+                    match server.serve_connection(socket, handshake_slot).await {
                         Err(error) if error.is_protocol_violation() => {
                             tracing::warn!("closed the connection from {address}: {error}");
                         }
@@ -97,10 +118,14 @@ pub(crate) async fn accept_connections(
 
 impl Server {
     // The futures are boxed so that the task of a peer's connection, of which there are thousands, stays small.
-    async fn serve_connection(&self, socket: Socket) -> Result<(), TransportError> {
+    async fn serve_connection(&self, socket: Socket, handshake_slot: Slot) -> Result<(), TransportError> {
         let accepted = match socket {
-            Socket::Tcp(socket) => Box::pin(accept(socket, &self.identity)).await?,
-            Socket::Local(socket) => Box::pin(accept_local(socket, &self.identity)).await?,
+            Socket::Tcp(socket) => {
+                run_until_eviction(&handshake_slot, Box::pin(accept(socket, &self.identity))).await??
+            }
+            Socket::Local(socket) => {
+                run_until_eviction(&handshake_slot, Box::pin(accept_local(socket, &self.identity))).await??
+            }
         };
         match accepted {
             // The handshake has checked the cluster id. A sender that has joined may not be in this node's map yet.
@@ -113,8 +138,26 @@ impl Server {
                 self.inbox.push(Event::PeerConnected(hello, Box::new((reader, writer))));
                 Ok(())
             }
-            Accepted::Frames(Role::Client, reader, writer) => Box::pin(self.clients.serve(reader, writer)).await,
-            Accepted::Http(stream) => Box::pin(serve_http(self.http_router.clone(), stream)).await,
+            Accepted::Frames(Role::Client, reader, writer) => {
+                let slot = exchange_slot(handshake_slot, &self.client_slots).await?;
+                Box::pin(self.clients.serve(reader, writer, &slot)).await
+            }
+            Accepted::Http(stream) => {
+                let slot = exchange_slot(handshake_slot, &self.http_slots).await?;
+                Box::pin(self.http.serve(stream, &slot)).await
+            }
         }
+    }
+}
+
+async fn exchange_slot(handshake_slot: Slot, slots: &Arc<ConnectionSlots>) -> io::Result<Slot> {
+    run_until_eviction(&handshake_slot, Box::pin(slots.acquire_slot())).await
+}
+
+async fn run_until_eviction<T>(slot: &Slot, future: impl Future<Output = T>) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        output = future => Ok(output),
+        () = slot.wait_for_eviction() => Err(io::Error::other("a new connection needs its file descriptor")),
     }
 }

@@ -1,6 +1,6 @@
 //! Getting the cluster map from the addresses that the user gave.
 
-use std::io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -106,8 +106,13 @@ async fn query_map<'a>(
             Some(Ok(_)) => ("the response is not a cluster map".to_owned(), false),
             Some(Err(TransportError::Io(error))) => (
                 error.to_string(),
-                matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown),
+                matches!(
+                    error.kind(),
+                    TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown | ConnectionReset | BrokenPipe
+                ),
             ),
+            // A node that lacks file descriptors closes connections.
+            Some(Err(error @ TransportError::Closed)) => (error.to_string(), true),
             Some(Err(error)) => (error.to_string(), false),
             None => (format!("no response within {timeout:.1?}"), true),
         };

@@ -67,6 +67,8 @@ impl Default for ClientOptions {
 pub struct Client {
     shared: Arc<Shared>,
     pub(crate) uses_gateways: bool,
+    /// See [`Client::limit_read_ahead`].
+    pub(crate) page_count_max: Option<usize>,
 }
 
 struct Shared {
@@ -110,7 +112,12 @@ impl Client {
             call_targets: CallTargets::default(),
             last_warning_at: Mutex::default(),
         });
-        Ok(Self { shared, uses_gateways: false })
+        Ok(Self { shared, uses_gateways: false, page_count_max: None })
+    }
+
+    /// Returns a handle whose streams of records and results hold at most `page_count` pages of about 1 MiB each.
+    pub fn limit_read_ahead(&self, page_count: usize) -> Self {
+        Self { page_count_max: Some(page_count.max(1)), ..self.clone() }
     }
 
     /// Returns a handle for an operation on up to `shard_count` shards. It uses gateways if they save most connections.
@@ -121,11 +128,11 @@ impl Client {
         if uses_gateways && !self.uses_gateways {
             gateways.open_connections();
         }
-        Self { shared: self.shared.clone(), uses_gateways }
+        Self { uses_gateways, ..self.clone() }
     }
 
     pub(crate) fn bypass_gateways(&self) -> Self {
-        Self { shared: self.shared.clone(), uses_gateways: false }
+        Self { uses_gateways: false, ..self.clone() }
     }
 
     /// `prepare_fan_out` for all shards.
