@@ -38,6 +38,10 @@ pub enum FaultKind {
     Rollback,
     /// SIGKILL all nodes at once, then restart them
     ClusterKill,
+    /// SIGTERM one node, then restart it
+    Restart,
+    /// Restart one node while another is dead, and end the stall with `cluster accept-disks --without-node`
+    RestartBesideDead,
     /// SIGKILL client commands and run them again
     ClientKill,
     /// SIGSTOP client commands for up to 3 s
@@ -93,7 +97,7 @@ impl Injector<'_> {
             copy_directory(&self.cluster.get_node(node).data_directory, &self.directory.join("old-copy"))?;
             self.cluster.start_node(node)?;
         }
-        if matches!(kind, FaultKind::Wipe | FaultKind::Rollback) {
+        if matches!(kind, FaultKind::Wipe | FaultKind::Rollback | FaultKind::RestartBesideDead) {
             // A second loss of data before the first is repaired exceeds what three replicas cover.
             self.cluster.wait_until_healthy(self.recovery_timeout)?;
         }
@@ -107,6 +111,22 @@ impl Injector<'_> {
         let peers = || cluster.nodes().iter().filter(|peer| peer.id != node);
         match kind {
             FaultKind::Kill => self.restart_nodes([victim], duration),
+            FaultKind::Restart => {
+                victim.stop()?;
+                self.restart_nodes([victim], duration)
+            }
+            FaultKind::RestartBesideDead => {
+                let map = cluster.monitor().get_cluster_map()?;
+                let replicas = map.iter_shards_of(node).flat_map(|shard| map.get_replicas(shard)).copied();
+                let Some(dead_node) = replicas.filter(|&peer| peer != node).choose(&mut self.rng) else {
+                    return self.restart_nodes([victim], duration);
+                };
+                cluster.get_node(dead_node).kill()?;
+                thread::sleep(duration);
+                if self.rng.random() { victim.stop() } else { victim.kill() }?;
+                cluster.start_node(node)?;
+                self.accept_disks(dead_node).and(self.restart_nodes([cluster.get_node(dead_node)], duration))
+            }
             FaultKind::Pause => pause_during(victim, || self.restart_nodes([], duration)),
             FaultKind::KillAndPause => {
                 let second_victim = peers().choose(&mut self.rng).expect("a node has peers");
@@ -141,6 +161,15 @@ impl Injector<'_> {
                 unreachable!("clients inject their own faults")
             }
         }
+    }
+
+    /// Returns once every shard serves without `dead_node`.
+    fn accept_disks(&self, dead_node: NodeId) -> Result<()> {
+        let mut command = self.cluster.build_client_command();
+        command.args(["cluster", "accept-disks", &format!("--without-node={dead_node}")]);
+        let output = command.arg(format!("--timeout={}", self.recovery_timeout.as_secs())).output()?;
+        ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
     }
 
     fn restart_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a LocalNode> + Copy, delay: Duration) -> Result<()> {

@@ -75,7 +75,7 @@ impl Default for Config {
             input_request_cost_bytes: 64 << 10,
             snapshot_bytes_per_second: const { NonZeroU64::new(64 << 20).unwrap() },
             clock_origin: Duration::ZERO,
-            rebuild_timeout: Duration::from_secs(600),
+            rebuild_timeout: Duration::from_secs(60),
             hot_stop_rate: 5000,
             delegate_core_share: 0.1,
             relay_threshold: 128,

@@ -294,6 +294,10 @@ impl Driver {
                 Ok(())
             }
             Event::TaskFinished(result) => self.node.handle(now, Input::TaskFinished(result)),
+            Event::HandOver(answer) => {
+                let _ = answer.send(self.node.hand_over_leaderships());
+                Ok(())
+            }
             Event::Failure(error) => Err(error),
             Event::Stop => return Ok(ControlFlow::Break(())),
         }

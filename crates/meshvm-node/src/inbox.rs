@@ -23,6 +23,8 @@ pub(crate) enum Event {
     PageRequest(PageRequest, std::sync::mpsc::SyncSender<RecordPage>),
     TaskFinished(Box<TaskResult>),
     Failure(FatalError),
+    /// Precedes `Stop`, and is repeated until the answer says that the leaderships are handed over.
+    HandOver(tokio::sync::oneshot::Sender<bool>),
     Stop,
 }
 

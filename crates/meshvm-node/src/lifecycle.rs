@@ -1,18 +1,19 @@
 //! Starts a node, restarts it empty if its data is damaged, and stops it.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use meshvm_core::{DISK_FORMAT_VERSION, FatalError};
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{NodeId, extract_host};
 use meshvm_storage::{
     DataDirectory, DataDirectoryError, FaultAction, NodeMetadata, handle_store_faults, is_corruption,
 };
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
@@ -20,6 +21,11 @@ use crate::io_runtime::IoRuntime;
 use crate::{NodeOptions, listener};
 
 const LISTEN_BACKLOG: u32 = 4096;
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// What `/etc/hosts` may list for the host's own name. Debian uses the first.
+const OWN_NAME_ADDRESSES: [IpAddr; 3] =
+    [IpAddr::V4(Ipv4Addr::new(127, 0, 1, 1)), IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -143,9 +149,25 @@ impl NodeOptions {
         match &self.credentials {
             None if !resolved.ip().is_loopback() => Err(NodeError::CredentialsRequired(resolved)),
             Some(credentials) if !credentials.has_node_certificate() => Err(NodeError::NodeCertificateRequired),
+            // Other hosts resolve the name to an address that this one cannot look up.
+            Some(_)
+                if self.listen_address.is_none()
+                    && is_public_name(address)
+                    && OWN_NAME_ADDRESSES.contains(&resolved.ip()) =>
+            {
+                let wildcard =
+                    if resolved.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+                Ok(SocketAddr::new(wildcard, resolved.port()))
+            }
             _ => Ok(resolved),
         }
     }
+}
+
+/// Whether the host of `address` is neither numeric nor a name for loopback.
+fn is_public_name(address: &str) -> bool {
+    let host = extract_host(address);
+    host.parse::<IpAddr>().is_err() && !host.split(['.', '-']).any(|label| label.eq_ignore_ascii_case("localhost"))
 }
 
 /// When this returns, the node's threads have ended and its log and store are closed.
@@ -188,6 +210,17 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+async fn hand_over_leaderships(inbox: &Inbox) {
+    loop {
+        let (answer, is_complete) = oneshot::channel();
+        inbox.push(Event::HandOver(answer));
+        if is_complete.await.unwrap_or(true) {
+            return;
+        }
+        tokio::time::sleep(HANDOVER_POLL_INTERVAL).await;
+    }
+}
+
 fn forward_stop_request(stop_request: Option<Arc<Notify>>, inbox: Inbox) -> io::Result<()> {
     if let Some(stop_request) = stop_request {
         tokio::spawn(async move {
@@ -202,6 +235,9 @@ fn forward_stop_request(stop_request: Option<Arc<Notify>>, inbox: Inbox) -> io::
         let (mut signals, inbox) = (signal(kind)?, inbox.clone());
         tokio::spawn(async move {
             signals.recv().await;
+            if tokio::time::timeout(HANDOVER_TIMEOUT, hand_over_leaderships(&inbox)).await.is_err() {
+                tracing::warn!("stopping as a leader, because the handover took more than {HANDOVER_TIMEOUT:?}");
+            }
             inbox.push(Event::Stop);
         });
     }

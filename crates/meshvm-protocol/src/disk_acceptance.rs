@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery_procedure::fetch_states;
-use crate::{ClusterMap, NodeRecoveryState, RecoveryTransport, Request, ShardId};
+use crate::{ClusterMap, NodeId, NodeRecoveryState, RecoveryTransport, Request, ShardId};
 
 /// Why a shard does not serve after two of its replicas have restarted together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,24 +51,29 @@ impl fmt::Display for AuditState {
     }
 }
 
-/// Lets unconfirmed shards that the recipient leads serve.
+/// Lets unconfirmed shards that the recipient leads serve, and its restarted replicas rejoin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskAcceptance {
     /// The process that has described the shards.
     pub boot_id: u64,
     /// Each shard with its `mark_generation`.
     pub shards: Vec<(ShardId, u32)>,
+    /// Each shard with its `awaited_node`.
+    pub rejoining_shards: Vec<(ShardId, NodeId)>,
 }
 
 impl DiskAcceptance {
     /// Selects the shards that only the operator can confirm and, with `is_forced`, those that wait for other shards.
-    pub fn select_shards(state: &NodeRecoveryState, is_forced: bool) -> Option<Self> {
+    /// Also selects the restarted replicas that wait only for `absent_node`.
+    pub fn select_shards(state: &NodeRecoveryState, is_forced: bool, absent_node: Option<NodeId>) -> Option<Self> {
         let replicas = state.replicas.iter().filter(|replica| match replica.audit {
             Some(AuditState::AwaitingShards { .. }) => is_forced,
             audit => audit == Some(AuditState::AwaitingOperator),
         });
         let shards: Vec<_> = replicas.map(|replica| (replica.shard, replica.mark_generation)).collect();
-        (!shards.is_empty()).then_some(Self { boot_id: state.boot_id, shards })
+        let waits = state.replicas.iter().filter_map(|replica| Some((replica.shard, replica.awaited_node?)));
+        let rejoining_shards: Vec<_> = waits.filter(|&(_, node)| Some(node) == absent_node).collect();
+        (shards.len() + rejoining_shards.len() > 0).then_some(Self { boot_id: state.boot_id, shards, rejoining_shards })
     }
 }
 
@@ -85,6 +90,7 @@ pub async fn accept_disks(
     transport: &impl RecoveryTransport,
     map: &ClusterMap,
     is_forced: bool,
+    absent_node: Option<NodeId>,
 ) -> Result<BTreeSet<ShardId>, AcceptanceError> {
     let mut accepted_shards = BTreeSet::new();
     loop {
@@ -96,14 +102,19 @@ pub async fn accept_disks(
         let serving_shards: BTreeSet<_> =
             replicas().filter(|replica| replica.is_leader).map(|replica| replica.shard).collect();
         let awaited_shard = if is_forced && !serving_shards.is_empty() {
-            replicas().find(|replica| replica.audit.is_some()).map(|replica| replica.shard)
+            replicas()
+                .find(|replica| {
+                    replica.audit.is_some() || (absent_node.is_some() && replica.awaited_node == absent_node)
+                })
+                .map(|replica| replica.shard)
         } else {
             map.all_shards().find(|shard| !serving_shards.contains(shard))
         };
         let Some(shard) = awaited_shard else { return Ok(accepted_shards) };
         let mut requests = Vec::new();
         for (&node, state) in &states {
-            if let Some(acceptance) = DiskAcceptance::select_shards(state, is_forced) {
+            if let Some(acceptance) = DiskAcceptance::select_shards(state, is_forced, absent_node) {
+                accepted_shards.extend(acceptance.rejoining_shards.iter().map(|&(shard, _)| shard));
                 accepted_shards.extend(acceptance.shards.iter().map(|&(shard, _)| shard));
                 requests.push((node, Request::AcceptDisks(acceptance)));
             }

@@ -41,6 +41,8 @@ pub struct ReplicaRecoveryState {
     pub audit: Option<AuditState>,
     /// Identifies the restarts that `audit` is about.
     pub mark_generation: u32,
+    /// The only peer that has not answered since the start. `None` also if the disk is empty or known to be old.
+    pub awaited_node: Option<NodeId>,
     /// The latest one that the replica knows to be committed.
     pub configuration: Configuration,
     /// The replica has evidence that the shard has lost committed entries.

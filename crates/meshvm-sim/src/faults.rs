@@ -241,7 +241,7 @@ impl Simulation<'_> {
         }
         for machine in self.machines.values_mut() {
             let state = machine.get_node().and_then(|node| node.get_recovery_state().ok());
-            if let Some(acceptance) = state.and_then(|state| DiskAcceptance::select_shards(&state, false)) {
+            if let Some(acceptance) = state.and_then(|state| DiskAcceptance::select_shards(&state, false, None)) {
                 let (call_id, _) = scheduler.open_call(Duration::ZERO);
                 machine.enqueue_request(scheduler, call_id, Request::AcceptDisks(acceptance));
             }

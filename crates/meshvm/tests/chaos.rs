@@ -7,7 +7,7 @@ use serde_json::Value;
 #[test]
 fn promises_hold_under_every_kind_of_fault() {
     let output = Command::new(env!("CARGO_BIN_EXE_meshvm"))
-        .args(["chaos", "--programs=800", "--nodes=4", "--rounds=8", "--seed=1", "--json"])
+        .args(["chaos", "--programs=1000", "--nodes=4", "--rounds=10", "--seed=1", "--json"])
         // Small enough that the run has checkpoints.
         .arg("--node-option=--checkpoint-log-size=4MiB")
         .env_remove("MESHVM_ADDRESS")
@@ -17,9 +17,18 @@ fn promises_hold_under_every_kind_of_fault() {
     assert!(output.status.success(), "{stderr}{stdout}");
 
     let report: Value = serde_json::from_str(&stdout).unwrap();
-    for kind in
-        ["kill", "pause", "partition", "one-way-partition", "kill-and-pause", "wipe", "rollback", "cluster-kill"]
-    {
+    for kind in [
+        "kill",
+        "pause",
+        "partition",
+        "one-way-partition",
+        "kill-and-pause",
+        "wipe",
+        "rollback",
+        "cluster-kill",
+        "restart",
+        "restart-beside-dead",
+    ] {
         assert_eq!(report["fault_counts"][kind], 1, "{report}");
     }
     for kind in ["client-kill", "client-pause", "client-duplicate", "bad-programs"] {

@@ -8,6 +8,7 @@ use meshvm_protocol::{
     Response, ShardId,
 };
 
+use super::outages::OutageDetector;
 use super::{encode_map, placement};
 use crate::context::Context;
 use crate::error::create_busy_error;
@@ -24,10 +25,12 @@ pub(crate) struct Authority {
     configurations: Vec<(ShardId, Configuration)>,
     /// Whether each reported node is alive.
     liveness: BTreeMap<NodeId, bool>,
+    outage_detector: OutageDetector,
 }
 
 impl Authority {
-    pub(super) fn record_report(&mut self, sender: NodeId, report: Report) {
+    pub(super) fn record_report(&mut self, sender: NodeId, report: Report, context: &Context) {
+        self.outage_detector.record_silence(&report.silent_nodes, context.now);
         self.configurations.retain(|old| !report.configurations.contains(old));
         self.configurations.extend(report.configurations);
         self.liveness.extend(report.dead_nodes.into_iter().map(|node| (node, false)));
@@ -58,6 +61,8 @@ impl Authority {
     }
 
     pub(super) fn tick(&mut self, replica: Option<&mut Replica>, context: &mut Context) {
+        let rebuild_timeout = context.config.rebuild_timeout;
+        self.outage_detector.expire_reports(rebuild_timeout, context.now);
         let Some(replica) = replica.filter(|replica| replica.leader.is_some()) else {
             self.configurations.clear();
             return self.liveness.clear();
@@ -73,10 +78,14 @@ impl Authority {
                 *published = configuration;
             }
         }
+        let deferred_nodes = self.outage_detector.list_deferred_nodes(&map, rebuild_timeout, context.now);
         for (node, is_alive) in mem::take(&mut self.liveness) {
             if is_alive {
-                map.dead_nodes.remove(&node);
-            } else if map.members.contains_key(&node) && map.dead_nodes.insert(node) {
+                if map.dead_nodes.remove(&node) {
+                    placement::cancel_rebuilds(&mut map, node);
+                }
+            } else if map.members.contains_key(&node) && !deferred_nodes.contains(&node) && map.dead_nodes.insert(node)
+            {
                 tracing::warn!(%node, "the node was silent for the rebuild timeout, so its replicas will move");
             }
         }

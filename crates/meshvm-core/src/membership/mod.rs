@@ -5,6 +5,7 @@
 //! has never changed sends nothing here, except from nodes that have no working replica.
 
 mod authority;
+mod outages;
 mod placement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,8 +28,17 @@ use crate::wire::{Body, MembershipMessage, Report};
 const MAP_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a node asks a random member for a later map.
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// How often per rebuild timeout a node reports its silent peers.
+const SILENCE_REPORT_COUNT: u32 = 20;
 
 type Replicas = BTreeMap<ShardId, Replica>;
+
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    duration: Duration,
+    /// The last part of `duration`, in which this node has led a shard of the peer.
+    duration_as_leader: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Membership {
@@ -37,8 +47,8 @@ pub(crate) struct Membership {
     encoded_map: Option<EncodedMap>,
     /// The nodes that got the current map recently, and when.
     map_recipients: BTreeMap<NodeId, Timestamp>,
-    /// For how long each peer of a shard that this node leads has been silent.
-    silences: BTreeMap<NodeId, Duration>,
+    silences: BTreeMap<NodeId, Silence>,
+    next_silence_report: Timestamp,
     next_poll: Option<Timestamp>,
     /// A message has named a node that joined after the current map.
     is_outdated: bool,
@@ -61,7 +71,7 @@ impl Membership {
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);
                 match replicas.get(&ShardId::METADATA) {
-                    Some(replica) if replica.leader.is_some() => self.authority.record_report(sender, report),
+                    Some(replica) if replica.leader.is_some() => self.authority.record_report(sender, report, context),
                     Some(replica) => context.send(sender, replica.create_redirect(raft_services, context)),
                     None => self.redirect_sender(sender, ShardId::METADATA, context),
                 }
@@ -165,7 +175,7 @@ impl Membership {
 
     /// Counts heartbeat intervals instead of reading the clock, so that a pause of this node adds nothing.
     fn watch_peers(&mut self, replicas: &Replicas, raft_services: &RaftServices, context: &mut Context) {
-        let mut silences = BTreeMap::new();
+        let mut silences = BTreeMap::<_, Silence>::new();
         for (&shard, replica) in replicas {
             for node in context.map.get_replica_set(shard).iter_nodes() {
                 if node == context.node || raft_services.liveness.is_alive(node, context.now) {
@@ -173,24 +183,34 @@ impl Membership {
                 }
                 // The peer may have an old map, in which it does not know this node.
                 self.send_map(node, context);
-                if replica.leader.is_some() && !context.map.dead_nodes.contains(&node) {
-                    let silence = self.silences.get(&node).copied().unwrap_or_default();
-                    silences.insert(node, silence + context.config.heartbeat_interval);
+                if !context.map.dead_nodes.contains(&node) {
+                    let (old, new) =
+                        (self.silences.get(&node).copied().unwrap_or_default(), silences.entry(node).or_default());
+                    new.duration = old.duration + context.config.heartbeat_interval;
+                    if replica.leader.is_some() {
+                        new.duration_as_leader = old.duration_as_leader + context.config.heartbeat_interval;
+                    }
                 }
             }
         }
         self.silences = silences;
     }
 
-    fn send_report(&self, replicas: &Replicas, context: &mut Context) {
+    fn send_report(&mut self, replicas: &Replicas, context: &mut Context) {
         let committed = replicas.iter().map(|(&shard, replica)| (shard, *replica.group.get_committed_configuration()));
         let configurations: Vec<_> = committed
             .filter(|(shard, committed)| committed.version > context.map.get_replica_set(*shard).configuration.version)
             .collect();
-        let dead_nodes = self.silences.iter().filter(|(_, silence)| **silence >= context.config.rebuild_timeout);
-        let dead_nodes: Vec<_> = dead_nodes.map(|(&node, _)| node).collect();
-        if !configurations.is_empty() || !dead_nodes.is_empty() || context.map.dead_nodes.contains(&context.node) {
-            let report = Report { map_version: context.map.version, configurations, dead_nodes };
+        let timeout = context.config.rebuild_timeout;
+        let list_nodes = |is_listed: &dyn Fn(&Silence) -> bool| -> Vec<_> {
+            self.silences.iter().filter(|(_, silence)| is_listed(silence)).map(|(&node, _)| node).collect()
+        };
+        let silent_nodes = list_nodes(&|silence| silence.duration >= timeout / 2);
+        let dead_nodes = list_nodes(&|silence| silence.duration_as_leader >= timeout);
+        let is_silence_due = !silent_nodes.is_empty() && context.now >= self.next_silence_report;
+        if !configurations.is_empty() || is_silence_due || context.map.dead_nodes.contains(&context.node) {
+            self.next_silence_report = context.now + timeout / SILENCE_REPORT_COUNT;
+            let report = Report { map_version: context.map.version, configurations, silent_nodes, dead_nodes };
             context.route(ShardId::METADATA, Body::Membership(MembershipMessage::Report(report)));
         }
     }

@@ -40,6 +40,24 @@ pub(super) fn plan_moves(map: &mut ClusterMap) {
     }
 }
 
+/// Makes `node`, which is no longer marked dead, a target of the shards in which it still votes.
+pub(super) fn cancel_rebuilds(map: &mut ClusterMap, node: NodeId) {
+    if !map.may_hold_replicas(node) {
+        return;
+    }
+    for shard in map.all_shards() {
+        let replicas = map.get_replica_set_mut(shard);
+        let voters = replicas.configuration.voters;
+        if voters.contains(&node)
+            && !replicas.target.contains(&node)
+            && let Some(replacement) = replicas.target.iter_mut().find(|target| !voters.contains(target))
+        {
+            *replacement = node;
+            replicas.plan_version += 1;
+        }
+    }
+}
+
 /// Waits for all moves, because a leader with an old map may still be adding a node that is no longer a target.
 fn remove_empty_nodes(map: &mut ClusterMap) {
     if map.count_moves() > 0 {

@@ -8,6 +8,7 @@ mod inspection;
 mod messages;
 mod requests;
 mod scheduling;
+mod shutdown;
 mod startup;
 mod timeouts;
 mod timers;

@@ -31,6 +31,8 @@ pub(crate) struct Balancer {
     /// The shard that the node keeps, and when it was last hot.
     hot_shard: Option<(ShardId, Timestamp)>,
     shedding_peers: BTreeSet<NodeId>,
+    /// The process is about to exit, so the node gives up all its leaderships.
+    pub is_stopping: bool,
 }
 
 impl Balancer {
@@ -63,7 +65,7 @@ impl Balancer {
     }
 
     pub(crate) fn is_shedding(&self) -> bool {
-        self.hot_shard.is_some()
+        self.hot_shard.is_some() || self.is_stopping
     }
 
     pub(crate) fn record_peer(&mut self, node: NodeId, is_shedding: bool) {

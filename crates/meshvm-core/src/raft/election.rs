@@ -1,5 +1,6 @@
 //! When a replica campaigns, votes, resigns, or hands its leadership back to the preferred replica.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use meshvm_protocol::{Epoch, NodeId};
@@ -188,6 +189,7 @@ impl Group {
         if self.get_leader_silence(context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)
+            && !raft_services.balancer.is_stopping
         {
             self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
             tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
@@ -249,8 +251,17 @@ impl Group {
         self.is_leader() && self.election.handover_deadline.is_some()
     }
 
-    /// The preferred replica or, if this one is next to be removed, any voter that stays.
-    fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
+    /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping
+    /// chooses the voter with the longest log.
+    pub(crate) fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
+        if raft_services.balancer.is_stopping {
+            let voters = self.configurations.get_effective().iter_voters().filter(|&node| {
+                node != context.node
+                    && raft_services.liveness.is_alive(node, context.now)
+                    && !raft_services.balancer.is_peer_shedding(node)
+            });
+            return voters.min_by_key(|&node| (Reverse(self.get_match_index(node)), self.get_rank(node, context)));
+        }
         let target = context.map.get_replica_set(self.shard).target;
         let has_four_voters = self.configurations.get_effective().joiner.is_some_and(|joiner| joiner.is_voter);
         if has_four_voters && !target.contains(&context.node) {
@@ -294,6 +305,9 @@ impl Group {
                 self.raw.transfer_leader(preferred.0.into());
             }
             Some(_) => {}
+            None if raft_services.balancer.is_stopping => {
+                self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT)
+            }
             None => {
                 let matched = raft.prs().get(preferred.0.into()).map_or(0, |progress| progress.matched);
                 if now >= self.election.next_handover

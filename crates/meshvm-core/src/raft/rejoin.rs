@@ -179,13 +179,41 @@ impl Group {
         if committed.joiner == Some(Joiner { node: context.node, nonce, is_voter: false }) {
             return self.finish_rejoin(context);
         }
+        self.evaluate_answers(nonce, None, context);
+    }
+
+    /// The only witness that has not answered, unless this replica's disk is empty or known to be an old copy.
+    pub(crate) fn get_awaited_node(&self, context: &Context) -> Option<NodeId> {
+        let rejoin = self.rejoin.as_ref()?;
+        let own_disk = self.describe_disk(rejoin.nonce);
+        let is_lost = own_disk.is_blank
+            || rejoin.answers.values().any(|answer| own_disk.position.index < answer.replicated_index);
+        let mut nodes = self.list_witnesses(context).into_iter().filter(|node| !rejoin.answers.contains_key(node));
+        nodes.next().filter(|_| !is_lost && nodes.next().is_none())
+    }
+
+    /// The operator says that this replica's disk is current. `absent_node` counts as restarted from the same disk, so
+    /// the shard is marked, and the other shards check that claim.
+    pub(crate) fn rejoin_without(&mut self, absent_node: NodeId, context: &Context) {
+        if let Some(Rejoin { nonce, .. }) = self.rejoin
+            && self.get_awaited_node(context) == Some(absent_node)
+        {
+            tracing::warn!(shard = %self.shard, %absent_node, "the operator has accepted the disk");
+            self.evaluate_answers(nonce, Some(absent_node), context);
+        }
+    }
+
+    /// Ends the rejoin if all witnesses but `absent_node` have answered, and their answers permit it.
+    fn evaluate_answers(&mut self, nonce: u64, absent_node: Option<NodeId>, context: &Context) {
+        let committed = self.configurations.committed;
         let (own_disk, witnesses, has_moved) =
             (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
         let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
         let is_lasting = |node| self.iter_possible_configurations().all(|configuration| configuration.has_voter(node));
         let lasting_voters: Vec<_> = voters.iter().copied().filter(|&node| is_lasting(node)).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
-        if !committed.has_member(context.node) || witnesses.iter().any(|node| !rejoin.answers.contains_key(node)) {
+        let mut required_witnesses = witnesses.iter().filter(|&&node| Some(node) != absent_node);
+        if !committed.has_member(context.node) || required_witnesses.any(|node| !rejoin.answers.contains_key(node)) {
             return;
         }
         let incarnation = Incarnation::from_number(own_disk.epoch.0);
@@ -316,8 +344,11 @@ Some(Rejoin { obstacle: Some(Obstacle::NoEntries), .. }) => Some(
                     .to_owned(),
             ),
             Some(Rejoin { answers, .. }) => Some(format!(
-                "restarted, and waits for {} to confirm what its disk may have lost",
-                list_peers(&|node| !answers.contains_key(&node))
+                "restarted, and waits for {} to confirm what its disk may have lost{}",
+                list_peers(&|node| !answers.contains_key(&node)),
+                self.get_awaited_node(context).map_or_else(String::new, |node| format!(
+                    " (if that node is gone and this disk is no old copy, run `meshvm cluster accept-disks --without-node {node}`)"
+                ))
             )),
             None if self.get_leader(raft_services, context).is_some() => {
                 self.floor.map(|floor| format!("catching up to log index {}", floor.index))

@@ -111,6 +111,11 @@ impl AuditResponse {
 
 /// A delayed request changes nothing, because a later restart has another `boot_id` or raises the generation.
 pub(crate) fn accept_disks(request: DiskAcceptance, replicas: &mut Replicas, context: &mut Context) {
+    for (shard, absent_node) in request.rejoining_shards {
+        if let Some(replica) = replicas.get_mut(&shard).filter(|_| request.boot_id == context.boot_id) {
+            replica.group.rejoin_without(absent_node, context);
+        }
+    }
     for (shard, generation) in request.shards {
         if let Some(replica) = replicas.get_mut(&shard)
             && request.boot_id == context.boot_id

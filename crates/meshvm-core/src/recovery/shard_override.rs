@@ -32,6 +32,7 @@ impl Replica {
             is_leader: self.leader.is_some(),
             audit: self.get_audit_state(),
             mark_generation: self.group.get_mark().generation,
+            awaited_node: self.group.get_awaited_node(context),
             configuration: *self.group.get_committed_configuration(),
             has_seen_loss: self.group.has_seen_loss(context) || self.shard.ledger.has_regressed,
             holds_lost_entries: self.group.holds_lost_entries(),

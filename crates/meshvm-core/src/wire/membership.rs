@@ -19,6 +19,8 @@ pub(crate) struct Report {
     pub map_version: u64,
     /// Committed, and later than those in the map.
     pub configurations: Vec<(ShardId, Configuration)>,
-    /// Silent for the rebuild timeout.
+    /// Silent for half the rebuild timeout.
+    pub silent_nodes: Vec<NodeId>,
+    /// Silent for the rebuild timeout, in a shard that the sender leads.
     pub dead_nodes: Vec<NodeId>,
 }

@@ -67,6 +67,12 @@ impl LocalNode {
         self.wait_for_exit(KILL_TIMEOUT)
     }
 
+    /// Sends SIGTERM if the node is running, and waits for its exit.
+    pub fn stop(&self) -> Result<()> {
+        self.send_signal(Signal::TERM)?;
+        self.wait_for_exit(KILL_TIMEOUT)
+    }
+
     /// Sends SIGSTOP.
     pub fn pause(&self) -> Result<()> {
         ensure!(self.send_signal(Signal::STOP)?, "cannot pause node {}: it is not running", self.id);

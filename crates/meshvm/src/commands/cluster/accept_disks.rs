@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::RecoveryClient;
-use meshvm_protocol::{ShardId, accept_disks};
+use meshvm_protocol::{NodeId, ShardId, accept_disks};
 use serde::Serialize;
 
 use crate::commands::block_on;
@@ -19,6 +19,9 @@ pub(super) struct Arguments {
     /// Also accept the shards that wait for a stalled shard, although its nodes may have proof of an old disk
     #[arg(long)]
     force: bool,
+    /// Let restarted replicas that wait only for this dead node go on, because their disks are no old copies
+    #[arg(long, value_name = "ID")]
+    without_node: Option<u32>,
     /// How long to wait for the shards
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
@@ -45,6 +48,12 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
         let deadline = Instant::now() + Duration::from_secs(arguments.timeout.into());
         let transport = RecoveryClient { client: options.connect().await?, deadline };
         let map = transport.client.map().clone();
-        options.print_report(&Report { accepted_shards: accept_disks(&transport, &map, arguments.force).await? })
+        let absent_node = arguments.without_node.map(NodeId);
+        if let Some(node) = absent_node {
+            ensure!(map.members.contains_key(&node), "--without-node is {node}, which is not a member of the cluster");
+        }
+        options.print_report(&Report {
+            accepted_shards: accept_disks(&transport, &map, arguments.force, absent_node).await?,
+        })
     })
 }

@@ -105,11 +105,15 @@ impl fmt::Display for Report {
     }
 }
 
+pub(super) fn parse_node(text: &str, map: &ClusterMap) -> Result<NodeId> {
+    let node = text.parse().ok().map(NodeId).or_else(|| map.find_node(text));
+    node.with_context(|| format!("{text:?} is neither a node id nor a member's address"))
+}
+
 pub(super) fn change_state(arguments: ChangeArguments, state: NodeState, options: &GlobalOptions) -> Result<ExitCode> {
     block_on(async {
         let client = options.connect().await?;
-        let node = arguments.node.parse().ok().map(NodeId).or_else(|| client.map().find_node(&arguments.node));
-        let node = node.with_context(|| format!("{:?} is neither a node id nor a member's address", arguments.node))?;
+        let node = parse_node(&arguments.node, client.map())?;
         let mut map = client.change_membership(MembershipChange::SetState(node, state)).await?;
         let mut last_progress = String::new();
         loop {

@@ -3,6 +3,7 @@
 mod changes;
 mod host;
 mod membership;
+mod ok_to_stop;
 mod settings;
 
 use std::path::PathBuf;
@@ -42,6 +43,8 @@ enum Command {
     /// Runs one node, or all nodes of this host, until SIGTERM or SIGINT
     #[command(after_help = EXAMPLES)]
     Start(Box<StartArguments>),
+    /// Exits with 1, and names the shards, if a restart of a node would stall any
+    OkToStop(ok_to_stop::Arguments),
     /// Moves all replicas off a node, which stays a member
     Drain(ChangeArguments),
     /// Ends a drain or an unfinished removal, so that the node gets replicas again
@@ -84,6 +87,7 @@ struct StartArguments {
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     match arguments.command {
         Command::Start(arguments) => start_node(*arguments, options),
+        Command::OkToStop(arguments) => ok_to_stop::execute(arguments, options),
         Command::Drain(arguments) => change_state(arguments, NodeState::Draining, options),
         Command::Resume(arguments) => change_state(arguments, NodeState::Active, options),
         Command::Remove(arguments) => change_state(arguments, NodeState::Removing, options),

@@ -33,7 +33,7 @@ pub(super) struct Settings {
     /// How long a follower waits for its leader before it starts an election [default: 250]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(20..=60_000))]
     pub(super) election_timeout_ms: Option<u32>,
-    /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 600]
+    /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 60]
     #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) rebuild_timeout_seconds: Option<u32>,
     /// The stops per second from which a shard's leader may hand its other shards to peers [default: 5000]

@@ -1,0 +1,16 @@
+//! What a node does before a graceful stop.
+
+use super::Node;
+use crate::replica::Replica;
+
+impl Node {
+    /// Makes the node hand its shards to their followers from now on. Returns whether it leads none that a follower
+    /// could take.
+    pub fn hand_over_leaderships(&mut self) -> bool {
+        self.raft_services.balancer.is_stopping = true;
+        self.context.announce_shedding(true);
+        !self.replicas.values().any(|Replica { group, leader, .. }| {
+            leader.is_some() && group.choose_successor(&self.raft_services, &self.context).is_some()
+        })
+    }
+}
