@@ -405,7 +405,7 @@ BUGS = {
     "purge-reopens-the-job": plant(
         "leader/jobs/launches.rs",
         "if tail.get_job_flags().is_closed(job) {",
-        "if tail.get_job_flags().is_closed(job) && shard.ledger.jobs.contains_key(&job) {",
+        "if tail.get_job_flags().is_closed(job) && shard.has_job(job)? {",
     ),
 }
 

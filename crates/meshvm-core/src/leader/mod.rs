@@ -265,10 +265,8 @@ impl Leader {
                 (Completion::Nothing, _) => {}
                 (Completion::Respond(request, response), _) => context.respond(request, response),
                 (Completion::RespondWithProgress(request, job), _) => {
-                    let progress = JobProgress {
-                        lock_waits: self.participant.list_lock_waits(job),
-                        ..shard.ledger.get_progress(job)
-                    };
+                    let progress =
+                        JobProgress { lock_waits: self.participant.list_lock_waits(job), ..shard.read_progress(job)? };
                     context.respond(request, Response::JobProgress(progress));
                 }
                 (Completion::Launch { request, job, packed_inputs, new_count }, Applied::Launch { first_serial }) => {

@@ -122,6 +122,7 @@ impl Node {
                 "waiting_tokens",
                 sum(|replica| replica.leader.as_ref().map_or(0, |leader| leader.count_waiting_tokens() as u64)),
             ),
+            ("resident_jobs", sum(|replica| replica.shard.ledger.jobs.len() as u64)),
             ("stored_footprints", sum(|replica| replica.shard.ledger.footprint_count)),
             ("lock_bytes", (memory.locks.used() + memory.blocked_states.used()) as u64),
             ("blocked_stops", sum(|replica| replica.leader.as_ref().map_or(0, Leader::count_blocked_stops))),

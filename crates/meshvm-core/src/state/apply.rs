@@ -44,6 +44,7 @@ impl Shard {
         let mut outcomes = Vec::new();
         // Raft appends an empty entry after each election.
         if data.is_empty() {
+            self.unload_finished_jobs();
             return Ok(outcomes);
         }
         if let Some(entry) = ControlEntry::decode(data) {
@@ -95,7 +96,7 @@ impl Shard {
                 self.table.apply_writes(writes)?;
             }
             Command::Launch { job, is_atomic, launches, writes } => {
-                self.ledger.jobs.entry(job).or_default().is_atomic |= is_atomic == Some(true);
+                self.load_job(job)?.is_atomic |= is_atomic == Some(true);
                 self.table.apply_writes(writes)?;
                 return self.apply_launches(job, launches, block);
             }
@@ -107,11 +108,12 @@ impl Shard {
                 self.ledger.write_batch_count += 1;
                 self.table.apply_writes(writes)?;
                 programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
+                self.unload_finished_jobs();
             }
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
-            Command::PurgeJob(job) => drop(self.ledger.jobs.remove(&job)),
+            Command::PurgeJob(job) => self.delete_job(job),
         }
         Ok(Applied::Other)
     }
@@ -195,13 +197,14 @@ impl Shard {
         self.ledger.finished_serials.insert(serial..serial + 1);
         self.table.active.insert_new(result_key, outcome);
         self.table.active.delete(keys::encode_program_id(serial));
+        self.unload_if_finished(job);
         Ok(())
     }
 
     fn restore_program(&mut self, program: RestoredProgram<'_>, block: &BlockReader<'_>) -> Result<()> {
         let RestoredProgram { job, program_id, result } = program;
         self.ledger.last_job = self.ledger.last_job.max(job);
-        let home_job = self.ledger.jobs.entry(job).or_default();
+        let home_job = self.load_job(job)?;
         home_job.progress.launched_count += 1;
         if let Some((status, outcome)) = result {
             let result_key = allocate_result(job, home_job, program_id, status);
@@ -231,6 +234,7 @@ impl Shard {
             home_job.progress.launched_count += 1;
             home_job.progress.queued_count += 1;
         }
+        self.unload_if_finished(job);
         Ok(Applied::Launch { first_serial })
     }
 

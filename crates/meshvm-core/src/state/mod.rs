@@ -6,6 +6,7 @@
 mod apply;
 mod command;
 mod control;
+mod home_jobs;
 mod incarnation;
 pub(crate) mod link;
 mod trailer;
@@ -60,7 +61,7 @@ pub(crate) struct Ledger {
     write_batch_count: u64,
 
     pub finished_serials: RangeSet<u64>,
-    /// The jobs that have programs with this home.
+    /// The jobs that have unfinished programs with this home (see `home_jobs`).
     pub jobs: BTreeMap<JobNumber, HomeJob>,
     pub job_flags: JobFlags,
     /// `None` until the first change.
@@ -142,11 +143,6 @@ impl Ledger {
         queue.unacknowledged.insert(queue.next_sequence, transfer);
         queue.next_sequence += 1;
         queue.next_sequence - 1
-    }
-
-    pub(crate) fn get_progress(&self, job: JobNumber) -> JobProgress {
-        let progress = self.jobs.get(&job).map(|job| job.progress.clone()).unwrap_or_default();
-        JobProgress { is_abandoned: self.is_abandoned(job), ..progress }
     }
 
     /// Returns the programs of this home that are neither queued nor finished.

@@ -63,6 +63,8 @@ enum Space {
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
+    /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
+    FinishedJob = 48,
 }
 
 #[inline(always)]
@@ -158,7 +160,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 15] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 16] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -176,8 +178,13 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 15] {
         Space::UndeletedJob,
         Space::JobSource,
         Space::RetainedInput,
+        Space::FinishedJob,
     ]
     .map(|space| join(space, &[]))
+}
+
+pub(crate) fn encode_finished_job(job: JobNumber) -> Key {
+    join(Space::FinishedJob, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn get_link_prefix() -> Key {

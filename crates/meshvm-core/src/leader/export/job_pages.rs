@@ -149,8 +149,7 @@ fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
         let job = JobNumber(keys::decode_first_number(key)?);
         let program_id =
             keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
-        // A job leaves the ledger when its purge begins.
-        if !shard.ledger.jobs.contains_key(&job) || page.has_changed(job, program_id)? {
+        if !shard.has_job(job)? || page.has_changed(job, program_id)? {
             return Ok(page.finish_key(key, 0));
         }
         let stored = value.read_cached(&page.context.disk.log, &mut cache)?;

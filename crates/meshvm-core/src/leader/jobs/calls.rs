@@ -43,7 +43,7 @@ impl Calls {
 
     pub(crate) fn add_call(&mut self, call: WaitingCall, shard: &Shard, context: &mut Context) -> Result<()> {
         let WaitingCall { request, job, program_id, is_new, searched_indexes } = call;
-        let result_count = count_results(job, shard);
+        let result_count = shard.count_results(job)?;
         let old = if is_new { 0..result_count } else { searched_indexes.unwrap_or(result_count..result_count) };
         let searched_indexes = old.start.saturating_sub(SEARCHED_COUNT_MAX)
             ..old.end.saturating_add(SEARCHED_COUNT_MAX).min(result_count).max(old.end);
@@ -68,7 +68,7 @@ impl Calls {
 
     pub(crate) fn answer_due(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
         for (&job, calls) in &mut self.0 {
-            let indexes = std::mem::replace(&mut calls.next_index, count_results(job, shard))..calls.next_index;
+            let indexes = std::mem::replace(&mut calls.next_index, shard.count_results(job)?)..calls.next_index;
             for result in find_results(job, indexes, |id| calls.requests.contains_key(id), shard, context)? {
                 for request in calls.requests.remove(&result.program_id).unwrap_or_default() {
                     context.respond(request, Response::Results(vec![result.clone()]));
@@ -87,10 +87,6 @@ impl Calls {
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
         self.0.into_values().flat_map(|calls| calls.requests.into_values()).flatten()
     }
-}
-
-fn count_results(job: JobNumber, shard: &Shard) -> u64 {
-    shard.ledger.jobs.get(&job).map_or(0, |job| job.progress.finished_count())
 }
 
 fn find_results(

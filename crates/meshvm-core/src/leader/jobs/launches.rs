@@ -91,7 +91,7 @@ impl Launcher {
         }
         drop(reader);
         // A launch that the shard lacks may be among those that it has lost.
-        if is_abandoned && (!new_launches.is_empty() || !shard.ledger.jobs.contains_key(&job)) {
+        if is_abandoned && (!new_launches.is_empty() || !shard.has_job(job)?) {
             return Err(Failure::Confirmed(RequestError::JobAbandoned));
         }
         if !new_launches.is_empty() && self.queued_count() >= context.config.backlog_max {

@@ -44,7 +44,7 @@ impl Purger {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let progress = shard.ledger.get_progress(job);
+        let progress = shard.read_progress(job)?;
         if !shard.ledger.job_flags.is_closed(job) || progress.finished_count() < progress.get_final_result_count() {
             let message = format!("job number {job} is not closed, or has unfinished programs on shard {}", shard.id);
             return Err(Failure::Confirmed(RequestError::Invalid(message)));

@@ -38,7 +38,7 @@ impl ResultReaders {
     ) -> Result<()> {
         let reader =
             Reader { request, job, first_index, deadline: context.now + context.map.get_result_poll_timeout() };
-        if reader.is_due(shard, context.now) {
+        if reader.is_due(shard, context.now)? {
             return reader.answer(shard, context);
         }
         self.0.push(reader);
@@ -46,8 +46,10 @@ impl ResultReaders {
     }
 
     pub(crate) fn answer_due(&mut self, shard: &Shard, context: &mut Context) -> Result<()> {
-        let now = context.now;
-        self.0.extract_if(.., |reader| reader.is_due(shard, now)).try_for_each(|reader| reader.answer(shard, context))
+        for reader in std::mem::take(&mut self.0) {
+            if reader.is_due(shard, context.now)? { reader.answer(shard, context)? } else { self.0.push(reader) }
+        }
+        Ok(())
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
@@ -56,15 +58,14 @@ impl ResultReaders {
 }
 
 impl Reader {
-    fn is_due(&self, shard: &Shard, now: Timestamp) -> bool {
-        let job = shard.ledger.jobs.get(&self.job);
-        now >= self.deadline
+    fn is_due(&self, shard: &Shard, now: Timestamp) -> Result<bool> {
+        Ok(now >= self.deadline
             || shard.ledger.is_abandoned(self.job)
-            || job.is_some_and(|job| job.progress.finished_count() > self.first_index)
+            || shard.count_results(self.job)? > self.first_index)
     }
 
     fn answer(self, shard: &Shard, context: &mut Context) -> Result<()> {
-        if shard.ledger.job_flags.is_closed(self.job) && !shard.ledger.jobs.contains_key(&self.job) {
+        if shard.ledger.job_flags.is_closed(self.job) && !shard.has_job(self.job)? {
             context.refuse(self.request, RequestError::JobDeleted);
             return Ok(());
         }

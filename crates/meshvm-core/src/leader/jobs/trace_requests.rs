@@ -38,7 +38,7 @@ pub(crate) fn answer_trace_request(
         }
         TraceRequest::ReadLink { home, serial, index } => read_link(LinkId { index, home, serial }, shard, context)?,
         TraceRequest::GetLastResultTime => {
-            let last_index = shard.ledger.get_progress(job).finished_count().saturating_sub(1);
+            let last_index = shard.read_progress(job)?.finished_count().saturating_sub(1);
             let traces = read_traces(job, last_index, shard, context)?;
             traces.first().and_then(|(_, trace)| read_trace(trace).last()).map(|(time, _)| TraceResponse::Time(time))
         }
