@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use meshvm_harness::{LinkBlocker, LocalCluster, LocalNode};
+use meshvm_harness::{LinkBlocker, LocalCluster, LocalNode, wait_until};
 use meshvm_protocol::{NodeId, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -165,6 +165,11 @@ impl Injector<'_> {
 
     /// Returns once every shard serves without `dead_node`.
     fn accept_disks(&self, dead_node: NodeId) -> Result<()> {
+        // Until the restarted node is heard, the leaders that it has left without a quorum may still seem to serve.
+        wait_until("a replica waits for the dead node", self.recovery_timeout, || {
+            let mut problems = self.cluster.get_health().shards.into_iter().flat_map(|shard| shard.problems);
+            Ok(problems.any(|problem| problem.contains("--without-node")))
+        })?;
         let mut command = self.cluster.build_client_command();
         command.args(["cluster", "accept-disks", &format!("--without-node={dead_node}")]);
         let output = command.arg(format!("--timeout={}", self.recovery_timeout.as_secs())).output()?;

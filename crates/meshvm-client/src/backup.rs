@@ -22,7 +22,7 @@ pub enum BackupBlock {
 impl Client {
     /// Streams the catalog, then the programs, then the records, all as of one instant, while jobs and imports go on.
     pub fn read_backup(&self) -> TaskStream<BackupBlock> {
-        let (output, mut blocks) = TaskStream::new();
+        let (output, mut blocks) = self.create_page_stream();
         let client = self.clone();
         blocks.spawn(async move {
             let earlier_jobs = client.list_job_records().await?;

@@ -30,7 +30,7 @@ impl Client {
     /// and imports go on. The records of a partition are in key order, but blocks of different shards interleave.
     pub fn export_records(&self, partition_prefix: &str) -> TaskStream<Vec<u8>> {
         let partition_prefix = partition_prefix.to_owned();
-        let (sender, mut blocks) = TaskStream::new();
+        let (sender, mut blocks) = self.create_page_stream();
         let client = self.clone();
         blocks.spawn(async move {
             let cut = Cut::open(&client, CutScope::Records).await?;
@@ -123,6 +123,7 @@ impl Cut {
     ) -> Result<()> {
         let mut start_after = None;
         loop {
+            let Ok(slot) = output.reserve().await else { return Ok(()) };
             let request = CutRequest::Read { partition_prefix: partition_prefix.to_owned(), start_after, limit: None };
             let response = self.send_request(shard, request).await?;
             let Response::CutPage { records, next } = response else {
@@ -131,9 +132,10 @@ impl Cut {
             if next.is_none() {
                 self.close_shard(shard).await;
             }
-            if (!records.is_empty() && output.send(wrap_block(format_records(records).await?)).await.is_err())
-                || next.is_none()
-            {
+            if !records.is_empty() {
+                slot.send(wrap_block(format_records(records).await?));
+            }
+            if next.is_none() {
                 return Ok(());
             }
             start_after = next;

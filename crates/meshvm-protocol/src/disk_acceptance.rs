@@ -102,15 +102,14 @@ pub async fn accept_disks(
         let serving_shards: BTreeSet<_> =
             replicas().filter(|replica| replica.is_leader).map(|replica| replica.shard).collect();
         let awaited_shard = if is_forced && !serving_shards.is_empty() {
-            replicas()
-                .find(|replica| {
-                    replica.audit.is_some() || (absent_node.is_some() && replica.awaited_node == absent_node)
-                })
-                .map(|replica| replica.shard)
+            replicas().find(|replica| replica.audit.is_some()).map(|replica| replica.shard)
         } else {
             map.all_shards().find(|shard| !serving_shards.contains(shard))
         };
-        let Some(shard) = awaited_shard else { return Ok(accepted_shards) };
+        let rejoining_replica = replicas().find(|replica| absent_node.is_some() && replica.awaited_node == absent_node);
+        let Some(shard) = awaited_shard.or(rejoining_replica.map(|replica| replica.shard)) else {
+            return Ok(accepted_shards);
+        };
         let mut requests = Vec::new();
         for (&node, state) in &states {
             if let Some(acceptance) = DiskAcceptance::select_shards(state, is_forced, absent_node) {

@@ -1,5 +1,7 @@
 //! The HTTP API of real nodes.
 
+#[path = "http_api/isolation.rs"]
+mod isolation;
 #[path = "http_api/metrics.rs"]
 mod metrics;
 mod support;

@@ -9,8 +9,13 @@ impl Node {
     pub fn hand_over_leaderships(&mut self) -> bool {
         self.raft_services.balancer.is_stopping = true;
         self.context.announce_shedding(true);
-        !self.replicas.values().any(|Replica { group, leader, .. }| {
+        let is_complete = !self.replicas.values().any(|Replica { group, leader, .. }| {
             leader.is_some() && group.choose_successor(&self.raft_services, &self.context).is_some()
-        })
+        });
+        if is_complete {
+            let led_count = self.replicas.values().filter(|replica| replica.leader.is_some()).count();
+            tracing::info!("stopping as the leader of {led_count} shards");
+        }
+        is_complete
     }
 }

@@ -1,6 +1,7 @@
 //! `meshvm cluster recover`, `accept-disks` and `wait` with real processes.
 
 mod old_disks;
+mod restarts;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -13,10 +14,15 @@ use self::support::{Finished, TIMEOUT, TestCluster, wait_for_exit};
 
 const PROGRAM_COUNT: usize = 100;
 const STOP_COUNT: usize = 20;
+const WRITE_COUNT: usize = PROGRAM_COUNT * STOP_COUNT;
 const RECOVER: [&str; 3] = ["cluster", "recover", "--accept-data-loss"];
 
 fn start_cluster(node_count: usize) -> TestCluster {
-    let test = TestCluster::start(ClusterOptions { shard_count: Some(5), ..ClusterOptions::new(node_count) });
+    start_with_options(ClusterOptions { shard_count: Some(5), ..ClusterOptions::new(node_count) })
+}
+
+fn start_with_options(options: ClusterOptions) -> TestCluster {
+    let test = TestCluster::start(options);
     let program = format!(
         "from meshvm import add, hop\n\
          def main(name):\n    for index in range({STOP_COUNT}):\n        hop(str(index))\n        add(name, \"count\", 1)\n"
@@ -45,6 +51,10 @@ fn count_records(test: &TestCluster) -> BTreeMap<String, usize> {
         *counts.entry(job_id.to_owned()).or_default() += 1;
     }
     counts
+}
+
+fn sum_counter(test: &TestCluster, name: &str) -> u64 {
+    test.cluster.get_health().nodes.iter().filter_map(|node| node.counters.get(name)).sum()
 }
 
 fn has_problem(shard: &ShardHealth, text: &str) -> bool {

@@ -5,7 +5,6 @@ use std::process::Command;
 use super::*;
 
 const ACCEPT_DISKS: [&str; 2] = ["cluster", "accept-disks"];
-const WRITE_COUNT: usize = PROGRAM_COUNT * STOP_COUNT;
 
 /// Finishes the job `lost` without node 3, and kills all nodes. Nodes 1 and 2 then lose that job: those in
 /// `copied_nodes` get an earlier copy of their directory, and the other an empty one.
@@ -29,10 +28,6 @@ fn lose_finished_job(node_count: usize, copied_nodes: &[u32]) -> TestCluster {
         std::fs::rename(get_copy_path(id), &get_node(id).data_directory).unwrap();
     }
     test
-}
-
-fn sum_counter(test: &TestCluster, name: &str) -> u64 {
-    test.cluster.get_health().nodes.iter().filter_map(|node| node.counters.get(name)).sum()
 }
 
 /// The client waits for longer than any timeout of the nodes.
