@@ -54,6 +54,8 @@ fn operator_ends_the_stall_that_ok_to_stop_predicts() {
     });
     let report = test.run_client(&["cluster", "accept-disks", "--without-node=4", "--json"]).assert_success();
     assert_eq!(report.parse_json()["accepted_shards"].as_array(), Some(&shards));
+    assert_eq!(sum_counter(test, "shards_accepted"), 0);
+    assert!(sum_counter(test, "shards_confirmed") >= 2, "the other shards have not checked the disks");
     assert_eq!(run_job(test, "job").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
     test.cluster.start(TIMEOUT).unwrap();
     assert_eq!(count_records(test)["job"], WRITE_COUNT);
