@@ -44,6 +44,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("store_used_bytes", "The part of the store's file that is not free pages."),
     ("stored_cuts", "Consistent cuts whose before-images are stored."),
     ("stored_footprints", "Stops of atomic programs whose locks and provisional writes are stored."),
+    ("resident_jobs", "Jobs with unfinished programs, summed over the replicas."),
     ("stored_links", "Links of the custody chains of unfinished programs."),
     ("suspended_stop_bytes", "The memory of long stops."),
     ("uncommitted_bytes", "Stops and requests that wait for their commit."),
