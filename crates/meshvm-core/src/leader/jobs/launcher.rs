@@ -24,6 +24,8 @@ use crate::token::ProgramKey;
 const RUNNABLE_COUNT_MAX: usize = 32;
 /// A job may run this many programs per home even when the node is full, so a large job cannot starve a small one.
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
+/// For one job. More programs, however small, only lengthen the queues that all jobs share (journal/workers.md).
+const RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 4096;
 const ATTEMPTS_PER_STEP: usize = 16;
 /// The number of programs of an atomic job that a home runs at first.
 const INITIAL_WINDOW: u64 = 4;
@@ -132,6 +134,8 @@ impl Launcher {
             let running_count = progress.launched_count - progress.finished_count() - backlog.count;
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
+                && running_count * u64::from(context.map.data_shard_count())
+                    < RUNNING_PROGRAMS_PER_NODE_MAX * context.map.members.len() as u64
                 && context.memory.can_start_program()
                 && inbox.count_runnable_queues(job) < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
