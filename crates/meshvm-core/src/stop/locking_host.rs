@@ -4,9 +4,11 @@
 //! records, and the leader checks afterwards.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use meshvm_document::{find_field, read_int};
 use meshvm_vm::{Host, RECORD_BYTES_MAX, RecordVisitor};
+use rangemap::RangeSet;
 
 use super::host::StopHost;
 use super::panics::enter_vm;
@@ -22,8 +24,11 @@ const PLAIN_READ_BYTES_MAX: usize = 1 << 20;
 #[derive(Clone, Copy)]
 pub(super) enum LockView<'a> {
     Table(&'a LockTable),
-    /// On a worker: an upper bound on the magnitude of the pending adds to any record.
-    AssumedMagnitude(u64),
+    /// `assumed_magnitude` is an upper bound on that of the pending adds to any record.
+    Worker {
+        assumed_magnitude: u64,
+        read_keys: &'a Mutex<RangeSet<Key>>,
+    },
 }
 
 pub(crate) struct AccessTracker {
@@ -87,9 +92,18 @@ impl LockingHost<'_, '_> {
         self.check_access(&access);
         let tracker = &mut *self.tracker;
         // A plain stop holds no locks after its end, so only a worker's reads are needed later.
-        let is_needed = tracker.owner.id.is_atomic() || matches!(self.locks, LockView::AssumedMagnitude(_));
+        let is_needed = tracker.owner.id.is_atomic() || matches!(self.locks, LockView::Worker { .. });
+        if !is_needed || tracker.get_excessive_bytes().is_some() {
+            return;
+        }
+        if let LockView::Worker { read_keys, .. } = self.locks
+            && !tracker.footprint.reads.contains(&access)
+        {
+            let range = Some(access.to_key_range()).filter(|range| !range.is_empty());
+            read_keys.lock().expect("no thread panics with the lock").extend(range);
+        }
         let access_bytes = access.memory_bytes();
-        if is_needed && tracker.get_excessive_bytes().is_none() && tracker.footprint.reads.insert(access) {
+        if tracker.footprint.reads.insert(access) {
             tracker.tracked_bytes += access_bytes;
         }
     }
@@ -136,7 +150,7 @@ impl LockingHost<'_, '_> {
             own_magnitude,
             match self.locks {
                 LockView::Table(locks) => locks.get_added_magnitude(&table_key),
-                LockView::AssumedMagnitude(magnitude) => magnitude,
+                LockView::Worker { assumed_magnitude, .. } => assumed_magnitude,
             },
         ];
         magnitudes.into_iter().fold(0, u64::saturating_add) <= i64::MAX.unsigned_abs()

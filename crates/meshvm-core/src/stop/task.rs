@@ -1,7 +1,7 @@
 //! A long stop, as a worker thread runs it. It reads pages that the core copies, and records what it has accessed.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use meshvm_protocol::ShardId;
 use meshvm_vm::{Host, MissingInput, RecordVisitor};
@@ -29,6 +29,8 @@ pub struct StopTask {
     /// An upper bound on the magnitude of other stops' pending adds to any record.
     pub(crate) assumed_magnitude: u64,
     pub(crate) cancellation: Arc<AtomicBool>,
+    /// What the task has read so far, so that the core can interrupt an outdated run.
+    pub(crate) read_keys: Arc<Mutex<RangeSet<Key>>>,
     pub(crate) config: Config,
 }
 
@@ -100,6 +102,7 @@ impl StopTask {
             earlier,
             assumed_magnitude,
             cancellation,
+            read_keys,
             config,
         } = self;
         let request_page = |first_key, bytes_max| read_page(PageRequest { task, shard, first_key, bytes_max });
@@ -111,6 +114,7 @@ impl StopTask {
             earlier: earlier.as_ref(),
             assumed_magnitude,
             tracker: &mut tracker,
+            read_keys: &read_keys,
             cancellation: &cancellation,
         };
         if let Some(page) = first_page {
@@ -146,6 +150,7 @@ struct WorkerHost<'a> {
     earlier: Option<&'a Footprint>,
     assumed_magnitude: u64,
     tracker: &'a mut AccessTracker,
+    read_keys: &'a Mutex<RangeSet<Key>>,
     cancellation: &'a AtomicBool,
 }
 
@@ -163,7 +168,7 @@ impl WorkerHost<'_> {
             reads: None,
             failure: None,
         };
-        let locks = LockView::AssumedMagnitude(self.assumed_magnitude);
+        let locks = LockView::Worker { assumed_magnitude: self.assumed_magnitude, read_keys: self.read_keys };
         access(&mut LockingHost { records, locks, earlier: self.earlier, tracker: self.tracker });
         if self.tracker.owner.id.is_atomic() && self.tracker.get_excessive_bytes().is_some() {
             self.cancellation.store(true, Ordering::Relaxed);

@@ -125,3 +125,17 @@ fn cancellation_ends_a_run_with_a_rate() {
     assert_eq!(crate::sort_results(&finished.join().unwrap(), 5000)[4999]["status"], "cancelled");
     assert_eq!(crate::count_stops(&cluster), stop_count);
 }
+
+#[test]
+fn endless_stop_starts_again_when_its_record_is_imported() {
+    let source =
+        "from meshvm import get, hop\ndef main(request):\n    hop('gate')\n    while not get('open'):\n        pass";
+    let cluster = start_cluster(&[]);
+    cluster.sandbox.write_file("gate.py", source);
+    cluster.sandbox.write_file("gate.jsonl", json!({"partition": "gate", "key": "open", "value": true}).to_string());
+    let mut run = cluster.spawn_client(&["run", "gate.py", "--input", "0", "--gas", UNLIMITED_GAS]);
+    wait_until("the stop runs on a worker", TIMEOUT, || Ok(sum_counter(&cluster, "tasks_started") > 0)).unwrap();
+    cluster.run_client(&["import", "gate.jsonl"]).assert_success();
+    wait_until("the run has ended", TIMEOUT, || Ok(run.try_wait()?.is_some())).unwrap();
+    wait_for_exit(run).assert_success();
+}

@@ -4,11 +4,13 @@
 //! something was, it runs again while the writers of those keys wait, and after that, those of the whole partition.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use meshvm_protocol::{JobNumber, Status, StopWait};
 use meshvm_vm::read_summary;
+use rangemap::RangeSet;
 
 use super::runner::{StopRunner, create_tracker};
 use crate::context::Context;
@@ -16,8 +18,9 @@ use crate::error::Result;
 use crate::flow::{JobQuotas, Reservation, TaskId};
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::custody::{Arrival, Inbox, Origin};
+use crate::leader::tail::Tail;
 use crate::locks::{Access, Holder};
-use crate::state::{JobFlags, Shard, split_trace};
+use crate::state::{Shard, split_trace};
 use crate::stop::{AccessTracker, Attempt, LoadedJob, RunEnd, StopTask, TaskResult};
 use crate::store::{Key, RecordPage};
 use crate::token::TransferId;
@@ -26,6 +29,8 @@ use crate::token::TransferId;
 const SEARCH_DEPTH_MAX: usize = 32;
 /// The evicted states of one job that a tick requests again.
 const RECALL_COUNT_MAX: usize = 8;
+/// An outdated run is interrupted after this. Its next run makes writers wait, so a short burst of them passes first.
+const OUTDATED_RUN_TIMEOUT: Duration = Duration::from_millis(500);
 /// See `StopTask::assumed_magnitude`.
 const ASSUMED_MAGNITUDE: u64 = i64::MAX as u64 / 2;
 
@@ -62,6 +67,8 @@ struct RunningTask {
     start_time: Timestamp,
     /// It waits here while the tail is full.
     result: Option<TaskResult>,
+    read_keys: Arc<Mutex<RangeSet<Key>>>,
+    outdated_since: Option<Timestamp>,
     handle: TaskHandle,
 }
 
@@ -154,16 +161,26 @@ impl LongStops {
         (!self.queues.is_empty() || !self.running.is_empty()).then_some(NEXT_TICK)
     }
 
-    /// Returns the stops of cancelled jobs to `inbox`, and requests evicted states for which there is memory.
+    /// Interrupts cancelled and outdated runs, returns the stops of cancelled jobs to `inbox`, and requests evicted states
+    /// for which there is memory.
     pub(super) fn handle_timeouts(
         &mut self,
-        job_flags: &JobFlags,
+        tail: &Tail,
         quotas: &mut JobQuotas,
         inbox: &mut Inbox,
         context: &Context,
     ) {
-        for task in self.running.iter().filter(|task| job_flags.is_cancelled(task.stop.arrival.get_program().job)) {
-            task.handle.0.store(true, Ordering::Relaxed);
+        let job_flags = tail.get_job_flags();
+        for task in &mut self.running {
+            // The core never waits for a worker, whose priority is lower.
+            if task.read_keys.try_lock().is_ok_and(|keys| !tail.watches.is_unchanged(task.id, &keys)) {
+                task.outdated_since.get_or_insert(context.now);
+            }
+            if job_flags.is_cancelled(task.stop.arrival.get_program().job)
+                || task.outdated_since.is_some_and(|time| context.now - time >= OUTDATED_RUN_TIMEOUT)
+            {
+                task.handle.0.store(true, Ordering::Relaxed);
+            }
         }
         self.queues.retain(|&job, queue| {
             let recall_count = if job_flags.is_cancelled(job) {
@@ -224,7 +241,7 @@ impl StopRunner<'_> {
         let (id, cancellation) = self.services.workers.begin_task(job, context.now);
         let protected_keys = stop.protected_accesses.iter().map(Access::to_key_range).filter(|range| !range.is_empty());
         self.tail.watches.begin_watch(id, partition_prefix.clone(), protected_keys.collect());
-        let handle = TaskHandle(cancellation.clone());
+        let (handle, read_keys) = (TaskHandle(cancellation.clone()), Arc::default());
         self.executor.long_stops.running.push(RunningTask {
             id,
             stop,
@@ -232,6 +249,8 @@ impl StopRunner<'_> {
             partition_prefix,
             start_time: context.now,
             result: None,
+            read_keys: Arc::clone(&read_keys),
+            outdated_since: None,
             handle,
         });
         context.counters.tasks_started += 1;
@@ -244,6 +263,7 @@ impl StopRunner<'_> {
             earlier,
             assumed_magnitude,
             cancellation,
+            read_keys,
             config: context.config.clone(),
         }))
     }
@@ -268,7 +288,8 @@ impl StopRunner<'_> {
         let TaskResult { mut run, accessed_keys, .. } = result.expect("the task has ended");
         let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
         tracing::trace!(%job, gas = run.gas, duration = ?(context.now - start_time), "a worker has run a stop");
-        let is_unchanged = self.tail.watches.end_watch(id, &accessed_keys);
+        let is_unchanged = self.tail.watches.is_unchanged(id, &accessed_keys);
+        self.tail.watches.end_watch(id);
         if stop.is_protected() {
             self.inbox.unpark_partition(partition);
         }
@@ -287,7 +308,7 @@ impl StopRunner<'_> {
             let written = run.writes.iter_from(&[]).map(|(key, _)| Access::Write(key.into()));
             Vec::from_iter(tracker.footprint.iter_accesses().chain(written))
         };
-        if matches!(run.end, RunEnd::Interrupted) && !is_too_large {
+        if matches!(run.end, RunEnd::Interrupted) && !is_too_large && is_unchanged {
             context.counters.tasks_preempted += 1;
         } else if is_valid {
             if is_contended {

@@ -45,7 +45,7 @@ impl Executor {
         shard: &Shard,
         context: &Context,
     ) {
-        self.long_stops.handle_timeouts(tail.get_job_flags(), &mut services.quotas, inbox, context);
+        self.long_stops.handle_timeouts(tail, &mut services.quotas, inbox, context);
         self.remote_inputs.sweep_cache(shard, context.now);
     }
 }

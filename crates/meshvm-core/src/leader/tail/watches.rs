@@ -35,10 +35,15 @@ impl Watches {
         self.0.push(Watch { task, partition_prefix, written_keys: RangeSet::new(), protected_keys });
     }
 
-    /// Returns whether none of `accessed_keys` was written since `begin_watch`.
-    pub(crate) fn end_watch(&mut self, task: TaskId, accessed_keys: &RangeSet<Key>) -> bool {
-        let mut watches = self.0.extract_if(.., |watch| watch.task == task);
-        watches.next().is_some_and(|watch| !watch.written_keys.iter().any(|range| accessed_keys.overlaps(range)))
+    /// Whether none of `accessed_keys` was written since `begin_watch`.
+    pub(crate) fn is_unchanged(&self, task: TaskId, accessed_keys: &RangeSet<Key>) -> bool {
+        self.0
+            .iter()
+            .any(|watch| watch.task == task && !watch.written_keys.iter().any(|range| accessed_keys.overlaps(range)))
+    }
+
+    pub(crate) fn end_watch(&mut self, task: TaskId) {
+        self.0.retain(|watch| watch.task != task);
     }
 
     pub(crate) fn has_task(&self, task: TaskId) -> bool {
