@@ -297,6 +297,7 @@ impl Search<'_> {
         Ok(match wait {
             StopWait::Delivery => ("delivery", "it is on its way to the shard's leader".to_owned()),
             StopWait::State => ("memory", "the leader has its token and waits for room, or for its state".to_owned()),
+            StopWait::Disk => ("disk", "the leader is reading the stop's records from its disk".to_owned()),
             StopWait::Module => ("module", "the leader is fetching the job's code".to_owned()),
             StopWait::Input => ("input", "the leader is reading the program's input from its home shard".to_owned()),
             StopWait::Partition(count) => ("partition", format!("it waits for its turn, behind {count} queued stops")),

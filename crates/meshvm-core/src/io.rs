@@ -36,9 +36,18 @@ pub(crate) fn find_earliest<const N: usize>(deadlines: [Option<Timestamp>; N]) -
 /// A byte offset in a node's write-ahead log. Positions only grow.
 pub type LogPosition = u64;
 
+/// Numbers the driver's background reads into the page cache, from 1. They finish in order, and each is covered by an
+/// [`crate::Input::PagesLoaded`].
+pub type LoadSequence = u64;
+
 /// Reads any byte range within one record that the driver has reported as synced and that is not discarded.
 pub trait LogReader {
     fn read(&self, position: LogPosition, length: usize) -> io::Result<Bytes>;
+
+    /// If [`LogReader::read`] would wait for the disk, starts a load instead and returns it.
+    fn prefetch(&self, _position: LogPosition, _length: usize) -> Option<LoadSequence> {
+        None
+    }
 }
 
 /// A node's write-ahead log. After a crash it holds a prefix of the appended records, at least the synced ones.
@@ -71,14 +80,31 @@ pub trait StoreView {
 
     /// Starts at the first key that is not less than `first_key`.
     fn scan(&self, first_key: &[u8]) -> io::Result<StoreCursor<'_>>;
+
+    /// If a scan from `first_key` over `bytes_max` of the keys with `prefix` would wait for the disk, starts a load
+    /// instead and returns it. A range may need several loads in turn.
+    fn prefetch(&self, _first_key: &[u8], _prefix: &[u8], _bytes_max: usize) -> Option<LoadSequence> {
+        None
+    }
 }
 
 /// One change that a [`crate::Checkpoint`] makes to the store.
 #[derive(Debug)]
 pub enum StoreWrite<'a> {
-    Put { key: &'a [u8], value: &'a [u8] },
-    Delete { key: &'a [u8] },
-    DeletePrefix { prefix: &'a [u8] },
+    Put {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
+    Delete {
+        key: &'a [u8],
+    },
+    DeletePrefix {
+        prefix: &'a [u8],
+    },
+    /// The driver may commit the changes since the last commit, atomically.
+    OptionalCommit,
+    /// It must do so. This ends the checkpoint.
+    Commit,
 }
 
 /// Chosen by the driver to match a response to its request.

@@ -53,7 +53,9 @@ mod wire;
 pub use self::config::{Config, Identity};
 pub use self::error::FatalError;
 pub use self::flow::MEMORY_PRESSURE_PERCENT;
-pub use self::io::{Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp};
+pub use self::io::{
+    LoadSequence, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp,
+};
 pub use self::metrics::COUNTER_DESCRIPTIONS;
 pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
 pub use self::wire::{Lane, PeerMessage};

@@ -94,6 +94,8 @@ define_counters! {
     writers_deferred,
     /// Parts of partitions that workers requested after their first.
     pages_requested,
+    /// How often a stop, a request or a message was set aside until its pages were read from the disk.
+    disk_waits,
     /// Programs that ended with `InternalError`.
     vm_panics,
     /// Raft entries that this node has proposed.

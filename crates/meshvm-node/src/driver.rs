@@ -7,19 +7,22 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use meshvm_core::{Config, Effects, FatalError, Identity, Input, Node, PeerMessage, RequestId, Startup, Timestamp};
-use meshvm_protocol::Response;
-use meshvm_storage::{DataDirectory, LogReplay, SEGMENT_BYTES, Store};
+use meshvm_core::{
+    Config, Effects, FatalError, Identity, Input, LoadSequence, Node, PeerMessage, RequestId, Startup, Timestamp,
+};
+use meshvm_protocol::{Request, Response};
+use meshvm_storage::{DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::clients::Responder;
-use crate::disk::{CheckpointWriter, SharedLog, SnapshotView};
+use crate::disk::{BackgroundLogReader, SharedLog, SnapshotView};
 use crate::inbox::{Event, Inbox};
 use crate::io_runtime::{IoMode, IoRuntime, Spawner};
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
+use crate::store_thread::StoreThread;
 use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
 
@@ -32,7 +35,12 @@ pub(crate) struct Driver {
     links: PeerLinks,
     responders: FxHashMap<RequestId, Responder>,
     next_request_id: u64,
-    checkpoint_writer: CheckpointWriter,
+    /// The core answers these after a checkpoint, which a compaction then follows.
+    compaction_requests: Vec<RequestId>,
+    store_thread: StoreThread,
+    page_loader: PageLoader,
+    /// Workers' requests for records that are being loaded.
+    delayed_events: Vec<(LoadSequence, Event)>,
     workers: WorkerPool,
     log: SharedLog,
     node: Node,
@@ -58,7 +66,13 @@ impl Driver {
             spans_hosts: options.count_local_nodes() < options.map.members.len(),
             ..options.config.clone()
         };
-        let mut startup = Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?)))?;
+        let (loader_inbox, core_thread) = (inbox.clone(), std::thread::current());
+        let page_loader = PageLoader::start(move |load| {
+            loader_inbox.push(Event::PagesLoaded(load));
+            core_thread.unpark();
+        })?;
+        let mut startup =
+            Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?, page_loader.clone())))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
             startup.replay_record(position, record)?;
@@ -69,14 +83,18 @@ impl Driver {
             core_thread.unpark();
         })?;
         let metrics = Arc::<Metrics>::default();
-        let checkpoint_writer = CheckpointWriter::new(store, appender.reader().clone(), inbox.clone(), metrics.clone());
-        let log = SharedLog(Rc::new(RefCell::new(appender)));
+        let store_thread =
+            StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
+        let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
         Ok(Self {
             links: PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner),
             responders: FxHashMap::default(),
             next_request_id: 0,
             workers: WorkerPool::new(worker_count, inbox.clone()),
-            checkpoint_writer,
+            compaction_requests: Vec::new(),
+            store_thread,
+            page_loader,
+            delayed_events: Vec::new(),
             node: startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
             log,
             clock_origin,
@@ -145,7 +163,10 @@ impl Driver {
                 }
                 events.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
                 let is_awaited = |event: &mut Event| {
-                    matches!(event, Event::LogSynced(_) | Event::PageRequest(..) | Event::TaskFinished(_))
+                    matches!(
+                        event,
+                        Event::LogSynced(_) | Event::PagesLoaded(_) | Event::PageRequest(..) | Event::TaskFinished(_)
+                    )
                 };
                 if events.iter_mut().any(is_awaited) {
                     let now = self.read_clock();
@@ -256,7 +277,7 @@ impl Driver {
     /// Hands the appended records to the log's thread, or keeps them and returns true if this thread may sync them.
     fn submit_unless_inline(&self, mode: IoMode) -> bool {
         let mut log = self.log.0.borrow_mut();
-        let can_sync_inline = mode == IoMode::Inline && log.can_submit_inline();
+        let can_sync_inline = mode == IoMode::Inline && !self.store_thread.is_writing() && log.can_submit_inline();
         if !can_sync_inline {
             log.submit();
         }
@@ -276,19 +297,32 @@ impl Driver {
                 let id = RequestId(self.next_request_id);
                 self.next_request_id += 1;
                 self.responders.insert(id, responder);
+                self.compaction_requests.extend(matches!(request, Request::CompactStore).then_some(id));
                 self.node.handle(now, Input::Request { id, request })
             }
             Event::LogSynced(position) => self.node.handle(now, Input::LogSynced(position)),
-            Event::CheckpointWritten(snapshot) => {
-                self.node.handle(now, Input::CheckpointWritten(Rc::new(SnapshotView(snapshot))))
+            Event::CheckpointWritten(snapshot) => self
+                .node
+                .handle(now, Input::CheckpointWritten(Rc::new(SnapshotView(snapshot, self.page_loader.clone())))),
+            Event::StoreReplaced(snapshot) => {
+                self.node.handle(now, Input::StoreReplaced(Rc::new(SnapshotView(snapshot, self.page_loader.clone()))))
+            }
+            Event::PagesLoaded(finished_load) => {
+                for (_, event) in Vec::from_iter(self.delayed_events.extract_if(.., |(load, _)| *load <= finished_load))
+                {
+                    _ = self.handle_event(now, event)?;
+                }
+                self.node.handle(now, Input::PagesLoaded(finished_load))
             }
             Event::PeerConnected(hello, halves) => {
                 self.links.add_connection(hello, *halves);
                 Ok(())
             }
             Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
-            Event::PageRequest(request, sender) => {
-                if let Some(page) = self.node.read_page(request)? {
+            Event::PageRequest(mut request, sender) => {
+                if let Some(load) = self.node.prefetch_page(&mut request) {
+                    self.delayed_events.push((load, Event::PageRequest(request, sender)));
+                } else if let Some(page) = self.node.read_page(request)? {
                     _ = sender.send(page);
                 }
                 Ok(())
@@ -312,11 +346,16 @@ impl Driver {
                 self.metrics.extend_status(status, self.log.0.borrow().statistics());
                 self.links.extend_status(status);
             }
-            self.responders.remove(&id).expect("the core answers each request once").respond(response);
+            let responder = self.responders.remove(&id).expect("the core answers each request once");
+            if self.compaction_requests.extract_if(.., |request| *request == id).next().is_some() {
+                self.store_thread.compact_store(responder);
+            } else {
+                responder.respond(response);
+            }
         }
         effects.tasks.drain(..).try_for_each(|task| self.workers.submit_task(task))?;
         if let Some(checkpoint) = effects.checkpoint.take() {
-            self.checkpoint_writer.start(checkpoint)?;
+            self.store_thread.write_checkpoint(checkpoint);
         }
         Ok(())
     }

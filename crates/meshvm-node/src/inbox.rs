@@ -1,6 +1,6 @@
 //! The channel into the core's thread. Each producer bounds what it has queued there.
 
-use meshvm_core::{FatalError, PageRequest, PeerMessage, RecordPage, TaskResult};
+use meshvm_core::{FatalError, LoadSequence, PageRequest, PeerMessage, RecordPage, TaskResult};
 use meshvm_protocol::{NodeId, Request};
 use meshvm_storage::StoreSnapshot;
 use meshvm_transport::{FrameReader, FrameWriter, PeerHello};
@@ -18,6 +18,8 @@ pub(crate) enum Event {
     Request(Request, Responder),
     LogSynced(u64),
     CheckpointWritten(StoreSnapshot),
+    StoreReplaced(StoreSnapshot),
+    PagesLoaded(LoadSequence),
     PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),
     PageRequest(PageRequest, std::sync::mpsc::SyncSender<RecordPage>),

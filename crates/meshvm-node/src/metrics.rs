@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshvm_protocol::{Histogram, NodeStatus};
-use meshvm_storage::LogStatistics;
+use meshvm_storage::{LogStatistics, StoreSize};
 use rustix::time::ClockId;
 
 use crate::io_runtime::read_cpu_time;
@@ -29,9 +29,17 @@ pub(crate) struct Metrics {
     pub(crate) peer_connections_opened: Counter,
     /// The keys and values that checkpoints put, without the store's write amplification.
     pub(crate) checkpoint_bytes_written: Counter,
+    pub(crate) store_compactions: Counter,
+    store_file_bytes: AtomicU64,
+    store_used_bytes: AtomicU64,
 }
 
 impl Metrics {
+    pub(crate) fn record_store_size(&self, size: StoreSize) {
+        self.store_file_bytes.store(size.file_bytes, Relaxed);
+        self.store_used_bytes.store(size.used_bytes, Relaxed);
+    }
+
     pub(crate) fn extend_status(&self, status: &mut NodeStatus, log: &LogStatistics) {
         let counters = [
             ("network_bytes_sent", &self.network_bytes_sent.0),
@@ -39,6 +47,7 @@ impl Metrics {
             ("messages_dropped", &self.messages_dropped.0),
             ("peer_connections_opened", &self.peer_connections_opened.0),
             ("checkpoint_bytes_written", &self.checkpoint_bytes_written.0),
+            ("store_compactions", &self.store_compactions.0),
             ("log_bytes_written", &log.bytes_written),
             ("log_direct_bytes_written", &log.direct_bytes_written),
             ("log_zero_bytes_written", &log.zero_bytes_written),
@@ -55,6 +64,8 @@ impl Metrics {
         {
             status.histograms.insert(name.to_owned(), histogram.lock().unwrap().clone());
         }
+        let gauges = [("store_file_bytes", &self.store_file_bytes), ("store_used_bytes", &self.store_used_bytes)];
+        status.gauges.extend(gauges.map(|(name, gauge)| (name.to_owned(), gauge.load(Relaxed))));
 
         // The memory gauges are absent on systems without this file.
         let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();

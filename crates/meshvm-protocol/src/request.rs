@@ -49,6 +49,8 @@ pub enum Request {
     Ping,
     /// Any node, the gateway, passes `Shard` to the named node and returns its response, or `Unreachable`.
     Forward(NodeId, ShardId, ShardRequest),
+    /// Any node rewrites its store without the free pages, and then answers `StoreCompacted`.
+    CompactStore,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -322,6 +324,10 @@ pub enum Response {
     /// The import is closed, and `reason` names the lock for which one of its batches was waiting.
     BlockedImportClosed {
         reason: String,
+    },
+    StoreCompacted {
+        old_file_bytes: u64,
+        new_file_bytes: u64,
     },
 }
 

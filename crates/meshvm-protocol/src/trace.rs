@@ -188,6 +188,8 @@ pub enum StopWait {
     Memory,
     /// The stop has run, and its record is being replicated.
     Commit,
+    /// Records of the stop are being read from the disk.
+    Disk,
 }
 
 #[cfg(test)]

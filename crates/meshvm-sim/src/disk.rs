@@ -1,19 +1,23 @@
 //! A node's disk: a write-ahead log and a store that enforce the contracts of the core's traits.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_core::{Checkpoint, FatalError, Log, LogPosition, LogReader, StoreCursor, StoreView, StoreWrite};
+use meshvm_core::{
+    Checkpoint, FatalError, LoadSequence, Log, LogPosition, LogReader, StoreCursor, StoreView, StoreWrite,
+};
 use rand::Rng;
 
 const FRAME_HEADER_BYTES: u64 = 8;
 const KEY_BYTES_MAX: usize = 1600;
 const TABLE_PREFIX_BYTES: usize = 5;
+/// The page cache is emptied when it has this many ranges.
+const CACHED_RANGE_COUNT_MAX: usize = 256;
 
 type StoreEntries = BTreeMap<Bytes, Bytes>;
 
@@ -26,6 +30,8 @@ pub(crate) struct DiskImage {
     durable_end: LogPosition,
     discarded_before: LogPosition,
     store: Rc<StoreEntries>,
+    /// An incomplete checkpoint needs the log up to here. Damage before it would make the node discard its disk.
+    required_end: LogPosition,
 }
 
 impl DiskImage {
@@ -61,6 +67,9 @@ pub(crate) struct DiskState {
     pub(crate) has_injected_error: bool,
     /// The first breach of a trait's contract by the core.
     pub(crate) misuse: Option<String>,
+    /// The first keys and log positions that have been loaded, or `None` if everything is resident.
+    pub(crate) page_cache: Option<BTreeSet<Vec<u8>>>,
+    pub(crate) last_load: LoadSequence,
 }
 
 impl DiskState {
@@ -69,6 +78,17 @@ impl DiskState {
         self.reads_until_error = count.checked_sub(1);
         self.has_injected_error |= count == 0;
         if count == 0 { Err(io::Error::other("injected read error")) } else { Ok(()) }
+    }
+
+    fn prefetch_range(&mut self, name: &[u8]) -> Option<LoadSequence> {
+        let page_cache = self.page_cache.as_mut()?;
+        if page_cache.len() == CACHED_RANGE_COUNT_MAX {
+            page_cache.clear();
+        }
+        page_cache.insert(name.to_vec()).then(|| {
+            self.last_load += 1;
+            self.last_load
+        })
     }
 
     fn report_misuse(&mut self, description: String) -> io::Error {
@@ -97,6 +117,7 @@ impl Disk {
     /// Drops a random suffix of the records from `position`, as opening the log does at a corrupt record.
     pub(crate) fn corrupt_log(&self, position: LogPosition, random: &mut impl Rng) {
         let mut state = self.0.borrow_mut();
+        let position = position.max(state.image.required_end);
         let kept_count = random.random_range(0..=state.image.records.range(position..).count());
         state.image.truncate_log(position, kept_count);
         state.synced_end = state.image.log_end;
@@ -120,12 +141,31 @@ impl Disk {
         }
     }
 
-    pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
+    /// Commits a random number of the checkpoint's optional parts, as a crash during it does.
+    pub(crate) fn interrupt_checkpoint(&self, checkpoint: &Checkpoint, random: &mut impl Rng) {
+        let mut part_count = 0;
+        // An injected read error ends the checkpoint as the crash does.
+        let _ = checkpoint.write_to(self, &mut |write| {
+            part_count += usize::from(matches!(write, StoreWrite::OptionalCommit));
+            Ok(())
+        });
+        let _ = self.write_checkpoint(checkpoint, Some(random.random_range(0..=part_count)));
+    }
+
+    /// With a `part_count`, only that many optional parts are committed.
+    pub(crate) fn write_checkpoint(
+        &self,
+        checkpoint: &Checkpoint,
+        part_count: Option<usize>,
+    ) -> Result<(), FatalError> {
+        let mut passed_count = 0;
         let mut entries = StoreEntries::clone(&self.0.borrow().image.store);
         let mut last_keys = BTreeMap::<Vec<u8>, Vec<u8>>::new();
         checkpoint.write_to(self, &mut |write| {
             // The real store fails a large transaction that passes over a key range twice.
-            if let StoreWrite::Put { key, .. } | StoreWrite::Delete { key } = write {
+            if let StoreWrite::Put { key, .. } | StoreWrite::Delete { key } = write
+                && !key.starts_with(b"partial")
+            {
                 let table = key[..key.len().min(TABLE_PREFIX_BYTES)].to_vec();
                 if let Some(previous_key) = last_keys.insert(table, key.to_vec()).filter(|previous| **previous >= *key)
                 {
@@ -144,13 +184,19 @@ impl Disk {
                 }
                 StoreWrite::Delete { key } => drop(entries.remove(key)),
                 StoreWrite::DeletePrefix { prefix } => entries.retain(|key, _| !key.starts_with(prefix)),
+                StoreWrite::OptionalCommit | StoreWrite::Commit => {
+                    passed_count += 1;
+                    let is_optional = matches!(write, StoreWrite::OptionalCommit);
+                    if part_count == is_optional.then_some(passed_count) {
+                        let state = &mut *self.0.borrow_mut();
+                        state.image.store = Rc::new(std::mem::take(&mut entries));
+                        state.image.durable_end = state.synced_end;
+                        state.image.required_end = if is_optional { state.synced_end } else { 0 };
+                    }
+                }
             }
             Ok(())
-        })?;
-        let mut state = self.0.borrow_mut();
-        state.image.store = Rc::new(entries);
-        state.image.durable_end = state.synced_end;
-        Ok(())
+        })
     }
 }
 
@@ -167,6 +213,10 @@ impl LogReader for Disk {
         bytes.ok_or_else(|| {
             state.report_misuse(format!("log read of {length} bytes at {position} is in no record of {readable:?}"))
         })
+    }
+
+    fn prefetch(&self, position: LogPosition, _: usize) -> Option<LoadSequence> {
+        self.0.borrow_mut().prefetch_range(&position.to_be_bytes())
     }
 }
 
@@ -203,6 +253,10 @@ struct Store {
 }
 
 impl StoreView for Store {
+    fn prefetch(&self, first_key: &[u8], _: &[u8], _: usize) -> Option<LoadSequence> {
+        self.disk.0.borrow_mut().prefetch_range(first_key)
+    }
+
     fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {
         self.disk.0.borrow_mut().begin_read()?;
         Ok(self.entries.get(key).map(|value| &value[..]))

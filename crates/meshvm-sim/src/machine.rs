@@ -20,6 +20,8 @@ const NANOSECONDS_PER_GAS: std::ops::Range<u64> = 1..10;
 const CANCELLATION_INTERVAL: Duration = Duration::from_millis(2);
 /// One of this many consecutive seeds runs under memory pressure.
 const MEMORY_PRESSURE_SEED_PERIOD: u64 = 7;
+/// In one of this many consecutive seeds, reads miss the page cache.
+const COLD_CACHE_SEED_PERIOD: u64 = 11;
 
 pub(crate) struct Machine {
     id: NodeId,
@@ -157,6 +159,8 @@ impl Machine {
         let sync_position = self.disk.end();
         self.clock_offset = scheduler.draw_duration(Duration::from_secs(100));
         let node = startup.finish(Box::new(self.disk.clone()), Timestamp(scheduler.now + self.clock_offset))?;
+        let has_cold_cache = scenario.seed % COLD_CACHE_SEED_PERIOD == COLD_CACHE_SEED_PERIOD - 1;
+        self.disk.0.borrow_mut().page_cache = has_cold_cache.then(Default::default);
         let process = self.process.insert(Process {
             node,
             boot_id,
@@ -197,7 +201,9 @@ impl Machine {
         self.last_status = status.clone().or(self.last_status.take());
         self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
         self.last_configurations = self.list_configurations();
-        self.process = None;
+        if let Some(checkpoint) = self.process.take().and_then(|process| process.checkpoint) {
+            self.disk.interrupt_checkpoint(&checkpoint, &mut scheduler.random);
+        }
         self.paused_until = Duration::ZERO;
         self.disk.0.borrow_mut().image.lose_power(&mut scheduler.random);
         status
@@ -272,10 +278,11 @@ impl Machine {
                 self.enqueue_input(scheduler, Input::LogSynced(position));
             }
             ProcessEvent::WriteCheckpoint => {
-                self.disk.write_checkpoint(&process.checkpoint.take().expect("a checkpoint is in progress"))?;
+                self.disk.write_checkpoint(&process.checkpoint.take().expect("a checkpoint is in progress"), None)?;
                 let delay = scheduler.draw_duration(scenario.checkpoint_duration_max);
                 process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportCheckpoint);
             }
+            ProcessEvent::ReportLoad(load) => self.enqueue_input(scheduler, Input::PagesLoaded(load)),
             ProcessEvent::ReportCheckpoint => {
                 let growth = self.disk.end() - process.checkpoint_position;
                 self.checkpoint_log_growth_max = self.checkpoint_log_growth_max.max(growth);
@@ -298,6 +305,7 @@ impl Machine {
             return Ok(());
         }
         let now = Timestamp(scheduler.now + self.clock_offset);
+        let earlier_load = self.disk.0.borrow().last_load;
         for input in process.inputs.drain(..) {
             process.node.handle(now, input)?;
         }
@@ -324,6 +332,11 @@ impl Machine {
             (process.sync_position, process.sync_map_version) = (self.disk.end(), process.node.map().version);
             let delay = scheduler.draw_duration(scenario.sync_duration_max);
             process.schedule_event(scheduler, self.id, delay, ProcessEvent::SyncLog(process.sync_position));
+        }
+        let last_load = self.disk.0.borrow().last_load;
+        if last_load > earlier_load {
+            let delay = scheduler.draw_duration(scenario.sync_duration_max);
+            process.schedule_event(scheduler, self.id, delay, ProcessEvent::ReportLoad(last_load));
         }
         if let Some(checkpoint) = effects.checkpoint.take() {
             assert!(process.checkpoint.replace(checkpoint).is_none(), "node {} began two checkpoints", self.id);

@@ -68,6 +68,7 @@ pub(crate) enum ProcessEvent {
     SyncLog(LogPosition),
     WriteCheckpoint,
     ReportCheckpoint,
+    ReportLoad(meshvm_core::LoadSequence),
     RunTask(Box<meshvm_core::StopTask>),
     ReportTask(Box<meshvm_core::TaskResult>, Duration),
 }

@@ -16,6 +16,7 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
         "before_images_logged",
         "checkpoints_written",
         "delegated_stops_rejected",
+        "disk_waits",
         "duplicate_offers",
         "fenced_entries",
         "fenced_offers",

@@ -98,3 +98,15 @@ pub(crate) fn read_if_cached(file: &File, offset: u64, length: usize, content: &
     }
     content.len() == length
 }
+
+/// Whether the byte at `offset` can be read without waiting for the disk. Also true if the system cannot tell.
+#[cfg(target_os = "linux")]
+pub(crate) fn is_cached(file: &File, offset: u64) -> bool {
+    let flags = rustix::io::ReadWriteFlags::NOWAIT;
+    rustix::io::preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], offset, flags) != Err(rustix::io::Errno::AGAIN)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn is_cached(_: &File, _: u64) -> bool {
+    true
+}

@@ -5,9 +5,14 @@
 mod data_directory;
 mod files;
 mod log;
+mod page_loader;
 mod store;
 
 pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, is_locked, read_metadata};
 pub use files::{create_directory, is_corruption};
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
-pub use store::{FaultAction, Store, StoreSnapshot, StoreTransaction, handle_store_faults};
+pub use page_loader::PageLoader;
+pub use store::{
+    CompactionProgress, FaultAction, Store, StoreSize, StoreSnapshot, StoreTransaction, StoreWriter, WriteBatch,
+    handle_store_faults,
+};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_storage::{Store, StoreSnapshot};
+use meshvm_storage::{CompactionProgress, Store, StoreSnapshot, StoreWriter};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -115,4 +115,154 @@ fn no_file_is_mapped_for_writing() {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
     let own_maps = maps.lines().filter(|line| line.contains(directory.path().to_str().unwrap()));
     assert_eq!(Vec::from_iter(own_maps.filter_map(|line| line.split(' ').nth(1))), ["r--s"]);
+}
+
+const VALUE_BYTES: usize = 200;
+
+fn build_key(index: u32) -> Vec<u8> {
+    format!("{index:08}").into_bytes()
+}
+
+fn put_range(store: &Store, indexes: std::ops::Range<u32>, model: &mut Model) {
+    let mut transaction = store.begin_transaction().unwrap();
+    for index in indexes {
+        let value = vec![index as u8; if index % 5000 == 100 { 20_000 } else { VALUE_BYTES }];
+        transaction.put(&build_key(index), &value).unwrap();
+        model.insert(build_key(index), value);
+    }
+    transaction.commit().unwrap();
+}
+
+#[test]
+fn ascending_keys_fill_their_leaves_wherever_they_are_inserted() {
+    let directory = TempDir::new().unwrap();
+    let (store, mut model) = (Store::open(directory.path()).unwrap(), Model::new());
+    for indexes in [20_100..30_000, 0..10_000, 10_000..20_100, 30_000..40_000] {
+        put_range(&store, indexes, &mut model);
+        let entry_bytes: usize = model.iter().map(|(key, value)| key.len() + value.len()).sum();
+        assert!(store.measure_size().used_bytes as usize <= entry_bytes * 5 / 4, "{:?}", store.measure_size());
+        assert_matches(&store.take_snapshot().unwrap(), &model);
+    }
+}
+
+#[test]
+fn scattered_writes_fill_a_batch_and_consecutive_ones_do_not() {
+    let directory = TempDir::new().unwrap();
+    let writer = StoreWriter::new(Store::open(directory.path()).unwrap());
+    for (step, is_full) in [(1, false), (2, true)] {
+        let mut batch = writer.begin_batch().unwrap();
+        (0..40_000).step_by(step).for_each(|index| batch.put(&build_key(index), &[0; 1300]).unwrap());
+        assert_eq!(batch.is_full(), is_full);
+        batch.commit().unwrap();
+    }
+}
+
+#[test]
+fn a_compaction_shrinks_the_file_and_includes_concurrent_writes() {
+    let directory = TempDir::new().unwrap();
+    let open_writer = || StoreWriter::new(Store::open_with_limit(directory.path(), 0).unwrap());
+    let get_file_bytes = || directory.path().join("data.mdb").metadata().unwrap().len();
+    let (mut writer, mut model, mut random) = (open_writer(), Model::new(), StdRng::seed_from_u64(1));
+    for round in 0..3 {
+        put_range(writer.store(), 0..40_000, &mut model);
+        let mut batch = writer.begin_batch().unwrap();
+        model.retain(|key, _| random.random_ratio(1, 8) || batch.delete(key).map(|()| false).unwrap());
+        batch.commit().unwrap();
+        if round == 1 {
+            assert!(matches!(writer.advance_compaction(1000).unwrap(), CompactionProgress::Running));
+            drop(writer);
+            std::fs::create_dir(directory.path().join("compaction-0")).unwrap();
+            writer = open_writer();
+        }
+        let (old_snapshot, old_model, old_bytes) =
+            (writer.store().take_snapshot().unwrap(), model.clone(), get_file_bytes());
+        let mut step_count = 0;
+        while let CompactionProgress::Running = writer.advance_compaction(50_000).unwrap() {
+            step_count += 1;
+            let mut batch = writer.begin_batch().unwrap();
+            for _ in 0..10 {
+                let [key, deleted_key] = [(); 2].map(|()| build_key(random.random_range(0..40_000)));
+                batch.put(&key, &[step_count]).unwrap();
+                model.insert(key, vec![step_count]);
+                batch.delete_prefix(&deleted_key[..7]).unwrap();
+                model.retain(|key, _| !key.starts_with(&deleted_key[..7]));
+            }
+            batch.commit().unwrap();
+        }
+        assert!(step_count > 10 && get_file_bytes() < old_bytes / 3, "{step_count} steps, {} bytes", get_file_bytes());
+        assert_matches(&writer.store().take_snapshot().unwrap(), &model);
+        assert!(writer.close_replaced_files());
+        assert_matches(&old_snapshot, &old_model);
+        drop(old_snapshot);
+        assert!(!writer.close_replaced_files());
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 2);
+    }
+    drop(writer);
+    assert_matches(&open_writer().store().take_snapshot().unwrap(), &model);
+}
+
+/// Returns the number at `index` among the words of the calling thread's `file_name` in /proc.
+#[cfg(target_os = "linux")]
+fn read_thread_statistic(file_name: &str, index: usize) -> u64 {
+    let text = std::fs::read_to_string(format!("/proc/thread-self/{file_name}")).unwrap();
+    text.split_whitespace().nth(index).unwrap().parse().unwrap()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_start_reads_the_tree_only_if_the_saved_hashes_are_unusable() {
+    let (directory, mut model) = (TempDir::new().unwrap(), Model::new());
+    let path = directory.path().join("page-hashes");
+    let store = Store::open_with_limit(directory.path(), 0).unwrap();
+    put_range(&store, 0..60_000, &mut model);
+    let outdated = std::fs::read(&path).unwrap();
+    put_range(&store, 30_000..30_010, &mut model);
+    drop(store);
+    let current = std::fs::read(&path).unwrap();
+    let mut damaged = current.clone();
+    damaged[5000] ^= 1;
+    for (content, is_usable) in [(&current[..], true), (&outdated, false), (&damaged, false), (&current[..5000], false)]
+    {
+        std::fs::write(&path, content).unwrap();
+        // The first start repairs the file.
+        for is_usable in [is_usable, true] {
+            let initial_bytes = read_thread_statistic("io", 1);
+            let store = Store::open_with_limit(directory.path(), 0).unwrap();
+            let read_bytes = read_thread_statistic("io", 1) - initial_bytes;
+            assert_eq!(read_bytes < store.measure_size().file_bytes / 100, is_usable, "read {read_bytes} bytes");
+            assert_matches(&store.take_snapshot().unwrap(), &model);
+        }
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn neither_a_prefetch_nor_the_read_after_it_waits_for_the_disk() {
+    const MAJOR_FAULT_INDEX: usize = 11;
+    // The system's temporary directory may be in memory.
+    let (directory, mut model) = (TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), Model::new());
+    put_range(&Store::open_with_limit(directory.path(), 0).unwrap(), 0..100_000, &mut model);
+    let file = std::fs::File::open(directory.path().join("data.mdb")).unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let snapshot = Store::open_with_limit(directory.path(), 0).unwrap().take_snapshot().unwrap();
+    let (sender, finished_loads) = std::sync::mpsc::channel();
+    let loader = meshvm_storage::PageLoader::start(move |load| sender.send(load).unwrap()).unwrap();
+    let count_entries = |prefix: &[u8]| {
+        snapshot.scan(prefix).unwrap().take_while(|entry| entry.as_ref().unwrap().0.starts_with(prefix)).count()
+    };
+    let initial_fault_count = read_thread_statistic("stat", MAJOR_FAULT_INDEX);
+    assert_eq!(count_entries(b"00002"), 1000);
+    let (fault_count, mut load_count) = (read_thread_statistic("stat", MAJOR_FAULT_INDEX), 0);
+    for index in (5100..100_000).step_by(2500) {
+        let (length, expected_count) = [(8, 1), (7, 10), (5, 1000)][index as usize % 3];
+        let prefix = &build_key(index)[..length];
+        while let Some(load) = snapshot.prefetch(prefix, prefix, 1 << 20, &loader) {
+            assert_eq!(finished_loads.recv(), Ok(load));
+            load_count += 1;
+            assert!(load_count < 200);
+        }
+        assert_eq!(count_entries(prefix), expected_count);
+    }
+    assert_eq!(read_thread_statistic("stat", MAJOR_FAULT_INDEX), fault_count);
+    assert_eq!(load_count > 30, fault_count > initial_fault_count, "{load_count} loads");
 }

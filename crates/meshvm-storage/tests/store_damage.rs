@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Command, ExitStatus};
 use std::{env, fs, io};
 
-use meshvm_storage::{FaultAction, Store, StoreSnapshot, handle_store_faults, is_corruption};
+use meshvm_storage::{FaultAction, Store, StoreSnapshot, StoreWriter, handle_store_faults, is_corruption};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -19,6 +19,8 @@ const DIRECTORY_VARIABLE: &str = "MESHVM_DAMAGED_STORE";
 const LATE_DAMAGE_FILE: &str = "damaged.mdb";
 /// Overrides the number of cases, for a longer search.
 const CASE_COUNT_VARIABLE: &str = "MESHVM_DAMAGE_CASE_COUNT";
+/// With this file, a start does not read the tree.
+const HASH_FILE: &str = "page-hashes";
 const KEY_COUNT: u32 = 2000;
 const PAGE_BYTES: usize = 4096;
 const PAGE_HEADER_BYTES: usize = 16;
@@ -65,7 +67,9 @@ fn compare_with_model(snapshot: &StoreSnapshot, model: &Model) -> io::Result<()>
 
 /// Reads and writes the store from `create_store`.
 fn use_store(directory: &Path) -> io::Result<()> {
-    let (store, mut model) = (Store::open(directory)?, Model::new());
+    let verified_bytes_max =
+        if directory.join(HASH_FILE).metadata().is_ok_and(|file| file.len() > 0) { 0 } else { u64::MAX };
+    let (store, mut model) = (Store::open_with_limit(directory, verified_bytes_max)?, Model::new());
     if let Ok(content) = fs::read(directory.join(LATE_DAMAGE_FILE)) {
         fs::remove_file(directory.join(LATE_DAMAGE_FILE))?;
         fs::write(directory.join("data.mdb"), content)?;
@@ -100,7 +104,7 @@ fn damage_file(content: &mut Vec<u8>, random: &mut StdRng) {
 
 /// The store's free pages have earlier versions of its entries.
 fn create_store(directory: &Path) -> Vec<u8> {
-    let store = Store::open(directory).unwrap();
+    let store = Store::open_with_limit(directory, 0).unwrap();
     (0..INITIAL_ROUND_COUNT).for_each(|round| write_round(round, &mut Model::new(), Some(&store)).unwrap());
     fs::read(directory.join("data.mdb")).unwrap()
 }
@@ -163,6 +167,27 @@ fn random_damage_never_changes_an_answer() {
     assert!(error_count > 0 && crash_count > 0);
 }
 
+#[test]
+fn damage_behind_saved_hashes_never_changes_an_answer_and_is_proven_after_any_failure() {
+    let source = TempDir::new().unwrap();
+    let (original, mut failure_count) = (create_store(source.path()), 0);
+    for seed in 0..env::var(CASE_COUNT_VARIABLE).map_or(150, |count| count.parse().unwrap()) {
+        let (directory, mut content) = (TempDir::new().unwrap(), original.clone());
+        damage_file(&mut content, &mut StdRng::seed_from_u64(seed));
+        fs::write(directory.path().join("data.mdb"), content).unwrap();
+        fs::copy(source.path().join(HASH_FILE), directory.path().join(HASH_FILE)).unwrap();
+        let (status, text) = run_child("random_damage_never_changes_an_answer", directory.path());
+        assert!(status.success(), "seed {seed}: {status}\n{text}");
+        assert!(!text.contains("the node crashed") || text.contains("detected: "), "seed {seed}: {text}");
+        if text.contains("failed: ") {
+            let error = Store::open_with_limit(directory.path(), 0).err();
+            assert!(error.as_ref().is_some_and(is_corruption), "seed {seed}: {error:?} after {text}");
+        }
+        failure_count += u32::from(text.contains("the node crashed") || text.contains("failed: "));
+    }
+    assert!(failure_count > 0);
+}
+
 /// Overwrites the same keys in each commit, so that LMDB puts new versions of a page over earlier ones.
 fn write_version(store: &Store, version: u8, model: &mut Model) -> io::Result<()> {
     let mut transaction = store.begin_transaction()?;
@@ -181,7 +206,7 @@ fn a_lost_write_is_found_by_reads_commits_and_the_next_start() {
     let mut detected_count = 0;
     for page_number in 2.. {
         let directory = TempDir::new().unwrap();
-        let (store, mut model) = (Store::open(directory.path()).unwrap(), Model::new());
+        let (store, mut model) = (Store::open_with_limit(directory.path(), 0).unwrap(), Model::new());
         let path = directory.path().join("data.mdb");
         let read_page = || fs::read(&path).unwrap().chunks(PAGE_BYTES).nth(page_number).map(<[u8]>::to_vec);
         (0..LAST_VERSION).for_each(|version| write_version(&store, version, &mut model).unwrap());
@@ -193,7 +218,7 @@ fn a_lost_write_is_found_by_reads_commits_and_the_next_start() {
         {
             continue;
         }
-        let snapshot = store.take_snapshot().unwrap();
+        let (snapshot, hashes) = (store.take_snapshot().unwrap(), fs::read(directory.path().join(HASH_FILE)).unwrap());
         let file = fs::File::options().write(true).open(&path).unwrap();
         file.write_all_at(&earlier_page, (page_number * PAGE_BYTES) as u64).unwrap();
         let Err(error) = compare_with_model(&snapshot, &model) else { continue };
@@ -203,6 +228,18 @@ fn a_lost_write_is_found_by_reads_commits_and_the_next_start() {
         let copy = TempDir::new().unwrap();
         fs::copy(&path, copy.path().join("data.mdb")).unwrap();
         assert!(is_corruption(&Store::open(copy.path()).err().unwrap()), "page {page_number}");
+        fs::copy(directory.path().join(HASH_FILE), copy.path().join(HASH_FILE)).unwrap();
+        assert!(is_corruption(&Store::open_with_limit(copy.path(), 0).err().unwrap()), "page {page_number}");
+        fs::write(copy.path().join(HASH_FILE), hashes).unwrap();
+        let use_saved_hashes = || {
+            let mut writer = StoreWriter::new(Store::open_with_limit(copy.path(), 0)?);
+            assert!(compare_with_model(&writer.store().take_snapshot()?, &model).is_err());
+            while !writer.is_verified() {
+                writer.verify_entries(PAGE_BYTES)?;
+            }
+            Ok(())
+        };
+        assert!(is_corruption(&use_saved_hashes().unwrap_err()), "page {page_number}");
         assert!(is_corruption(&write_version(&store, 0, &mut model).unwrap_err()), "page {page_number}");
     }
     assert!(detected_count > 5, "{detected_count}");

@@ -118,7 +118,7 @@ impl State {
         let response = match request {
             _ if self.paused_node == Some(node) => return None,
             Request::GetClusterMap => Response::ClusterMap(map.clone()),
-            Request::Checkpoint | Request::Ping => Response::Done,
+            Request::Checkpoint | Request::CompactStore | Request::Ping => Response::Done,
             Request::Forward(destination, shard, request) => {
                 self.forwarded_request_count += 1;
                 let failure = (Duration::from_millis(100), Response::Error(RequestError::Unreachable(destination)));

@@ -51,7 +51,7 @@ pub(crate) use self::services::LeaderServices;
 use self::tail::{Completion, Tail};
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::{Timestamp, find_earliest};
+use crate::io::{LoadSequence, Timestamp, find_earliest};
 use crate::raft::Group;
 use crate::state::{Applied, Shard};
 use crate::stop::{PageRequest, StopTask, TaskResult};
@@ -151,6 +151,12 @@ impl Leader {
         let bytes_max = request.bytes_max.min(context.config.page_bytes_max);
         let read_page = || RecordPage::read(&self.tail.read(shard), request.first_key, bytes_max);
         self.tail.watches.has_task(request.task).then(read_page).transpose()
+    }
+
+    pub(crate) fn resume_loaded_stops(&mut self, finished_load: LoadSequence) {
+        while let Some(arrival) = self.executor.disk_waits.pop_loaded(finished_load) {
+            self.custody.inbox.enqueue_first(arrival);
+        }
     }
 
     pub(crate) fn store_task_result(&mut self, result: TaskResult) {

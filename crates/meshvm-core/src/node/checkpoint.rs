@@ -1,5 +1,8 @@
 //! Checkpoints: they move the memtables into the store, atomically with each shard's ledger and applied entry, so
 //! that the log before them can be deleted.
+//!
+//! Only records may be committed ahead of the rest, which keeps the store's transactions small. Their writes do not
+//! depend on what they replace, so after a crash, replay up to the checkpoint's applied entry hides all of them.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -24,6 +27,8 @@ use crate::wire::Mark;
 pub const DISK_FORMAT_VERSION: u32 = 2;
 /// Followed by the index of a part.
 pub(crate) const MANIFEST_PREFIX: &[u8] = b"manifest";
+/// Followed by a table id. The value is the `EntryId` as of which an incomplete checkpoint has stored some records.
+const PARTIAL_PREFIX: &[u8] = b"partial";
 /// Fits in one page. A value of megabytes needs a run of free pages, and without one the store's file grows.
 const MANIFEST_PART_BYTES: usize = 4000;
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
@@ -61,20 +66,35 @@ pub(crate) struct SavedReplica {
     pub logged_values: Vec<(Key, LoggedValue)>,
 }
 
+pub(crate) fn encode_partial_key(table: TableId) -> Key {
+    keys::extend(PARTIAL_PREFIX, &table.0.to_be_bytes())
+}
+
 /// The changes that bring the store up to one point of the log. It is written on any thread.
 pub struct Checkpoint {
     dropped_tables: Vec<TableId>,
-    tables: Vec<Arc<FrozenTable>>,
+    /// Each with its applied entry, if its records may be committed ahead.
+    tables: Vec<(Arc<FrozenTable>, Option<EntryId>)>,
     manifest: Manifest,
 }
 
 impl Checkpoint {
-    /// Passes the changes to `sink` in order. The driver applies them in one transaction.
+    /// Passes the changes to `sink` in order.
     pub fn write_to(
         &self,
         log: &dyn LogReader,
         sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
     ) -> Result<(), FatalError> {
+        let mut cache = UnpackedCommands::default();
+        for (table, applied) in &self.tables {
+            let Some(applied) = applied else { continue };
+            sink(StoreWrite::Put { key: &encode_partial_key(table.id), value: &encode(applied) })?;
+            for write in table.iter_record_writes()? {
+                pass_write(table.id, write, log, &mut cache, sink)?;
+                sink(StoreWrite::OptionalCommit)?;
+            }
+        }
+        sink(StoreWrite::DeletePrefix { prefix: PARTIAL_PREFIX })?;
         sink(StoreWrite::DeletePrefix { prefix: MANIFEST_PREFIX })?;
         for (index, value) in (0u32..).zip(encode(&self.manifest).chunks(MANIFEST_PART_BYTES)) {
             sink(StoreWrite::Put { key: &keys::extend(MANIFEST_PREFIX, &index.to_be_bytes()), value })?;
@@ -82,21 +102,29 @@ impl Checkpoint {
         for table in &self.dropped_tables {
             sink(StoreWrite::DeletePrefix { prefix: &table.build_store_key(&[]) })?;
         }
-        let mut cache = UnpackedCommands::default();
-        for table in &self.tables {
-            for (key, value) in table.iter_writes()? {
-                let key = &table.id.build_store_key(key);
-                match value {
-                    Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value })?,
-                    Some(ValueRef::Logged(value)) => {
-                        sink(StoreWrite::Put { key, value: &value.read(log, &mut cache)? })?
-                    }
-                    None => sink(StoreWrite::Delete { key })?,
-                }
+        for (table, applied) in &self.tables {
+            let record_writes = applied.is_none().then(|| table.iter_record_writes()).transpose()?;
+            for write in record_writes.into_iter().flatten().chain(table.iter_other_writes()) {
+                pass_write(table.id, write, log, &mut cache, sink)?;
             }
         }
-        Ok(())
+        Ok(sink(StoreWrite::Commit)?)
     }
+}
+
+fn pass_write(
+    table: TableId,
+    (key, value): (&[u8], Option<ValueRef<'_>>),
+    log: &dyn LogReader,
+    cache: &mut UnpackedCommands,
+    sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
+) -> Result<(), FatalError> {
+    let key = &table.build_store_key(key);
+    Ok(match value {
+        Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value }),
+        Some(ValueRef::Logged(value)) => sink(StoreWrite::Put { key, value: &value.read(log, cache)? }),
+        None => sink(StoreWrite::Delete { key }),
+    }?)
 }
 
 enum Phase {
@@ -119,6 +147,8 @@ pub(crate) struct Checkpointer {
     /// Clients that wait for the checkpoint in progress, and for the next one.
     current_requests: Vec<RequestId>,
     next_requests: Vec<RequestId>,
+    /// One of `next_requests` needs a checkpoint however small the memtables are.
+    is_forced: bool,
     last_growth: (LogPosition, Timestamp),
 }
 
@@ -132,12 +162,19 @@ impl Checkpointer {
             retained_entry_count: 0,
             current_requests: Vec::new(),
             next_requests: Vec::new(),
+            is_forced: false,
             last_growth: (log_position, now),
         }
     }
 
     pub(crate) fn request(&mut self, request: RequestId) {
         self.next_requests.push(request);
+    }
+
+    /// Requests a checkpoint that leaves nothing in the log.
+    pub(crate) fn force_checkpoint(&mut self, request: RequestId) {
+        self.is_forced = true;
+        self.request(request);
     }
 
     /// Updates the memtable accounting, and returns a checkpoint when one is ready to be written.
@@ -148,7 +185,8 @@ impl Checkpointer {
     ) -> Option<Checkpoint> {
         let tables = replicas.values_mut().flat_map(Replica::iter_tables);
         context.memory.memtable_bytes = tables.map(|table| table.active_bytes()).sum();
-        if context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR {
+        if !self.is_forced && context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR
+        {
             self.current_requests.append(&mut self.next_requests);
         }
         if matches!(self.phase, Phase::Idle) {
@@ -183,7 +221,11 @@ impl Checkpointer {
         if !is_due {
             return;
         }
-        let keep_position = if is_idle { end } else { end.saturating_sub(context.config.checkpoint_log_bytes) };
+        let keep_position = if mem::take(&mut self.is_forced) || is_idle {
+            end
+        } else {
+            end.saturating_sub(context.config.checkpoint_log_bytes)
+        };
         let checkpoint = freeze(replicas, keep_position, context);
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
@@ -222,6 +264,16 @@ impl Checkpointer {
     }
 }
 
+/// `store` has the same entries as the current one.
+pub(crate) fn replace_store(
+    store: Rc<dyn StoreView>,
+    replicas: &mut BTreeMap<ShardId, Replica>,
+    context: &mut Context,
+) {
+    replicas.values_mut().flat_map(Replica::iter_tables).for_each(|table| table.replace_store(store.clone()));
+    context.disk.tables.store = store;
+}
+
 fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {
     replicas.values().map(|replica| replica.group.entries().len()).sum()
 }
@@ -243,9 +295,10 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         let (kept, logged_values) =
             shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count);
         keep_count -= logged_values.len();
-        tables.push(shard.table.begin_checkpoint(kept));
+        let was_in_manifest = mem::replace(&mut shard.table.is_in_manifest, true);
+        tables.push((shard.table.begin_checkpoint(kept), was_in_manifest.then_some(shard.applied)));
         if let Some(table) = replica.snapshots.get_download_table() {
-            tables.push(table.begin_checkpoint(Memtable::default()));
+            tables.push((table.begin_checkpoint(Memtable::default()), None));
             manifest.orphan_tables.push(table.id);
         }
         if replica.durability == Durability::NeedsCheckpoint {

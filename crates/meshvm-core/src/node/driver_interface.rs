@@ -5,7 +5,7 @@ use std::rc::Rc;
 use meshvm_protocol::{NodeId, Request, Response};
 
 use super::checkpoint::Checkpoint;
-use crate::io::{LogPosition, RequestId, StoreView};
+use crate::io::{LoadSequence, LogPosition, RequestId, StoreView};
 use crate::stop::{StopTask, TaskResult};
 use crate::wire::PeerMessage;
 
@@ -20,6 +20,10 @@ pub enum Input {
     CheckpointWritten(Rc<dyn StoreView>),
     /// A task of [`Effects::tasks`] has ended.
     TaskFinished(Box<TaskResult>),
+    /// This view has the same entries as the last one, which the driver wants to release.
+    StoreReplaced(Rc<dyn StoreView>),
+    /// This load has finished, and so have all before it.
+    PagesLoaded(LoadSequence),
     /// An optional hint that speeds up failover: the connection to this peer was refused or reset.
     PeerUnreachable(NodeId),
     /// An optional measurement of the node's anonymous memory in bytes. Near the budget, the queues shrink.
@@ -32,7 +36,7 @@ pub struct Effects {
     /// Never addressed to the node itself.
     pub messages: Vec<(NodeId, PeerMessage)>,
     pub responses: Vec<(RequestId, Response)>,
-    /// To be written atomically and durably, in the background. At most one is in progress.
+    /// To be written durably, in the background. At most one is in progress.
     pub checkpoint: Option<Checkpoint>,
     /// Each is to be run at once. At most [`crate::Config::worker_count`] are in progress.
     pub tasks: Vec<StopTask>,

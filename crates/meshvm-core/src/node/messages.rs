@@ -3,6 +3,7 @@
 use meshvm_protocol::NodeId;
 
 use super::Node;
+use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::placement::divert_offer;
 use crate::replica::Replica;
@@ -50,6 +51,13 @@ impl Node {
     }
 
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
+        if matches!(body, Body::PayloadRequest { .. } | Body::SnapshotRequest { .. }) {
+            return self.deliver_when_resident(Delivery::Message(sender, body), 0);
+        }
+        self.dispatch_message(sender, body)
+    }
+
+    pub(super) fn dispatch_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
         let (replicas, context) = (&mut self.replicas, &mut self.context);
         match body {
             Body::Custody(shard, _) | Body::PayloadRequest { shard, .. } | Body::FindLeader(shard)

@@ -6,6 +6,7 @@ mod forwarding;
 mod idle;
 mod inspection;
 mod messages;
+mod prefetch;
 mod requests;
 mod scheduling;
 mod shutdown;
@@ -19,10 +20,11 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, ShardId};
 
-use self::checkpoint::Checkpointer;
 pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
+use self::checkpoint::{Checkpointer, replace_store};
 pub use self::driver_interface::{Effects, Input};
 use self::idle::IdleDetector;
+use self::prefetch::Delivery;
 pub use self::startup::Startup;
 use self::timers::{Timer, TimerQueue};
 use crate::context::Context;
@@ -34,7 +36,7 @@ use crate::raft::RaftServices;
 use crate::recovery::Auditor;
 use crate::replica::Replica;
 use crate::routing::Gateway;
-use crate::store::keys;
+use crate::store::{LoadQueue, keys};
 
 const BATCHING_DELAY_PER_TRANSFER: Duration = Duration::from_micros(5);
 const BATCHING_DELAY_MAX: Duration = Duration::from_millis(4);
@@ -48,6 +50,8 @@ pub struct Node {
     auditor: Auditor,
     gateway: Gateway,
     idle_detector: IdleDetector,
+    /// Each with the number of its loads so far.
+    delayed_deliveries: LoadQueue<(Delivery, u8)>,
     context: Context,
     /// What the last step asked the driver for.
     deadline: Timestamp,
@@ -77,6 +81,7 @@ impl Node {
             gateway: Gateway::new(context.boot_id),
             idle_detector: IdleDetector::default(),
             context,
+            delayed_deliveries: LoadQueue::default(),
             deadline: now,
             timers,
             last_first_shard: ShardId::METADATA,
@@ -94,6 +99,8 @@ impl Node {
             Input::LogSynced(position) => context.disk.record_sync(position, context.now),
             Input::CheckpointWritten(store) => self.checkpointer.finish(store, &mut self.replicas, context),
             Input::TaskFinished(result) => self.handle_task_result(*result),
+            Input::StoreReplaced(store) => replace_store(store, &mut self.replicas, context),
+            Input::PagesLoaded(load) => self.handle_loaded_pages(load)?,
             Input::MemoryMeasured(bytes) => context.memory.scale_limits(context.config.memory_budget_bytes, bytes),
             Input::PeerUnreachable(node) => {
                 self.replicas.values_mut().for_each(|replica| replica.group.suspect_node(node, context));

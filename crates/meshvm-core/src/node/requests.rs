@@ -8,6 +8,7 @@ use meshvm_protocol::{
 };
 
 use super::Node;
+use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::io::RequestId;
 use crate::leader::Leader;
@@ -17,6 +18,10 @@ use crate::replica::Replica;
 
 impl Node {
     pub(super) fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
+        self.deliver_when_resident(Delivery::Request(id, request), 0)
+    }
+
+    pub(super) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Result<(), FatalError> {
         let response = match request {
             Request::Ping => Response::Done,
             Request::Forward(node, shard, request) => return self.forward_request(id, node, shard, request),
@@ -38,6 +43,11 @@ impl Node {
             Request::AcceptDisks(request) => {
                 accept_disks(request, &mut self.replicas, &mut self.context);
                 Response::Done
+            }
+            // The driver compacts the store before it passes on the response.
+            Request::CompactStore => {
+                self.checkpointer.force_checkpoint(id);
+                return Ok(());
             }
             Request::Checkpoint => {
                 self.checkpointer.request(id);

@@ -3,10 +3,12 @@
 use meshvm_protocol::ShardId;
 
 use super::Node;
+use super::prefetch::add_margin;
 use crate::error::FatalError;
+use crate::io::LoadSequence;
 use crate::replica::Replica;
 use crate::stop::{PageRequest, StopTask, TaskResult};
-use crate::store::RecordPage;
+use crate::store::{LOAD_COUNT_MAX, RecordPage, keys};
 
 /// The work that one step spends on queued stops, in gas.
 const STEP_GAS: u64 = 400_000;
@@ -74,6 +76,14 @@ impl Node {
     /// The work of all stops on the core's thread so far, for which the simulator charges time.
     pub fn get_inline_gas(&self) -> u64 {
         self.context.counters.inline_gas
+    }
+
+    /// If [`Node::read_page`] would wait for the disk, returns the load after which to call this again.
+    pub fn prefetch_page(&self, request: &mut PageRequest) -> Option<LoadSequence> {
+        let table = &self.replicas.get(&request.shard).filter(|_| request.load_count < LOAD_COUNT_MAX)?.shard.table;
+        request.load_count += 1;
+        let bytes_max = request.bytes_max.min(self.context.config.page_bytes_max);
+        table.prefetch_range(keys::get_partition_prefix(&request.first_key)?, &request.first_key, add_margin(bytes_max))
     }
 
     /// Answers a running [`StopTask`]. After `None`, its result is ignored.

@@ -9,7 +9,9 @@ use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{ClusterMap, ShardId};
 
 use super::Node;
-use super::checkpoint::{Checkpointer, DISK_FORMAT_VERSION, MANIFEST_PREFIX, Manifest, SavedReplica};
+use super::checkpoint::{
+    Checkpointer, DISK_FORMAT_VERSION, MANIFEST_PREFIX, Manifest, SavedReplica, encode_partial_key,
+};
 use crate::codec::{decode, decode_next};
 use crate::config::{Config, Identity};
 use crate::context::Context;
@@ -18,7 +20,7 @@ use crate::io::{Log, LogPosition, StoreView, Timestamp};
 use crate::membership::reconcile_replicas;
 use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote};
 use crate::replica::Replica;
-use crate::state::Shard;
+use crate::state::{EntryId, Shard};
 use crate::store::{Disk, Memtable, SharedLog, Table, Tables};
 use crate::wire::Mark;
 
@@ -32,6 +34,20 @@ struct ReplayedReplica {
 impl ReplayedReplica {
     fn new(shard: Shard, vote: Option<Vote>, mark: Mark) -> Self {
         Self { entries: RaftLog::new(shard.applied), shard, vote, mark }
+    }
+
+    /// Applies the entries of which an incomplete checkpoint may have stored some writes. They were committed.
+    fn apply_stored_entries(&mut self, store: &dyn StoreView) -> Result<(), FatalError> {
+        let Some(stored) = store.get(&encode_partial_key(self.shard.table.id))? else { return Ok(()) };
+        let id: EntryId = decode(stored)?;
+        if self.entries.applied_index() < id.index && self.entries.get_id(id.index) != Some(id) {
+            let message = format!("the store has records of shard {} as of {id:?}, which the log lacks", self.shard.id);
+            return Err(FatalError::Damaged(message));
+        }
+        while self.entries.applied_index() < id.index {
+            self.entries.apply_next(&mut self.shard)?;
+        }
+        Ok(())
     }
 }
 
@@ -55,6 +71,7 @@ impl Startup {
         }
         for (id, SavedReplica { table, applied, vote, mark, ledger, logged_values }) in manifest.replicas {
             let mut table = Table::new(table, tables.store.clone());
+            table.is_in_manifest = true;
             table.active = Memtable::from_logged(&logged_values);
             replicas.insert(
                 id,
@@ -115,11 +132,12 @@ impl Startup {
         self.replicas.entry(shard).or_insert_with(create)
     }
 
-    pub fn finish(self, log: Box<dyn Log>, now: Timestamp) -> Result<Node, FatalError> {
+    pub fn finish(mut self, log: Box<dyn Log>, now: Timestamp) -> Result<Node, FatalError> {
         if log.end() < self.replay_position {
             let message = format!("the log ends at {}, before its checkpoint at {}", log.end(), self.replay_position);
             return Err(FatalError::Damaged(message));
         }
+        self.replicas.values_mut().try_for_each(|replica| replica.apply_stored_entries(&*self.tables.store))?;
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
         let mut context = Context::new(self.identity, self.config, disk, now);
         let mut raft_services = RaftServices::new(&context);
@@ -155,5 +173,45 @@ fn read_manifest(store: &dyn StoreView) -> Result<Manifest, FatalError> {
             "the checkpoint has format version {version}, but this release reads versions up to {DISK_FORMAT_VERSION}"
         ))
         .into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::Epoch;
+
+    use super::*;
+    use crate::codec::encode;
+    use crate::io::StoreCursor;
+    use crate::store::TableId;
+
+    /// Has only the marker of an incomplete checkpoint of table 7.
+    struct PartialStore(Vec<u8>);
+
+    impl StoreView for PartialStore {
+        fn get(&self, key: &[u8]) -> std::io::Result<Option<&[u8]>> {
+            Ok((*key == *encode_partial_key(TableId(7))).then_some(&self.0))
+        }
+
+        fn scan(&self, _: &[u8]) -> std::io::Result<StoreCursor<'_>> {
+            Ok(Box::new(std::iter::empty()))
+        }
+    }
+
+    #[test]
+    fn replay_reaches_the_entry_of_an_incomplete_checkpoint_or_reports_damage() {
+        for (table, epoch, index, expected_index) in
+            [(7, 1, 2, Some(2)), (8, 1, 2, Some(0)), (7, 1, 4, None), (7, 2, 2, None)]
+        {
+            let store = Rc::new(PartialStore(encode(&EntryId { epoch: Epoch(epoch), index }).to_vec()));
+            let shard = Shard::create_empty(ShardId(1), Table::new(TableId(table), store.clone()));
+            let mut replica = ReplayedReplica::new(shard, None, Mark::default());
+            (1..=3).for_each(|index| replica.entries.append(EntryId { epoch: Epoch(1), index }, Bytes::new(), 0));
+            let applied_index = match replica.apply_stored_entries(&*store) {
+                Err(FatalError::Damaged(_)) => None,
+                result => result.map(|()| Some(replica.shard.applied.index)).unwrap(),
+            };
+            assert_eq!(applied_index, expected_index, "table {table}, epoch {epoch}, index {index}");
+        }
     }
 }

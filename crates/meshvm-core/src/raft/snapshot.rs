@@ -50,6 +50,10 @@ impl Snapshots {
         self.download.as_mut().map(|download| &mut download.table)
     }
 
+    pub(crate) fn get_upload_table(&self, receiver: NodeId) -> Option<&Table> {
+        self.uploads.get(&receiver).map(|upload| &upload.snapshot.table)
+    }
+
     pub(crate) fn is_downloading(&self) -> bool {
         self.download.is_some()
     }

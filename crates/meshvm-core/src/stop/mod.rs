@@ -130,11 +130,11 @@ impl RunningStop {
             run_machine(&mut self.machine, &mut host, limits)
         };
         self.scanned_bytes = host.scanned_bytes;
-        host.failure.map_or(Ok(()), Err)?;
+        let failure = host.failure;
         // A panic fails the program only if it recurs on a worker, whose reads are validated.
         let ending = ending.unwrap_or_default();
         self.slice_gas_used = self.measure_gas(ending.as_ref());
-        Ok(ending)
+        failure.map_or(Ok(ending), Err)
     }
 
     fn measure_gas(&self, ending: Option<&Ending>) -> u64 {

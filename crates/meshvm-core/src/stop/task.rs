@@ -40,6 +40,7 @@ pub struct PageRequest {
     pub(crate) shard: ShardId,
     pub(crate) first_key: Key,
     pub(crate) bytes_max: usize,
+    pub(crate) load_count: u8,
 }
 
 /// For [`crate::Input::TaskFinished`].
@@ -105,7 +106,8 @@ impl StopTask {
             read_keys,
             config,
         } = self;
-        let request_page = |first_key, bytes_max| read_page(PageRequest { task, shard, first_key, bytes_max });
+        let request_page =
+            |first_key, bytes_max| read_page(PageRequest { task, shard, first_key, bytes_max, load_count: 0 });
         let mut host = WorkerHost {
             pages: PageCache::new(&request_page),
             partition_prefix: &stop.partition_prefix,

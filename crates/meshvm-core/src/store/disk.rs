@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::table::{Table, TableId};
-use crate::io::{Log, LogPosition, LogReader, StoreView, Timestamp};
+use crate::io::{LoadSequence, Log, LogPosition, LogReader, StoreView, Timestamp};
 
 /// The node's log, shared with the Raft groups, which read old entries back.
 #[derive(Clone)]
@@ -22,6 +22,10 @@ impl SharedLog {
 impl LogReader for SharedLog {
     fn read(&self, position: LogPosition, length: usize) -> std::io::Result<Bytes> {
         self.0.borrow().read(position, length)
+    }
+
+    fn prefetch(&self, position: LogPosition, length: usize) -> Option<LoadSequence> {
+        self.0.borrow().prefetch(position, length)
     }
 }
 
@@ -44,13 +48,14 @@ pub(crate) struct Disk {
     pub tables: Tables,
     /// Every log record before this position is durable.
     pub synced_position: LogPosition,
+    pub finished_load: LoadSequence,
     /// The last time at which a sync finished or nothing was waiting for one.
     last_sync_progress: Timestamp,
 }
 
 impl Disk {
     pub(crate) fn new(log: SharedLog, tables: Tables, now: Timestamp) -> Self {
-        Self { synced_position: log.end(), log, tables, last_sync_progress: now }
+        Self { synced_position: log.end(), log, tables, finished_load: 0, last_sync_progress: now }
     }
 
     pub(crate) fn record_sync(&mut self, position: LogPosition, now: Timestamp) {

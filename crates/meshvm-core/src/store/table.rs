@@ -9,10 +9,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::non_blocking::NonBlockingStore;
 use super::writes::{encode_write, sort_writes, visit_writes};
 use super::{GapCache, Memtable, Slice, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
-use crate::io::{LogPosition, StoreView};
+use crate::io::{LoadSequence, LogPosition, LogReader, StoreView};
 use crate::token::AttemptId;
 
 /// Prefixes a table's keys in the node's store. A snapshot is installed under a new id, next to the old table.
@@ -39,10 +40,16 @@ pub(crate) struct FrozenTable {
 }
 
 impl FrozenTable {
-    /// Returns the last write of each key, in key order.
-    pub(crate) fn iter_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
-        let (older, newer) = (self.memtable.iter_from(&[]), sort_writes(&self.deferred_writes)?);
+    /// Returns the last write of each record, in key order.
+    pub(crate) fn iter_record_writes(&self) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)>> {
+        let older = self.memtable.iter_from(&[]).take_while(|(key, _)| keys::is_record(key));
+        let newer = sort_writes(&self.deferred_writes)?;
         Ok(older.merge_join_by(newer, |older, newer| older.0.cmp(newer.0)).map(EitherOrBoth::into_right))
+    }
+
+    /// Records have the least keys, and these follow them.
+    pub(crate) fn iter_other_writes(&self) -> impl Iterator<Item = (&[u8], Option<ValueRef<'_>>)> {
+        self.memtable.iter_from(&[keys::get_record_prefix()[0] + 1])
     }
 }
 
@@ -61,7 +68,9 @@ pub(crate) struct Table {
     frozen: Option<Arc<FrozenTable>>,
     /// The deferred writes of `frozen` are in `active` too.
     is_frozen_indexed: bool,
-    store: Rc<dyn StoreView>,
+    store: NonBlockingStore,
+    /// The table was a replica's in the last checkpoint, so a start replays the log over it.
+    pub is_in_manifest: bool,
     /// Records are written only by `apply_writes`, which keeps this valid.
     gaps: GapCache,
 }
@@ -76,7 +85,8 @@ impl Table {
             deferred_footprints: FxHashMap::default(),
             frozen: None,
             is_frozen_indexed: false,
-            store,
+            store: NonBlockingStore::new(store),
+            is_in_manifest: false,
             gaps: GapCache::default(),
         }
     }
@@ -141,8 +151,36 @@ impl Table {
 
     pub(crate) fn finish_checkpoint(&mut self, store: Rc<dyn StoreView>) {
         self.frozen = None;
-        self.store = store;
+        self.replace_store(store);
         self.gaps = GapCache::default();
+    }
+
+    pub(crate) fn replace_store(&mut self, store: Rc<dyn StoreView>) {
+        self.store = NonBlockingStore::new(store);
+    }
+
+    /// Calls `read`. If it reads records that are not resident, those reads fail, and its result is replaced by the load
+    /// after which to call it again.
+    pub(crate) fn call_without_blocking<T>(&self, read: impl FnOnce() -> T) -> Result<T, LoadSequence> {
+        self.store.call_without_blocking(read)
+    }
+
+    /// See [`StoreView::prefetch`].
+    pub(crate) fn prefetch_range(&self, prefix: &[u8], first_key: &[u8], bytes_max: usize) -> Option<LoadSequence> {
+        self.store.prefetch(
+            &self.id.build_store_key(first_key.max(prefix)),
+            &self.id.build_store_key(prefix),
+            bytes_max,
+        )
+    }
+
+    /// Like `prefetch_range`, for one value, which may be in `log`.
+    pub(crate) fn prefetch_value(&self, key: &[u8], log: &dyn LogReader) -> Option<LoadSequence> {
+        match self.iter_memtables().filter_map(|memtable| memtable.get(key)).last() {
+            Some(Some(ValueRef::Logged(value))) => log.prefetch(value.slice.position, value.slice.len()),
+            Some(_) => None,
+            None => self.prefetch_range(key, key, 0),
+        }
     }
 
     pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
@@ -155,7 +193,7 @@ impl Table {
 
     pub(crate) fn read(&self) -> TableReader<'_> {
         let has_records = self.deferred_writes.is_none();
-        let reader = TableReader::from_store(self.id, &*self.store, has_records);
+        let reader = TableReader::from_store(self.id, &self.store, has_records);
         reader.overlay(self.iter_memtables()).with_gap_cache(&self.gaps)
     }
 

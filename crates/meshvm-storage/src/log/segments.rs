@@ -10,8 +10,9 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 
+use crate::PageLoader;
 use crate::files::{
-    IoContext, build_write_options, create_directory, disable_read_ahead, read_if_cached, report_corruption,
+    IoContext, build_write_options, create_directory, disable_read_ahead, is_cached, read_if_cached, report_corruption,
     request_read_ahead, sync_directory,
 };
 
@@ -21,7 +22,7 @@ const READ_AHEAD_BYTES: u64 = 128 << 10;
 pub(super) struct Segment {
     pub(super) start: u64,
     pub(super) path: PathBuf,
-    pub(super) file: File,
+    pub(super) file: Arc<File>,
 }
 
 impl Segment {
@@ -30,7 +31,7 @@ impl Segment {
         let file = build_write_options().read(true).open(&path).add_context("open", &path)?;
         // The kernel would read beyond the end of the log, concurrently with a direct write there.
         disable_read_ahead(&file);
-        Ok(Arc::new(Self { start, file, path }))
+        Ok(Arc::new(Self { start, file: Arc::new(file), path }))
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -89,12 +90,7 @@ impl LogReader {
         })?;
         let mut content = Vec::with_capacity(length);
         if !read_if_cached(&segment.file, position - segment.start, length, &mut content) {
-            let synced_bytes = self.synced_end.load(Ordering::Relaxed).saturating_sub(position);
-            request_read_ahead(
-                &segment.file,
-                position - segment.start,
-                synced_bytes.min(length as u64 + READ_AHEAD_BYTES),
-            );
+            request_read_ahead(&segment.file, position - segment.start, self.add_read_ahead(position, length));
         }
         while content.len() < length {
             let offset = position - segment.start + content.len() as u64;
@@ -105,6 +101,22 @@ impl LogReader {
         }
         content.truncate(length);
         Ok(content.into())
+    }
+
+    /// If [`Self::read`] would wait for the disk, submits a load and returns its sequence number.
+    pub fn prefetch(&self, position: u64, length: usize, loader: &PageLoader) -> Option<u64> {
+        let segment = self.find_segment(position)?;
+        let offset = position - segment.start;
+        // The partial pages at both ends of a direct write are cached, so its middle decides too.
+        let is_resident = [0, length / 2, length.saturating_sub(1)]
+            .iter()
+            .all(|&distance| is_cached(&segment.file, offset + distance as u64));
+        let range = offset..offset + self.add_read_ahead(position, length);
+        (!is_resident).then(|| loader.submit(segment.file.clone(), vec![range]))
+    }
+
+    fn add_read_ahead(&self, position: u64, length: usize) -> u64 {
+        self.synced_end.load(Ordering::Relaxed).saturating_sub(position).min(length as u64 + READ_AHEAD_BYTES)
     }
 
     pub(super) fn report_missing_segment(&self, position: u64) -> io::Error {

@@ -191,7 +191,7 @@ impl Writer {
     }
 
     fn write_runs(&mut self, start: u64, runs: Vec<Run<'_>>) -> io::Result<()> {
-        let Segment { file, start: segment_start, .. } = &*self.segment;
+        let (file, segment_start) = (&*self.segment.file, self.segment.start);
         let (mut buffered_start, mut buffered_slices) = (start, Vec::new());
         for Run { positions, mut slices, is_cached } in runs {
             // Zeroed blocks are in the page cache already.

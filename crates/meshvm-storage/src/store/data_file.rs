@@ -7,7 +7,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use super::entry::SUMMARY_KEY;
-use crate::files::report_corruption;
+use crate::files::{is_cached, report_corruption, request_read_ahead};
+use crate::page_loader::QUEUE_DEPTH;
 
 const META_BYTES: usize = 152;
 const META_PAGE_SIZE: usize = 40;
@@ -22,6 +23,8 @@ const UNWRITTEN_PAGE_COUNT_MAX: u64 = 1 << 18;
 
 const TREE_FLAGS: usize = 4;
 const TREE_DEPTH: usize = 6;
+/// Of the branch pages, the leaves and the pages of large values.
+const TREE_PAGE_COUNTS: [usize; 3] = [8, 16, 24];
 const TREE_ROOT: usize = 40;
 
 const HEADER_BYTES: usize = 16;
@@ -66,8 +69,8 @@ fn read_bytes(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
 
 #[derive(Clone, Copy)]
 pub(super) struct Tree {
-    root: u64,
-    depth: u16,
+    pub(super) root: u64,
+    pub(super) depth: u16,
 }
 
 /// What the newer of the two meta pages says.
@@ -75,6 +78,8 @@ pub(super) struct Tree {
 pub(super) struct Commit {
     pub(super) page_bytes: usize,
     pub(super) page_count: u64,
+    pub(super) used_page_count: u64,
+    pub(super) meta_hash: u64,
     pub(super) data_tree: Tree,
     free_tree: Tree,
 }
@@ -101,11 +106,94 @@ impl Commit {
             let problem = format!("the page size {page_bytes} or the last page {last_page} does not fit the file");
             return Err(report_corruption(problem));
         }
-        Ok(Self { page_bytes: page_bytes as usize, page_count: last_page + 1, data_tree, free_tree })
+        let page_counts = TREE_PAGE_COUNTS.map(|offset| read_u64(&meta, META_DATA_TREE + offset).unwrap_or(0));
+        Ok(Self {
+            page_bytes: page_bytes as usize,
+            page_count: last_page + 1,
+            used_page_count: page_counts.into_iter().fold(0, u64::saturating_add),
+            meta_hash: twox_hash::XxHash3_64::oneshot(&meta),
+            data_tree,
+            free_tree,
+        })
+    }
+
+    pub(super) fn get_file_bytes(&self) -> u64 {
+        self.page_count * self.page_bytes as u64
     }
 
     fn has_page(&self, number: u64) -> bool {
         (META_PAGE_COUNT..self.page_count).contains(&number)
+    }
+}
+
+pub(super) fn count_value_pages(length: usize, page_bytes: usize) -> u64 {
+    (HEADER_BYTES + length).div_ceil(page_bytes) as u64
+}
+
+pub(super) enum NodeTarget {
+    Child(u64),
+    /// It follows the key.
+    InlineValue {
+        length: usize,
+    },
+    LargeValue {
+        first_page: u64,
+        length: usize,
+    },
+}
+
+/// A branch or a leaf. Its methods return `None` if it is malformed.
+pub(super) struct TreePage<'a> {
+    content: &'a [u8],
+    is_leaf: bool,
+    nodes_start: usize,
+    pub(super) node_count: usize,
+}
+
+impl<'a> TreePage<'a> {
+    /// A leaf has the `height` 1.
+    pub(super) fn new(content: &'a [u8], height: u16) -> Option<Self> {
+        let (flags, nodes_start) = (read_u16(content, HEADER_FLAGS)?, read_u16(content, HEADER_NODES_START)?.into());
+        let offsets = content.get(..nodes_start)?.get(HEADER_BYTES..read_u16(content, HEADER_EXTENT)?.into())?;
+        let node_count = offsets.len() / 2;
+        (offsets.len().is_multiple_of(2)
+            && matches!((flags, height, node_count), (BRANCH_FLAGS, 2.., 2..) | (LEAF_FLAGS, 1, 1..)))
+        .then_some(Self { content, is_leaf: height == 1, nodes_start, node_count })
+    }
+
+    /// Returns the key and the target of the node at `index`.
+    pub(super) fn read_node(&self, index: usize) -> Option<(&'a [u8], NodeTarget)> {
+        let offset = usize::from(read_u16(self.content, HEADER_BYTES + 2 * index)?);
+        (index < self.node_count && offset >= self.nodes_start).then_some(())?;
+        let (size, flags) = (read_u32(self.content, offset)?, read_u16(self.content, offset + 4)?);
+        let key_start = offset + NODE_HEADER_BYTES;
+        let key_end = key_start + usize::from(read_u16(self.content, offset + 6)?);
+        let target = match (self.is_leaf, flags) {
+            (false, high_bits) => NodeTarget::Child(u64::from(size) | u64::from(high_bits) << 32),
+            (true, 0) => NodeTarget::InlineValue { length: size as usize },
+            (true, LARGE_NODE_FLAGS) => {
+                NodeTarget::LargeValue { first_page: read_u64(self.content, key_end)?, length: size as usize }
+            }
+            (true, _) => return None,
+        };
+        Some((self.content.get(key_start..key_end)?, target))
+    }
+
+    /// Returns the index of the child that covers `key`, or in a leaf, of the first key that is not less.
+    pub(super) fn find_node(&self, key: &[u8]) -> Option<usize> {
+        // LMDB ignores the first key of a branch.
+        let first_index = usize::from(!self.is_leaf);
+        let mut indexes = first_index..self.node_count;
+        while !indexes.is_empty() {
+            let middle = indexes.start.midpoint(indexes.end);
+            let order = self.read_node(middle)?.0.cmp(key);
+            if order.is_lt() || (order.is_eq() && !self.is_leaf) {
+                indexes.start = middle + 1;
+            } else {
+                indexes.end = middle;
+            }
+        }
+        Some(indexes.start - first_index)
     }
 }
 
@@ -152,17 +240,38 @@ impl<'a> TreeWalk<'a> {
         while !self.next_level.is_empty() {
             let mut level = std::mem::take(&mut self.next_level);
             level.sort_unstable();
-            for Reference { number, value_length } in level {
+            if let Some(reference) = level.iter().find(|reference| !self.commit.has_page(reference.number)) {
+                return Err(report_page(reference.number, "does not exist"));
+            }
+            level.retain(|&reference| visitor.enter_page(self.get_last_page(reference)));
+            for (index, &Reference { number, value_length }) in level.iter().enumerate() {
+                if index.is_multiple_of(QUEUE_DEPTH) {
+                    self.request_pages(&level[index..level.len().min(index + QUEUE_DEPTH)]);
+                }
                 match value_length {
-                    _ if !self.commit.has_page(number) => return Err(report_page(number, "does not exist")),
                     Some(length) => self.read_large_value(number, length as usize, &mut page, visitor)?,
-                    None if visitor.enter_page(number) => self.read_tree_page(number, &mut page, visitor)?,
-                    None => {}
+                    None => self.read_tree_page(number, &mut page, visitor)?,
                 }
             }
             self.height = self.height.saturating_sub(1);
         }
         Ok(self.summary_position)
+    }
+
+    fn get_last_page(&self, Reference { number, value_length }: Reference) -> u64 {
+        number + value_length.map_or(0, |length| count_value_pages(length as usize, self.commit.page_bytes) - 1)
+    }
+
+    /// Lets the device read scattered pages concurrently. For dense ones, the kernel's own read-ahead is faster.
+    fn request_pages(&self, references: &[Reference]) {
+        let [first, .., last] = references else { return };
+        if last.number - first.number > 4 * references.len() as u64
+            && !is_cached(self.file, self.locate_page(last.number))
+        {
+            for reference in references {
+                request_read_ahead(self.file, self.locate_page(reference.number), self.commit.page_bytes as u64);
+            }
+        }
     }
 
     fn locate_page(&self, number: u64) -> u64 {
@@ -177,44 +286,34 @@ impl<'a> TreeWalk<'a> {
 
     /// Returns `None` if the page is malformed.
     fn parse_nodes(&mut self, number: u64, page: &[u8], visitor: &mut impl Visitor) -> Option<io::Result<()>> {
-        let (page_flags, nodes_start) = (read_u16(page, HEADER_FLAGS)?, read_u16(page, HEADER_NODES_START)?);
-        let offsets = page.get(..nodes_start.into())?.get(HEADER_BYTES..read_u16(page, HEADER_EXTENT)?.into())?;
-        (read_u64(page, 0)? == number && offsets.len().is_multiple_of(2)).then_some(())?;
-        matches!((page_flags, self.height, offsets.len() / 2), (BRANCH_FLAGS, 2.., 2..) | (LEAF_FLAGS, 1, 1..))
-            .then_some(())?;
-        let mut unassigned_bytes = page.len() - usize::from(nodes_start);
-        for &offset in offsets.as_chunks().0 {
-            let offset = usize::from(Some(u16::from_ne_bytes(offset)).filter(|&offset| offset >= nodes_start)?);
-            let (size, node_flags) = (read_u32(page, offset)?, read_u16(page, offset + 4)?);
-            let key_start = offset + NODE_HEADER_BYTES;
-            let key_end = key_start + usize::from(read_u16(page, offset + 6)?);
-            let key = page.get(key_start..key_end)?;
-            let value_bytes = match (page_flags, node_flags) {
-                (BRANCH_FLAGS, _) => 0,
-                (_, LARGE_NODE_FLAGS) => size_of::<u64>(),
-                _ => size as usize,
+        let nodes = TreePage::new(page, self.height).filter(|_| read_u64(page, 0) == Some(number))?;
+        let mut unassigned_bytes = page.len() - nodes.nodes_start;
+        for index in 0..nodes.node_count {
+            let (key, target) = nodes.read_node(index)?;
+            let key_start = key.as_ptr().addr() - page.as_ptr().addr();
+            let key_end = key_start + key.len();
+            let value_bytes = match target {
+                NodeTarget::Child(_) => 0,
+                NodeTarget::LargeValue { .. } => size_of::<u64>(),
+                NodeTarget::InlineValue { length } => length,
             };
             // Nodes that need more space than the page gives them overlap.
-            unassigned_bytes = unassigned_bytes.checked_sub((key_end - offset + value_bytes).next_multiple_of(2))?;
-            match (page_flags, node_flags) {
-                (BRANCH_FLAGS, high_bits) => {
-                    let number = u64::from(size) | u64::from(high_bits) << 32;
-                    self.next_level.push(Reference { number, value_length: None });
+            unassigned_bytes =
+                unassigned_bytes.checked_sub((NODE_HEADER_BYTES + key.len() + value_bytes).next_multiple_of(2))?;
+            match target {
+                NodeTarget::Child(number) => self.next_level.push(Reference { number, value_length: None }),
+                NodeTarget::LargeValue { first_page, length } => {
+                    self.next_level.push(Reference { number: first_page, value_length: Some(length as u32) })
                 }
-                (LEAF_FLAGS, LARGE_NODE_FLAGS) => {
-                    self.next_level.push(Reference { number: read_u64(page, key_end)?, value_length: Some(size) })
-                }
-                (LEAF_FLAGS, 0) if key == SUMMARY_KEY => {
+                NodeTarget::InlineValue { .. } if key == SUMMARY_KEY => {
                     self.summary_position = Some(self.locate_page(number) + key_start as u64)
                 }
-                (LEAF_FLAGS, 0) => {
-                    let end = *page.get(key_end..key_end + size as usize)?.last_chunk()?;
-                    let position = self.locate_page(number) + key_end as u64;
-                    if let Err(error) = visitor.visit_value(position, size as usize, end) {
+                NodeTarget::InlineValue { length } => {
+                    let end = *page.get(key_end..key_end + length)?.last_chunk()?;
+                    if let Err(error) = visitor.visit_value(self.locate_page(number) + key_end as u64, length, end) {
                         return Some(Err(error));
                     }
                 }
-                _ => return None,
             }
         }
         Some(Ok(()))
@@ -227,10 +326,7 @@ impl<'a> TreeWalk<'a> {
         page: &mut [u8],
         visitor: &mut impl Visitor,
     ) -> io::Result<()> {
-        let last = first + ((HEADER_BYTES + length - 1) / self.commit.page_bytes) as u64;
-        if !visitor.enter_page(last) {
-            return Ok(());
-        }
+        let last = first + count_value_pages(length, self.commit.page_bytes) - 1;
         let (mut header, mut end) = ([0; HEADER_BYTES], [0; 4]);
         read_bytes(self.file, self.locate_page(first), &mut header)?;
         let end_number = first + u64::from(read_u32(&header, HEADER_EXTENT).unwrap_or(0));

@@ -2,11 +2,14 @@
 //!
 //! LMDB trusts its page headers, and the kernel reports a truncated file or an unreadable block as `SIGBUS`. The
 //! process cannot continue after either. A crash proves no damage, though: it may also be a bug, or a lack of memory.
-//! So the signal handler changes no file, and only executes the program again, whose start checks every page.
+//! So the signal handler only empties the file of page hashes and executes the program again, whose start then
+//! checks every page.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
 use std::ffi::{CString, OsStr, OsString, c_char, c_int, c_void};
+use std::fs::File;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::SeqCst};
@@ -22,7 +25,8 @@ static COMMAND: OnceLock<Option<Command>> = OnceLock::new();
 static SHOULD_RESTART: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
-    static IS_IN_STORE: Cell<bool> = const { Cell::new(false) };
+    /// Of the store that the thread is using.
+    static HASH_FILE: Cell<Option<RawFd>> = const { Cell::new(None) };
 }
 
 /// What follows a crash inside the store.
@@ -41,20 +45,20 @@ pub fn handle_store_faults(action: FaultAction) {
     PREVIOUS_ACTIONS.get_or_init(|| SIGNALS.map(install_handler));
 }
 
-/// While it exists, a crash of the calling thread is attributed to a store.
+/// While it exists, a crash of the calling thread is attributed to the store of a hash file.
 pub(super) struct FaultScope {
-    is_nested: bool,
+    outer_hash_file: Option<RawFd>,
 }
 
 impl FaultScope {
-    pub(super) fn enter() -> Self {
-        Self { is_nested: IS_IN_STORE.replace(true) }
+    pub(super) fn enter(hash_file: &File) -> Self {
+        Self { outer_hash_file: HASH_FILE.replace(Some(hash_file.as_raw_fd())) }
     }
 }
 
 impl Drop for FaultScope {
     fn drop(&mut self) {
-        IS_IN_STORE.set(self.is_nested);
+        HASH_FILE.set(self.outer_hash_file);
     }
 }
 
@@ -99,7 +103,8 @@ extern "C" fn handle_signal(signal: c_int, information: *mut libc::siginfo_t, _:
     unsafe {
         let is_sent = (*information).si_code <= 0;
         let is_own_crash = !is_sent || (*information).si_pid() == libc::getpid();
-        if IS_IN_STORE.get() && is_own_crash {
+        if let Some(hash_file) = HASH_FILE.get().filter(|_| is_own_crash) {
+            libc::ftruncate(hash_file, 0);
             libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
             if let Some(Some(command)) = COMMAND.get().filter(|_| SHOULD_RESTART.load(SeqCst)) {
                 libc::execve(

@@ -4,14 +4,19 @@
 //! read. After a crash, `fault_handler` restarts the process, and `data_file` finds the page. `page_hashes` detects a
 //! page that is intact but outdated.
 
+mod batch;
+mod compaction;
 mod data_file;
 mod entry;
 mod fault_handler;
+mod hash_file;
 mod page_hashes;
 mod reader_table;
+mod residency;
 mod snapshot;
 mod transaction;
 mod writeback;
+mod writer;
 
 use std::fs::{self, File};
 use std::io;
@@ -21,26 +26,33 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use heed::types::Bytes;
 use heed::{CommitOrAbort, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 
+pub use self::batch::WriteBatch;
+use self::compaction::remove_incomplete_copies;
 use self::data_file::{Commit, verify_free_pages};
 use self::entry::Summary;
 use self::fault_handler::FaultScope;
 pub use self::fault_handler::{FaultAction, handle_store_faults};
-use self::page_hashes::PageHashes;
+use self::hash_file::{read_hashes, write_hashes};
+use self::page_hashes::{HashTable, PageHashes};
 use self::reader_table::open_with_table_in_memory;
+use self::residency::ResidencyCache;
 pub use self::snapshot::StoreSnapshot;
 pub use self::transaction::StoreTransaction;
-use crate::files::{IoContext, create_directory, report_corruption, sync_directory};
+pub use self::writer::{CompactionProgress, StoreWriter};
+use crate::files::{
+    IoContext, build_write_options, create_directory, disable_read_ahead, report_corruption, sync_directory,
+};
 
 const DATA_FILE: &str = "data.mdb";
+const HASH_FILE: &str = "page-hashes";
 /// A file system that has less space available counts as full.
 const AVAILABLE_BYTES_MIN: u64 = 16 << 20;
 /// The map reserves address space only; the file grows with the data.
 const MAP_BYTES: usize = 1 << 42;
 /// Where the address space is limited, the map is halved down to this size.
 const MAP_BYTES_MIN: usize = 1 << 28;
-/// The values of a store up to this size are verified when it is opened, so that damage does not wait for its first
-/// use.
-const VERIFIED_FILE_BYTES_MAX: u64 = 256 << 20;
+/// A store up to this size is verified when it is opened, and a larger one by its [`StoreWriter`].
+const VERIFIED_BYTES_MAX: u64 = 16 << 20;
 
 type Database = heed::Database<'static, Bytes, Bytes>;
 
@@ -53,20 +65,44 @@ pub struct Store {
     file: Arc<File>,
     /// Of the last commit. The lock is held during a commit.
     page_hashes: Arc<Mutex<Arc<PageHashes>>>,
+    /// What the hash file holds.
+    saved_hashes: Arc<Mutex<HashTable>>,
+    residency: Arc<ResidencyCache>,
+    verified_bytes_max: u64,
 }
 
 struct StorePaths {
     directory: Box<Path>,
+    /// Is emptied after a crash or an error, so that the next start reads the whole tree.
+    hash_file: File,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreSize {
+    pub file_bytes: u64,
+    /// The pages that hold entries.
+    pub used_bytes: u64,
+    /// The pages that the last commit has written.
+    pub written_bytes: u64,
 }
 
 impl Store {
-    /// Opens or creates the store in `directory`, and reads all pages of its tree. The caller must hold the data
-    /// directory's lock.
+    /// Opens or creates the store in `directory`. The caller must hold the data directory's lock.
     pub fn open(directory: &Path) -> io::Result<Self> {
+        Self::open_with_limit(directory, VERIFIED_BYTES_MAX)
+    }
+
+    /// Like [`Self::open`]. If the store exceeds `verified_bytes_max` and the hashes of its last commit were saved, it
+    /// reads only those and the list of free pages.
+    pub fn open_with_limit(directory: &Path, verified_bytes_max: u64) -> io::Result<Self> {
         create_directory(directory)?;
-        let paths = Arc::new(StorePaths { directory: directory.into() });
-        let data_path = directory.join(DATA_FILE);
-        let mut page_hashes = PageHashes::default();
+        remove_incomplete_copies(directory)?;
+        let (data_path, hash_path) = (directory.join(DATA_FILE), directory.join(HASH_FILE));
+        let hash_file = build_write_options().read(true).open(&hash_path).add_context("open", &hash_path)?;
+        // Without a file system journal, a directory entry that is durable before its inode is invalid.
+        hash_file.sync_all().add_context("sync", &hash_path)?;
+        let paths = Arc::new(StorePaths { directory: directory.into(), hash_file });
+        let (mut page_hashes, mut saved_hashes) = (PageHashes::default(), HashTable::default());
         let (environment, database) = paths.call_lmdb(|| {
             if !Self::exists(directory)? {
                 // A header that a full disk has cut short would look like damage at the next start.
@@ -74,24 +110,68 @@ impl Store {
             }
             // LMDB may crash on a malformed page, so it gets the file only after these walks.
             let file = File::open(&data_path)?;
-            verify_free_pages(&file, Commit::read(&file)?)?;
-            page_hashes = page_hashes.advance(&file)?;
+            let commit = Commit::read(&file)?;
+            verify_free_pages(&file, commit)?;
+            match read_hashes(&paths.hash_file, commit).filter(|_| commit.get_file_bytes() > verified_bytes_max) {
+                Some(hashes) => (saved_hashes, page_hashes) = (hashes.table.clone(), hashes),
+                None => page_hashes = page_hashes.advance(&file)?,
+            }
             open_database(directory)
         })?;
         let file = Arc::new(File::open(&data_path).add_context("open", &data_path)?);
         // A commit may be visible without being durable, if the process crashed during it.
         file.sync_all().add_context("sync", &data_path)?;
         sync_directory(directory)?;
-        let store =
-            Self { environment, database, paths, file, page_hashes: Arc::new(Mutex::new(Arc::new(page_hashes))) };
+        let store = Self {
+            environment,
+            database,
+            paths,
+            file,
+            page_hashes: Arc::new(Mutex::new(Arc::new(page_hashes))),
+            saved_hashes: Arc::new(Mutex::new(saved_hashes)),
+            residency: Arc::new(ResidencyCache::new()),
+            verified_bytes_max,
+        };
         store.paths.call_lmdb(|| store.verify_summary())?;
         // From here on only the pages that a commit has changed are read, and their neighbors would evict others.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&*store.file, 0, None, rustix::fs::Advice::Random);
-        if store.environment.real_disk_size().is_ok_and(|file_bytes| file_bytes <= VERIFIED_FILE_BYTES_MAX) {
-            store.take_snapshot()?.scan(&[])?.try_for_each(|entry| entry.map(drop))?;
+        disable_read_ahead(&store.file);
+        if !store.is_large() {
+            store.take_snapshot()?.visit_entries(&[], usize::MAX, |_| {})?;
         }
+        store.save_hashes();
         Ok(store)
+    }
+
+    /// Returns this store after its files have moved to `directory`.
+    fn relocate(&self, directory: &Path) -> io::Result<Self> {
+        let paths = StorePaths { directory: directory.into(), hash_file: self.paths.hash_file.try_clone()? };
+        Ok(Self { paths: Arc::new(paths), ..self.clone() })
+    }
+
+    fn is_large(&self) -> bool {
+        self.measure_size().file_bytes > self.verified_bytes_max
+    }
+
+    /// Blocks during a commit.
+    pub fn measure_size(&self) -> StoreSize {
+        let hashes = self.lock_page_hashes();
+        hashes.commit.map_or_else(StoreSize::default, |commit| StoreSize {
+            file_bytes: commit.get_file_bytes(),
+            used_bytes: commit.used_page_count.min(commit.page_count) * commit.page_bytes as u64,
+            written_bytes: hashes.written_bytes,
+        })
+    }
+
+    fn save_hashes(&self) {
+        if !self.is_large() {
+            return;
+        }
+        let mut saved_hashes = self.saved_hashes.lock().unwrap_or_else(PoisonError::into_inner);
+        let hashes = self.lock_page_hashes().clone();
+        match write_hashes(&self.paths.hash_file, &hashes, &std::mem::take(&mut saved_hashes)) {
+            Ok(()) => *saved_hashes = hashes.table.clone(),
+            Err(error) => tracing::warn!("the next start reads the whole store, because {HASH_FILE} failed: {error}"),
+        }
     }
 
     pub(crate) fn exists(directory: &Path) -> io::Result<bool> {
@@ -132,8 +212,18 @@ impl Store {
 impl StorePaths {
     /// Everything that may touch an unverified page must run in `operation`.
     fn call_lmdb<T>(&self, operation: impl FnOnce() -> heed::Result<T>) -> io::Result<T> {
-        let _scope = FaultScope::enter();
-        operation().map_err(|error| self.convert_error(error)).add_context("use the store in", &self.directory)
+        let _scope = FaultScope::enter(&self.hash_file);
+        operation().map_err(|error| self.handle_error(error)).add_context("use the store in", &self.directory)
+    }
+
+    /// A damaged page can cause any error, and only the walk of the whole tree can prove that.
+    #[cold]
+    fn handle_error(&self, error: heed::Error) -> io::Error {
+        let error = self.convert_error(error);
+        if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            let _ = self.hash_file.set_len(0);
+        }
+        error
     }
 
     #[cold]

@@ -7,7 +7,10 @@ use heed::{RoTxn, WithoutTls};
 
 use super::Store;
 use super::entry::{Entry, SUMMARY_KEY, Summary};
+use super::fault_handler::FaultScope;
 use super::page_hashes::PageVerifier;
+use super::residency::READ_AHEAD_BYTES;
+use crate::PageLoader;
 
 /// LMDB refuses the empty key, so no key is less than this.
 pub(super) const LEAST_KEY: &[u8] = &[0];
@@ -43,6 +46,37 @@ impl StoreSnapshot {
             Ok(entry)
         })?;
         Ok((entry.key == key).then_some(entry.value))
+    }
+
+    /// If a scan from `first_key` over up to `bytes_max` of the keys with `prefix` would wait for the disk, submits a
+    /// load and returns its sequence number. A further call may find that the loaded pages refer to missing ones.
+    pub fn prefetch(&self, first_key: &[u8], prefix: &[u8], bytes_max: usize, loader: &PageLoader) -> Option<u64> {
+        let _scope = FaultScope::enter(&self.store.paths.hash_file);
+        let ranges = self.store.find_missing_ranges(&self.pages, first_key, prefix, bytes_max);
+        (!ranges.is_empty()).then(|| loader.submit(self.store.file.clone(), ranges))
+    }
+
+    /// Scans about `bytes_max` from `first_key` with read-ahead, and returns the next key, if there is one.
+    pub(super) fn visit_entries<'a>(
+        &'a self,
+        first_key: &[u8],
+        bytes_max: usize,
+        mut visit: impl FnMut((&'a [u8], &'a [u8])),
+    ) -> io::Result<Option<Vec<u8>>> {
+        let (mut visited_bytes, mut requested_bytes) = (0, 0);
+        for entry in self.scan(first_key)? {
+            let (key, value) = entry?;
+            if visited_bytes >= bytes_max {
+                return Ok(Some(key.to_vec()));
+            }
+            if visited_bytes >= requested_bytes {
+                requested_bytes = visited_bytes + READ_AHEAD_BYTES / 2;
+                self.store.paths.call_lmdb(|| Ok(self.store.read_ahead(&self.pages, key, READ_AHEAD_BYTES)))?;
+            }
+            visited_bytes += key.len() + value.len();
+            visit((key, value));
+        }
+        Ok(None)
     }
 
     /// Returns the entries from `first_key` on, in ascending key order. An error is the last item.

@@ -4,6 +4,7 @@
 //! order are the cheapest: all that fall between two stored keys share one lookup and one update of the later key.
 
 use std::io::{self, Write};
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use heed::RwTxn;
@@ -12,6 +13,7 @@ use super::entry::{
     Entry, NO_KEY_HASH, SUMMARY_KEY, Summary, TRAILER_BYTES, Trailer, compute_checksum, hash_key, report_damage,
 };
 use super::page_hashes::PageVerifier;
+use super::residency::{READ_AHEAD_BYTES, find_leaf_end};
 use super::snapshot::LEAST_KEY;
 use super::writeback::Writeback;
 use super::{DATA_FILE, Store};
@@ -25,6 +27,9 @@ const DIRTY_BYTES_MAX: usize = 8 << 20;
 /// LMDB reserves two dirty-list entries per page of a new value, so a value of this many needs all 1,024 of them.
 const SPILL_PAGE_COUNT: usize = 512;
 const SPILL_KEY: &[u8] = &[0xff; SUMMARY_KEY.len() + 1];
+/// The successors of a gap are displaced whenever this much more has been inserted into it.
+const DISPLACEMENT_INTERVAL_BYTES: usize = 16 << 10;
+const DISPLACED_BYTES_MAX: usize = 1 << 20;
 
 /// A range of keys that has no entry, and the entry that ends it.
 struct Gap {
@@ -35,11 +40,13 @@ struct Gap {
     next_key: Vec<u8>,
     /// As it is stored. Its hash of the previous key is updated when the gap is closed.
     next_trailer: Trailer,
+    /// Since the last displacement.
+    inserted_bytes: usize,
 }
 
 impl Gap {
     fn new(start: Vec<u8>, previous_key_hash: u32, next: &Entry<'_>) -> Self {
-        Self { start, previous_key_hash, next_key: next.key.to_vec(), next_trailer: next.trailer }
+        Self { start, previous_key_hash, next_key: next.key.to_vec(), next_trailer: next.trailer, inserted_bytes: 0 }
     }
 }
 
@@ -56,6 +63,11 @@ pub struct StoreTransaction<'a> {
     pages: PageVerifier,
     /// Behind the last write.
     gap: Option<Gap>,
+    /// The keys and stored values that follow `gap`, and are out of the tree while it is being filled.
+    displaced_entries: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Keys whose leaf was requested last.
+    requested_keys: Range<Vec<u8>>,
+    changed_leaf_count: usize,
     writeback: Writeback,
     dirty_bytes: usize,
     written_bytes: u64,
@@ -73,6 +85,9 @@ impl<'a> StoreTransaction<'a> {
             summary: Summary::default(),
             pages,
             gap: None,
+            displaced_entries: Vec::new(),
+            requested_keys: Range::default(),
+            changed_leaf_count: 0,
             writeback,
             dirty_bytes: 0,
             written_bytes: 0,
@@ -101,6 +116,11 @@ impl<'a> StoreTransaction<'a> {
                 self.summary.remove_entry(gap.next_trailer.checksum);
             } else {
                 key.clone_into(&mut gap.start);
+                gap.inserted_bytes += key.len() + value.len();
+                if gap.inserted_bytes >= DISPLACEMENT_INTERVAL_BYTES {
+                    gap.inserted_bytes = 0;
+                    self.displace_successors(key)?;
+                }
                 self.gap = Some(Gap { previous_key_hash: key_hash, ..gap });
             }
             Ok(())
@@ -129,8 +149,53 @@ impl<'a> StoreTransaction<'a> {
             let next_hashes = page_hashes.advance(&self.store.file)?;
             next_hashes.check_summary(self.summary)?;
             *page_hashes = Arc::new(next_hashes);
+            drop(page_hashes);
+            self.store.save_hashes();
             Ok(self.written_bytes)
         })
+    }
+
+    /// About the number of the previous commit's leaves that this transaction has changed.
+    pub(super) fn get_changed_leaf_count(&self) -> usize {
+        self.changed_leaf_count
+    }
+
+    /// Starts to read the leaf that a write of `key` changes, and returns the number of requests to the device.
+    pub(super) fn request_leaf(&mut self, key: &[u8]) -> usize {
+        if (&*self.requested_keys.start..&*self.requested_keys.end).contains(&key) {
+            return 0;
+        }
+        key.clone_into(&mut self.requested_keys.start);
+        find_leaf_end(&self.pages, key).unwrap_or(SUMMARY_KEY).clone_into(&mut self.requested_keys.end);
+        self.store.read_ahead(&self.pages, key, 0)
+    }
+
+    /// Removes the entries that follow `key` in its leaf. LMDB splits a leaf in the middle unless the new key is its
+    /// last, so otherwise a run of ascending keys would leave every leaf half empty.
+    fn displace_successors(&mut self, key: &[u8]) -> heed::Result<()> {
+        let (database, first_index) = (self.store.database, self.displaced_entries.len());
+        let mut displaced_bytes: usize = self.displaced_entries.iter().map(|(_, stored)| stored.len()).sum();
+        let page_bytes = database.stat(&self.transaction)?.page_size as usize;
+        let mut entries = database.range(&self.transaction, &(Bound::Included(key), Bound::Unbounded))?;
+        let address = Entry::parse(entries.next().transpose()?)?.key.as_ptr().addr();
+        for entry in entries {
+            let (next_key, stored) = entry?;
+            displaced_bytes += stored.len();
+            if next_key.as_ptr().addr().abs_diff(address) >= page_bytes || displaced_bytes > DISPLACED_BYTES_MAX {
+                break;
+            }
+            self.displaced_entries.push((next_key.to_vec(), stored.to_vec()));
+        }
+        for (next_key, _) in &self.displaced_entries[first_index..] {
+            database.delete(&mut self.transaction, next_key)?;
+        }
+        Ok(())
+    }
+
+    /// Must precede any access to the entry that ends the gap.
+    fn restore_successors(&mut self) -> heed::Result<()> {
+        let mut entries = self.displaced_entries.drain(..);
+        entries.try_for_each(|(key, stored)| self.store.database.put(&mut self.transaction, &key, &stored))
     }
 
     /// Deletes the entries from `first_key` on, up to the first that fails `is_deleted`.
@@ -138,7 +203,9 @@ impl<'a> StoreTransaction<'a> {
         let Store { database, paths, .. } = self.store;
         paths.call_lmdb(|| {
             let mut gap = self.open_gap(first_key.clamp(LEAST_KEY, SUMMARY_KEY))?;
+            let mut deleted_bytes = 0;
             while gap.next_key != SUMMARY_KEY && is_deleted(&gap.next_key) {
+                self.restore_successors()?;
                 if !database.delete(&mut self.transaction, &gap.next_key)? {
                     return Err(report_damage("an entry cannot be deleted", &gap.next_key));
                 }
@@ -147,6 +214,11 @@ impl<'a> StoreTransaction<'a> {
                 let next = Entry::parse(database.get_greater_than(&self.transaction, &gap.next_key)?)?;
                 next.check_previous_key(hash_key(&gap.next_key))?;
                 self.pages.verify_committed_leaf(&next)?;
+                deleted_bytes += next.key.len() + next.value.len();
+                if deleted_bytes >= READ_AHEAD_BYTES / 2 {
+                    deleted_bytes = 0;
+                    self.store.read_ahead(&self.pages, next.key, READ_AHEAD_BYTES);
+                }
                 gap = Gap::new(gap.next_key, gap.previous_key_hash, &next);
             }
             self.gap = Some(gap);
@@ -156,13 +228,16 @@ impl<'a> StoreTransaction<'a> {
 
     /// Returns the gap that contains `key` or ends with it. The caller puts it back or overwrites its `next_key`.
     fn open_gap(&mut self, key: &[u8]) -> heed::Result<Gap> {
+        if self.gap.as_ref().is_some_and(|gap| *key <= *gap.start || *key >= *gap.next_key) {
+            self.restore_successors()?;
+        }
         match self.gap.take() {
             Some(gap) if *gap.start < *key && *key <= *gap.next_key => return Ok(gap),
             Some(gap) => self.close_gap(gap)?,
             None => {}
         }
         let next = Entry::find_lower_bound(key, self.store.database, &self.transaction)?;
-        self.pages.verify_committed_leaf(&next)?;
+        self.changed_leaf_count += usize::from(self.pages.verify_committed_leaf(&next)?);
         Ok(Gap::new(key.to_vec(), next.trailer.previous_key_hash, &next))
     }
 

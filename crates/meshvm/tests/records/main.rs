@@ -1,5 +1,6 @@
 //! `import`, `export`, `get` and `scan` against a real cluster.
 
+mod compaction;
 mod imports;
 mod merge;
 #[path = "../support/mod.rs"]

@@ -30,6 +30,8 @@ pub(crate) struct Arrival {
     pub input_request_count: usize,
     /// How often a write has outdated a run of the stop on a worker.
     pub conflict_count: u8,
+    /// How often the stop has waited for the disk.
+    pub load_count: u8,
     pub(super) was_parked: bool,
     reservation: Reservation,
 }
@@ -46,6 +48,7 @@ impl Arrival {
             },
             input_request_count: 0,
             conflict_count: 0,
+            load_count: 0,
             was_parked: false,
         }
     }

@@ -235,7 +235,10 @@ impl StopRunner<'_> {
         let partition_prefix = running_stop.partition_prefix.clone();
         let read_first_page =
             || RecordPage::read(&self.tail.read(shard), partition_prefix.clone(), context.config.page_bytes_max);
-        let first_page = matches!(stop.arrival.origin, Origin::Transfer { .. }).then(read_first_page).transpose()?;
+        let first_page = matches!(stop.arrival.origin, Origin::Transfer { .. })
+            .then(|| shard.table.call_without_blocking(read_first_page).ok())
+            .flatten()
+            .transpose()?;
         let earlier = self.participant.locks.get_holder(tracker.owner.id).and_then(Holder::get_modifications).cloned();
         let assumed_magnitude = if stop.arrival.conflict_count < 2 { ASSUMED_MAGNITUDE } else { u64::MAX };
         let (id, cancellation) = self.services.workers.begin_task(job, context.now);

@@ -11,18 +11,21 @@ use self::long_stops::LongStops;
 use self::module_waits::ModuleWaits;
 pub(crate) use self::remote_input::{RemoteInputs, read_input_part};
 pub(crate) use self::runner::StopRunner;
-use super::custody::Inbox;
+use super::custody::{Arrival, Inbox};
 use super::services::LeaderServices;
 use super::tail::Tail;
 use crate::context::Context;
 use crate::io::{Timestamp, find_earliest};
 use crate::state::Shard;
+use crate::store::LoadQueue;
 use crate::token::TransferId;
 
 #[derive(Default)]
 pub(crate) struct Executor {
     pub long_stops: LongStops,
     pub module_waits: ModuleWaits,
+    /// The stops whose records are being read from the disk.
+    pub disk_waits: LoadQueue<Arrival>,
     remote_inputs: RemoteInputs,
 }
 
@@ -30,6 +33,8 @@ impl Executor {
     pub(crate) fn describe_wait(&self, id: TransferId) -> Option<StopWait> {
         let wait = self.long_stops.describe_wait(id);
         let wait = wait.or_else(|| self.module_waits.is_waiting(id).then_some(StopWait::Module));
+        let wait =
+            wait.or_else(|| self.disk_waits.iter().any(|arrival| arrival.is_transfer(id)).then_some(StopWait::Disk));
         wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input))
     }
 

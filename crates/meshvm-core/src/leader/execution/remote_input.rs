@@ -112,6 +112,10 @@ impl RemoteInputs {
         self.unfinished_count.0.max(count(&shard.ledger.jobs[&program.job])).max(self.get_planned_count(now))
     }
 
+    pub(crate) fn has_input(&self, serial: u64) -> bool {
+        self.resident.contains_key(&serial)
+    }
+
     pub(crate) fn release(&mut self, serial: u64) {
         self.resident.remove(&serial);
     }

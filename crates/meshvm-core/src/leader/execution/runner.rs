@@ -25,7 +25,7 @@ use crate::stop::{
     AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopRun,
     Tracer,
 };
-use crate::store::Memtable;
+use crate::store::{LOAD_COUNT_MAX, Memtable};
 use crate::token::{FencingToken, TransferKind};
 use crate::wire::PreparedStop;
 
@@ -81,7 +81,7 @@ impl StopRunner<'_> {
     }
 
     /// Returns the work beyond `STOP_OVERHEAD_GAS`.
-    fn run_stop(&mut self, arrival: Arrival, shard: &Shard, context: &mut Context) -> Result<u64> {
+    fn run_stop(&mut self, mut arrival: Arrival, shard: &Shard, context: &mut Context) -> Result<u64> {
         let program = arrival.get_program();
         if let Origin::Transfer { token, holder } = arrival.origin
             && let TransferKind::Result(status) = token.transfer.kind
@@ -129,9 +129,22 @@ impl StopRunner<'_> {
         let needs_tracker = is_at_partition && (is_contended || attempt.is_some());
         let mut tracker = needs_tracker.then(|| create_tracker(&arrival, attempt.as_ref(), is_contended));
         let scanned_bytes = if is_at_partition { job.scanned_bytes.get() } else { 0 };
-        let reader = self.tail.read_partition(&stop.partition_prefix, scanned_bytes, shard, context)?;
-        let ending =
-            stop.run_slice(reader, tracker.as_mut().map(|tracker| (&self.participant.locks, tracker)), context)?;
+        let mut run_slice = || {
+            let reader = self.tail.read_partition(&stop.partition_prefix, scanned_bytes, shard, context)?;
+            stop.run_slice(reader, tracker.as_mut().map(|tracker| (&self.participant.locks, tracker)), context)
+        };
+        let may_wait = arrival.load_count < LOAD_COUNT_MAX;
+        let ending = match if may_wait { shard.table.call_without_blocking(run_slice) } else { Ok(run_slice()) } {
+            Ok(ending) => ending?,
+            Err(load) => {
+                context.counters.disk_waits += 1;
+                arrival.load_count += 1;
+                self.executor.disk_waits.push(load, arrival);
+                let gas = stop.slice_gas_used;
+                stop.into_writes(&mut self.services.runtime);
+                return Ok(gas);
+            }
+        };
         if is_at_partition {
             job.scanned_bytes.set(stop.scanned_bytes);
         }

@@ -12,12 +12,13 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::error::{FatalError, Result};
 use crate::flow::Reservation;
+use crate::io::LoadSequence;
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::DecisionCompletion;
 use crate::state::{HomeJob, Shard};
-use crate::store::{UnpackedCommands, keys};
+use crate::store::{LOAD_COUNT_MAX, UnpackedCommands, keys};
 use crate::token::ProgramKey;
 
 /// Programs in motion go first: a job starts none while this many of its queues are runnable.
@@ -26,6 +27,8 @@ const RUNNABLE_COUNT_MAX: usize = 32;
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
 /// For one job. More programs, however small, only lengthen the queues that all jobs share (journal/workers.md).
 const RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 4096;
+/// If the next input is not resident, this many are loaded.
+const PREFETCHED_INPUT_COUNT: usize = 64;
 const ATTEMPTS_PER_STEP: usize = 16;
 /// The number of programs of an atomic job that a home runs at first.
 const INITIAL_WINDOW: u64 = 4;
@@ -54,6 +57,8 @@ pub(crate) struct Launcher {
     windows: FxHashMap<JobNumber, Window>,
     cached_inputs: FxHashMap<u64, (Bytes, Reservation)>,
     last_read: UnpackedCommands,
+    /// The last load of inputs, and the number of loads since a program last started.
+    pending_load: (LoadSequence, u8),
     /// Jobs take turns.
     last_job: JobNumber,
 }
@@ -145,6 +150,7 @@ impl Launcher {
                     && context.memory.locks.is_below_limit());
             if is_admitted
                 && (has_capacity || (running_count < GUARANTEED_PROGRAM_COUNT && context.memory.inbox.is_below_limit()))
+                && self.prefetch_inputs(job, shard, context)
             {
                 let program = ProgramKey { job, home: shard.id, serial: self.dequeue(job) };
                 let state = State { input: self.take_input(program, shard, context)?, ..State::default() };
@@ -154,6 +160,23 @@ impl Launcher {
             }
         }
         Ok(self.queued_count < queued_count)
+    }
+
+    /// Returns whether the next input of `job` can be read without waiting for the disk.
+    fn prefetch_inputs(&mut self, job: JobNumber, shard: &Shard, context: &Context) -> bool {
+        let mut serials = self.backlogs[&job].serials.iter().cloned().flatten().take(PREFETCHED_INPUT_COUNT);
+        let Some(serial) = serials.next().filter(|serial| !self.cached_inputs.contains_key(serial)) else {
+            return true;
+        };
+        let (last_load, load_count) = self.pending_load;
+        if last_load > context.disk.finished_load {
+            return false;
+        }
+        let prefetch_input = |serial| shard.table.prefetch_value(&keys::encode_launch_input(serial), &context.disk.log);
+        let load = prefetch_input(serial).filter(|_| load_count < LOAD_COUNT_MAX);
+        self.pending_load =
+            load.map_or((0, 0), |load| (serials.filter_map(prefetch_input).fold(load, u64::max), load_count + 1));
+        load.is_none()
     }
 
     fn dequeue(&mut self, job: JobNumber) -> u64 {

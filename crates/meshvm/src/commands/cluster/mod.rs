@@ -1,6 +1,7 @@
 //! `meshvm cluster`.
 
 mod accept_disks;
+mod compact;
 mod recover;
 mod status_report;
 mod up;
@@ -62,6 +63,8 @@ enum Command {
     },
     /// Lets unconfirmed shards serve, and keeps all programs; use it only if no data directory is an old copy
     AcceptDisks(accept_disks::Arguments),
+    /// Returns the free space in the nodes' stores to their file systems, while they serve; exits with 1 if one fails
+    Compact(compact::Arguments),
     /// Restarts the shards that have lost two or three disks, and abandons all unfinished programs
     Recover(recover::Arguments),
     /// Stops the nodes of DIR and keeps their data
@@ -96,6 +99,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
             return wait_until_settled(&options.create_monitor()?, deadline, options);
         }
         Command::AcceptDisks(arguments) => accept_disks::execute(arguments, options)?,
+        Command::Compact(arguments) => return compact::execute(arguments, options),
         Command::Recover(arguments) => recover::execute(arguments, options)?,
         Command::Down { directory } => {
             options.print_report(&DownReport { stopped_node_count: open_cluster(&directory)?.stop()? })?;

@@ -1,0 +1,81 @@
+//! The one writer of a store. Between its batches, it can verify and compact the store in steps.
+
+use std::io;
+use std::sync::Arc;
+
+use super::compaction::Compaction;
+use super::{Store, WriteBatch};
+
+pub enum CompactionProgress {
+    Running,
+    /// The store has a new file with the same entries. The old file is freed once its snapshots are dropped.
+    Finished,
+    /// The store is unchanged.
+    Failed(io::Error),
+}
+
+pub struct StoreWriter {
+    store: Store,
+    /// The entries from this key on have not been verified since the store was opened.
+    unverified_key: Option<Vec<u8>>,
+    compaction: Option<Compaction>,
+    /// Closing a deleted file takes long, so the thread that drops the last snapshot must not be the one that does it.
+    replaced_stores: Vec<Store>,
+}
+
+impl StoreWriter {
+    pub fn new(store: Store) -> Self {
+        let unverified_key = store.is_large().then(Vec::new);
+        Self { store, unverified_key, compaction: None, replaced_stores: Vec::new() }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn begin_batch(&self) -> io::Result<WriteBatch<'_>> {
+        WriteBatch::new(&self.store, self.compaction.as_ref())
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.unverified_key.is_none()
+    }
+
+    /// Reads about `bytes_max` more entries, so that damage does not wait for its first use.
+    pub fn verify_entries(&mut self, bytes_max: usize) -> io::Result<()> {
+        if let Some(first_key) = &self.unverified_key {
+            self.unverified_key = self.store.take_snapshot()?.visit_entries(first_key, bytes_max, |_| {})?;
+        }
+        Ok(())
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        self.compaction.is_some()
+    }
+
+    /// Begins or continues a compaction, and copies about `bytes_max` of entries. An error is one of the store itself.
+    pub fn advance_compaction(&mut self, bytes_max: usize) -> io::Result<CompactionProgress> {
+        let mut compaction = match self.compaction.take().map_or_else(|| Compaction::begin(&self.store), Ok) {
+            Ok(compaction) => compaction,
+            Err(error) => return Ok(CompactionProgress::Failed(error)),
+        };
+        compaction.copy_entries(&self.store, bytes_max)?;
+        if !compaction.has_ended() {
+            self.compaction = Some(compaction);
+            return Ok(CompactionProgress::Running);
+        }
+        if let Err(error) = compaction.verify_copy(&self.store) {
+            return Ok(CompactionProgress::Failed(error));
+        }
+        let store = compaction.install_copy(&self.store)?;
+        self.replaced_stores.push(std::mem::replace(&mut self.store, store));
+        self.unverified_key = None;
+        Ok(CompactionProgress::Finished)
+    }
+
+    /// Frees the replaced files that no snapshot uses, and returns whether any remain.
+    pub fn close_replaced_files(&mut self) -> bool {
+        self.replaced_stores.retain(|store| Arc::strong_count(&store.file) > 1);
+        !self.replaced_stores.is_empty()
+    }
+}
