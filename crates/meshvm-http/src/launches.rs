@@ -3,8 +3,7 @@
 use std::num::{NonZeroU32, NonZeroUsize};
 
 use axum::Json;
-use axum::body::{Bytes, HttpBody};
-use axum::extract::{FromRequest, Path, Request, State};
+use axum::extract::{Path, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_client::{CallOptions, Client, DefinitionArguments, Inputs, JobRetry, RetryOptions, RunOptions, RunPlan};
@@ -20,7 +19,7 @@ use crate::json_body::BodyPermit;
 use crate::{Api, ApiState};
 
 /// A call with a longer body is parsed on a blocking thread.
-const SMALL_CALL_BYTES_MAX: u64 = 64 << 10;
+const SMALL_CALL_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -115,8 +114,16 @@ async fn process_body<T: Send + 'static>(
     process: fn(&[u8]) -> Result<T, ApiError>,
 ) -> Result<(T, BodyPermit<'_>), ApiError> {
     let (body, permit) = api.json_bodies.read_body(request.into_body()).await?;
+    Ok((run_parser(api, body, process).await?, permit))
+}
+
+async fn run_parser<T: Send + 'static>(
+    api: &Api,
+    body: Vec<u8>,
+    parse: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
     let _parser_permit = api.admit_parser().await;
-    Ok((tokio::task::spawn_blocking(move || process(&body)).await.map_err(ApiError::internal)??, permit))
+    tokio::task::spawn_blocking(move || parse(&body)).await.map_err(ApiError::internal)?
 }
 
 /// Leaves out the modules that `source` does not import.
@@ -213,15 +220,15 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
         let definition = request.get_definition();
         let source = request.source.map(|source| JobSource { source, modules: request.modules, ..Default::default() });
         let options = CallOptions { job_id: request.job_id, source, definition, submitter: None };
-        Ok((options, request.id, request.input.to_owned(), body.len()))
+        Ok((options, request.id, request.input.to_owned()))
     };
-    let (call, upload_permit) = if request.body().size_hint().upper().is_some_and(|bytes| bytes <= SMALL_CALL_BYTES_MAX)
-    {
-        (parse_call(&Bytes::from_request(request, &()).await?)?, None)
+    let (body, upload_permit) = api.json_bodies.read_body(request.into_body()).await?;
+    let byte_count = body.len();
+    let (options, id, input) = if byte_count <= SMALL_CALL_BYTES_MAX {
+        parse_call(&{ body })?
     } else {
-        process_body(&api, request, parse_call).await.map(|(call, permit)| (call, Some(permit)))?
+        run_parser(&api, body, parse_call).await?
     };
-    let (options, id, input, byte_count) = call;
     let _permit = api.call_bytes.acquire_many(byte_count as u32).await.map_err(ApiError::internal)?;
     drop(upload_permit);
     let result = api.get_client().await?.call_program(&options, id, input.get().as_bytes()).await?;

@@ -12,14 +12,14 @@ mod non_finite;
 mod records;
 mod upload;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::{self, Next};
+use axum::middleware;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -28,9 +28,7 @@ use futures_util::future::join_all;
 use meshvm_client::{Client, ClientError, ClientOptions, Credentials, query_node_status};
 use meshvm_protocol::{HotPartition, NodeStatus};
 use serde_json::{Value, json};
-use tokio::runtime::Runtime;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
-use tokio::task::JoinSet;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use crate::error::ApiError;
@@ -50,11 +48,6 @@ const CONCURRENT_IMPORT_COUNT_MAX: usize = 64;
 const CONCURRENT_PARSER_COUNT_MAX: usize = 4;
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Keeps handlers off the threads that carry the node's own traffic. Started by the first request.
-static HANDLER_RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("http").enable_all().build()
-});
 
 struct Api {
     node_address: String,
@@ -88,7 +81,7 @@ impl Api {
 }
 
 /// Creates the API of the node at `node_address`. With `credentials`, requests need their bearer token; without, they
-/// must be addressed to a loopback host. No thread or connection exists before the first request.
+/// must be addressed to a loopback host. No connection exists before the first request.
 pub fn create_router(node_address: String, credentials: Option<Credentials>, metric_sources: MetricSources) -> Router {
     let options = ClientOptions {
         credentials,
@@ -137,18 +130,9 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .layer(middleware::from_fn(non_finite::encode_non_finite_floats))
         .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
         .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
-        .layer(middleware::from_fn(run_on_handler_runtime))
         .layer(middleware::from_fn_with_state(api.clone(), access::check_access))
         .with_state(api);
     dashboard::add_routes(router)
-}
-
-async fn run_on_handler_runtime(request: Request, next: Next) -> Result<Response, ApiError> {
-    let runtime = HANDLER_RUNTIME.as_ref().map_err(ApiError::internal)?;
-    // Dropping the set aborts the handler when the connection closes.
-    let mut handler = JoinSet::new();
-    handler.spawn_on(next.run(request), runtime.handle());
-    handler.join_next().await.expect("a handler was spawned").map_err(ApiError::internal)
 }
 
 async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {

@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -12,7 +12,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshvm_transport::{HttpStream, TransportError, WriteHalf};
 use tokio::io::AsyncWrite;
+use tokio::runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::{Sleep, sleep};
 
 use crate::connection_slots::Slot;
@@ -22,6 +24,12 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A stalled download holds about a quarter of this.
 const BUDGET_BYTES_PER_STALL: usize = 8 << 20;
 
+/// Keeps HTTP off the threads that carry the node's own traffic. Started by the first connection.
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("http").enable_all().build()
+});
+
+#[derive(Clone)]
 pub(crate) struct HttpServer {
     router: Router,
     stall_permits: Arc<Semaphore>,
@@ -33,7 +41,15 @@ impl HttpServer {
         Self { router, stall_permits: Arc::new(Semaphore::new(stall_count)) }
     }
 
-    pub(crate) async fn serve(&self, stream: HttpStream, slot: &Slot) -> Result<(), TransportError> {
+    pub(crate) async fn serve(&self, stream: HttpStream, slot: Slot) -> Result<(), TransportError> {
+        let runtime = RUNTIME.as_ref().map_err(io::Error::other)?;
+        // Dropping the set closes the connection when the node stops.
+        let (server, mut tasks) = (self.clone(), JoinSet::new());
+        tasks.spawn_on(async move { server.serve_requests(stream, &slot).await }, runtime.handle());
+        tasks.join_next().await.expect("a task was spawned").map_err(io::Error::from)?
+    }
+
+    async fn serve_requests(&self, stream: HttpStream, slot: &Slot) -> Result<(), TransportError> {
         let (reader, writer) = stream.into_inner();
         let writer = StallLimiter { writer, permits: self.stall_permits.clone(), timeout: STALL_TIMEOUT, stall: None };
         let (stream, service) =

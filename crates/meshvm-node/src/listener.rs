@@ -144,7 +144,7 @@ impl Server {
             }
             Accepted::Http(stream) => {
                 let slot = exchange_slot(handshake_slot, &self.http_slots).await?;
-                Box::pin(self.http.serve(stream, &slot)).await
+                Box::pin(self.http.serve(stream, slot)).await
             }
         }
     }
