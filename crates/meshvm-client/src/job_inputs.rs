@@ -47,7 +47,7 @@ impl Client {
             };
             if let Some(index) = page.iter().position(Option::is_none) {
                 return Err(ClientError::InvalidArgument(format!(
-                    "the input of program {:?} is not stored, because it ended under release 0.1.0; pass the inputs to \
+                    "the input of program {:?} is not stored, because its job is of release 0.1.0; pass the inputs to \
                      `meshvm run --retry-failed`",
                     ids[index]
                 )));

@@ -188,7 +188,7 @@ impl Shard {
         };
         let program_id = keys::decode_program_id_value(program_id)?.1;
         let result_key = allocate_result(job, home_job, program_id, status);
-        if status == Status::Completed {
+        if status == Status::Completed || self.table.read().get(&keys::encode_retains_inputs(job))?.is_none() {
             self.table.active.delete(keys::encode_launch_input(serial));
         } else {
             let key = keys::encode_retained_input(job, program_id);

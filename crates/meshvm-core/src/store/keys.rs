@@ -63,6 +63,8 @@ enum Space {
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
+    /// Job: empty. Absent for launches of format version 1, so that replaying their results retains no input.
+    RetainsInputs = 42,
     /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
     FinishedJob = 48,
 }
@@ -160,7 +162,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 16] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 17] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -178,6 +180,7 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 16] {
         Space::UndeletedJob,
         Space::JobSource,
         Space::RetainedInput,
+        Space::RetainsInputs,
         Space::FinishedJob,
     ]
     .map(|space| join(space, &[]))
@@ -348,6 +351,10 @@ pub(crate) fn encode_job_source(job: JobNumber) -> Key {
 
 pub(crate) fn encode_retained_input(job: JobNumber, program_id: &str) -> Key {
     join(Space::RetainedInput, &[&job.0.to_be_bytes(), program_id.as_bytes()])
+}
+
+pub(crate) fn encode_retains_inputs(job: JobNumber) -> Key {
+    join(Space::RetainsInputs, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn is_retained_input(key: &[u8]) -> bool {

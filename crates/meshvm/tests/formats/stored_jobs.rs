@@ -34,6 +34,9 @@ fn jobs_of_format_version_1_are_resumed_after_a_backup_and_a_restore() {
 fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {
     let count_jobs = || run_client("job list").assert_success().parse_json()["jobs"].as_array().unwrap().len();
     assert_eq!(count_jobs(), 7);
+    let list = run_client("job list --prefix named").assert_success().parse_json();
+    assert_eq!(list["jobs"][0]["outcome"], "interrupted");
+    run_client("job source named").assert_error("is not stored");
     assert_eq!(run_client("job results named").code, Some(1));
     run_client("run count.py --inputs named.jsonl").assert_error("--job-id named");
     run_client("run count.py --inputs cancelled.jsonl").assert_error("was cancelled");

@@ -62,6 +62,7 @@ impl Launcher {
             }
             (None, Some(definition)) => {
                 let loaded = services.runtime.modules.load(job, &definition);
+                writes.put(keys::encode_retains_inputs(job), [][..].into());
                 writes.put(definition_key, encode(&definition)[..].into());
                 Some(loaded.map_err(|error| create_invalid_failure(error.to_string()))?.module.is_atomic())
             }

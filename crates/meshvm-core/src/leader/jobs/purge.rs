@@ -66,6 +66,7 @@ impl Purger {
             keys::encode_job_definition(job),
             keys::encode_launch_count_prefix(job),
             keys::encode_retained_input(job, ""),
+            keys::encode_retains_inputs(job),
         ] {
             tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
