@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use subtle::ConstantTimeEq;
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
@@ -28,6 +29,8 @@ const TOKEN_FILE: &str = "token";
 /// The name that the binary protocol verifies. The cluster's own authority is the only one trusted.
 const NODE_NAME: &str = "node.meshvm.invalid";
 const TOKEN_LENGTH_MIN: usize = 16;
+/// Without a buffer below it, rustls makes a system call for each 4 KiB.
+const READ_BUFFER_BYTES: usize = 32 << 10;
 
 type Cause = Box<dyn error::Error + Send + Sync>;
 
@@ -125,13 +128,14 @@ impl Credentials {
         self.acceptor.is_some()
     }
 
-    pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<TcpStream>> {
+    pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<BufReader<TcpStream>>> {
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
         self.connector.connect(ServerName::try_from(NODE_NAME).expect("NODE_NAME is a DNS name"), socket).await
     }
 
-    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<server::TlsStream<TcpStream>> {
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<server::TlsStream<BufReader<TcpStream>>> {
         let acceptor = self.acceptor.as_ref().ok_or_else(|| io::Error::other("the node certificate is not loaded"))?;
-        acceptor.accept(socket).await
+        acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, socket)).await
     }
 }
 

@@ -196,7 +196,7 @@ async fn accept_tcp(socket: TcpStream, identity: &ServerIdentity) -> Result<Acce
         let stream = Box::pin(credentials.accept(socket)).await?;
         has_node_certificate = stream.get_ref().1.peer_certificates().is_some();
         #[cfg(target_os = "linux")]
-        SockRef::from(stream.get_ref().0)
+        SockRef::from(stream.get_ref().0.get_ref())
             .set_tcp_user_timeout(has_node_certificate.then_some(ACCEPTED_PEER_TIMEOUT))?;
         split_stream(stream)
     } else {
