@@ -242,6 +242,10 @@ impl Shard {
         for (destination, sequence) in transfers {
             if let Some(queue) = self.ledger.outbox.get_mut(&destination) {
                 queue.unacknowledged.remove(&sequence);
+                // An emptied tree keeps its root of 1 KB, which is cold by the next transfer to this destination.
+                if queue.unacknowledged.is_empty() {
+                    queue.unacknowledged.clear();
+                }
             }
         }
     }

@@ -3,6 +3,7 @@
 //! A scan through the memtables and the store misses the CPU cache several times per record. A scan of a copy reads
 //! consecutive memory. Leaders and delegates cache copies.
 
+use std::hint::black_box;
 use std::ops::{ControlFlow, Range};
 
 use smallvec::SmallVec;
@@ -12,6 +13,8 @@ use crate::error::Result;
 
 type KeyLength = u16;
 const HEADER_BYTES: usize = size_of::<KeyLength>();
+const CACHE_LINE_BYTES: usize = 64;
+const PREFETCH_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PartitionCopy {
@@ -58,6 +61,12 @@ impl PartitionCopy {
 
     pub(crate) fn len(&self) -> usize {
         self.records.len()
+    }
+
+    /// Loads up to `byte_count` bytes into the CPU cache. These loads overlap, unlike those of a search or a decoder.
+    pub(crate) fn prefetch_records(&self, byte_count: usize) {
+        let records = &self.records[..byte_count.min(self.records.len()).min(PREFETCH_BYTES_MAX)];
+        black_box(records.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {

@@ -65,7 +65,8 @@ impl PartitionCache {
             }
             _ => cached.was_used = true,
         }
-        Ok(cached.copy.as_ref().ok())
+        // The scanned records need not be the first ones.
+        Ok(cached.copy.as_ref().ok().inspect(|copy| copy.prefetch_records(2 * scanned_bytes)))
     }
 
     fn evict(&mut self, pool: &Pool) {
