@@ -32,6 +32,7 @@ def main(request):
     return [float("nan"), float("-inf")]
 """
 
+UNDONE_SOURCE = "from meshvm import hop, put\ndef main(key):\n    hop('undone')\n    put(key, 1)\n"
 LOCK_HOLDER_SOURCE = """
 from meshvm import atomic, get, hop, put
 
@@ -153,6 +154,18 @@ def test_every_operation_matches_its_schema(api: Api) -> None:
     assert api.send_request("POST /v1/call", call)["value"] == ["NaN", "-Infinity"]
     api.send_request("PUT /v1/retention", {"retention_seconds": None})
     assert api.send_request("DELETE /v1/jobs?older_than=30d")["deleted"] == []
+    api.launch_job("undone", UNDONE_SOURCE, ["a", "b"])
+    api.send_request("GET /v1/jobs/undone/results")
+    assert len(api.send_request("GET /v1/jobs/undone/changes")) == 2
+    api.send_request("POST /v1/records", '{"partition": "undone", "key": "a", "value": 2}')
+    api.send_request("POST /v1/jobs/undone/undo", {"dry_run": True}, 400)
+    for is_dry_run in (True, False):
+        assert api.send_request(f"POST /v1/jobs/undone/undo?dry_run={json.dumps(is_dry_run)}") == [
+            {"partition": "undone", "key": "a", "status": "conflict"},
+            {"reverted_count": 1, "conflict_count": 1, "is_dry_run": is_dry_run},
+        ]
+        api.send_request("GET /v1/record?partition=undone&key=b", expected_status=200 if is_dry_run else 404)
+    api.launch_job("undone", UNDONE_SOURCE, ["c"], 410)
     for method, path in sorted(api.operations.keys() - api.succeeded_operations):
         if method == "get":
             api.send_request(f"GET {path.replace('{id}', 'all')}")

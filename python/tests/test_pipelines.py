@@ -62,3 +62,22 @@ def test_retention_is_stored(client: Client) -> None:
 
 def test_store_passes_parameters(program: Path) -> None:
     assert Store().run(program, "a", parameters={"rates": {"a": 5}}).value == 5
+
+
+def test_undo_reverts_the_listed_changes_except_for_conflicts(client: Client, tmp_path: Path) -> None:
+    program = tmp_path / "reset.py"
+    program.write_text("from meshvm import hop, put\ndef main(key):\n    hop('undo')\n    put(key, 0)\n")
+    client.import_records([{"partition": "undo", "key": "a", "value": 1}])
+    job = client.launch(program, [{"id": key, "input": key} for key in "ab"])
+    job.stream_results().wait()
+    assert sorted(job.stream_changes(), key=lambda change: change["id"]) == [
+        {"id": "a", "partition": "undo", "key": "a", "before": 1, "after": 0},
+        {"id": "b", "partition": "undo", "key": "b", "after": 0},
+    ]
+    client.import_records([{"partition": "undo", "key": "b", "value": 2}])
+    conflicts = [{"partition": "undo", "key": "b", "status": "conflict"}]
+    for is_dry_run, value in [(True, 0), (False, 1)]:
+        expected = {"conflicts": conflicts, "reverted_count": 1, "conflict_count": 1, "is_dry_run": is_dry_run}
+        assert job.undo(dry_run=is_dry_run) == expected
+        assert dict(client.scan("undo")) == {"a": value, "b": 2}
+    job.delete()

@@ -7,7 +7,7 @@ use meshvm_protocol::{Call, JobDefinition, JobEvent, JobNumber, JobSource, Reque
 use tokio::sync::OnceCell;
 use twox_hash::XxHash3_128;
 
-use crate::catalog::{refuse_deleted, refuse_retry};
+use crate::catalog::{refuse_deleted, refuse_retry, refuse_undone};
 use crate::inputs::encode_launch;
 use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatch, RunOptions};
 
@@ -54,7 +54,12 @@ impl Client {
         let home = self.map().locate_program(*job, &launch.program_id);
         let mut call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
         loop {
-            match self.send_request(home, ShardRequest::Call(call.clone())).await? {
+            let response = self.send_request(home, ShardRequest::Call(call.clone())).await;
+            if let Err(ClientError::Refused(RequestError::JobDeleted)) = response {
+                // A home does not know why the job is closed.
+                refuse_undone(&refuse_deleted(Box::pin(self.get_job(&options.job_id)).await?)?)?;
+            }
+            match response? {
                 Response::Results(results) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }
@@ -81,6 +86,7 @@ impl Client {
         }
         let job = refuse_deleted(self.get_job(&job_id).await?)?;
         refuse_retry(&job)?;
+        refuse_undone(&job)?;
         if !job.accepts_calls {
             self.update_job(&job_id, JobEvent::AcceptCalls).await?;
         }

@@ -119,6 +119,10 @@ pub(crate) fn refuse_deleted(job: JobRecord) -> Result<JobRecord> {
     if job.phase >= JobPhase::Deleting { Err(RequestError::JobDeleted.into()) } else { Ok(job) }
 }
 
+pub(crate) fn refuse_undone(job: &JobRecord) -> Result<()> {
+    if job.is_closed_by_undo() { Err(RequestError::JobUndone.into()) } else { Ok(()) }
+}
+
 /// For the operations that would make the retried job launch a program again although this retry has run it.
 pub(crate) fn refuse_retry(job: &JobRecord) -> Result<()> {
     job.retried_job.as_ref().map_or(Ok(()), |name| {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use meshvm_protocol::{
-    JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait, RequestError,
-    Response, ShardId, ShardRequest, Status, Submission, TraceRequest, TraceResponse,
+    HistoryState, JobCounts, JobEvent, JobNumber, JobPhase, JobProgress, JobRecord, LOCK_WAIT_COUNT_MAX, LockWait,
+    RequestError, Response, ShardId, ShardRequest, Status, Submission, TraceRequest, TraceResponse,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -16,6 +16,7 @@ use crate::{Client, ClientError, Result};
 pub struct JobStatus {
     pub id: String,
     pub phase: JobPhase,
+    pub history: HistoryState,
     pub created_at_ms: u64,
     /// Of the latest program of each id.
     #[serde(flatten)]
@@ -70,7 +71,15 @@ impl Client {
         }
         let lock_waits = self.describe_lock_waits(&job, &snapshot.shards).await?;
         let retries = job.retries.into_iter().map(|link| link.name).collect();
-        Ok(JobStatus { id: job.name, phase: job.phase, created_at_ms: job.created_at_ms, counts, retries, lock_waits })
+        Ok(JobStatus {
+            id: job.name,
+            phase: job.phase,
+            history: job.history,
+            created_at_ms: job.created_at_ms,
+            counts,
+            retries,
+            lock_waits,
+        })
     }
 
     /// Sums `snapshot`, which excludes the retries of `job`.
@@ -185,18 +194,23 @@ impl Client {
 
     async fn purge_job(&self, record: &JobRecord) -> Result<()> {
         let (job_id, job) = (&record.name, record.number);
+        self.close_job(job).await?;
+        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await?;
+        self.update_job(job_id, JobEvent::Advance(JobPhase::Deleted)).await.map(drop)
+    }
+
+    /// Makes all shards cancel the job and refuse its launches, and waits for its last result.
+    pub(crate) async fn close_job(&self, job: JobNumber) -> Result<()> {
         let mut unfinished_shards: Vec<_> = self.map().data_shards().collect();
         loop {
             let mut shards = self.collect_progress(unfinished_shards, ShardRequest::CloseJob { job }).await?;
             shards.retain(|(_, progress)| progress.finished_count() < progress.get_final_result_count());
             unfinished_shards = shards.into_iter().map(|(shard, _)| shard).collect();
             if unfinished_shards.is_empty() {
-                break;
+                return Ok(());
             }
             sleep(JOB_POLL_INTERVAL).await;
         }
-        self.broadcast_request(self.map().data_shards().collect(), ShardRequest::PurgeJob { job }).await?;
-        self.update_job(job_id, JobEvent::Advance(JobPhase::Deleted)).await.map(drop)
     }
 
     pub(crate) async fn get_progress_by_shard(&self, job: JobNumber) -> Result<Vec<(ShardId, JobProgress)>> {

@@ -21,7 +21,7 @@
 //! | Reaching a shard's leader | `routing` |
 //! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `result_cursor`, `results`; `dry_run` runs it in this process |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
-//! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `retention`, `trace`, `profile` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `retention`, `trace`, `profile`, `changes`, `undo` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `recovery`, `backup`, `restore` |
 //! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
@@ -32,6 +32,7 @@ mod backup;
 mod batching;
 mod call;
 mod catalog;
+mod changes;
 mod code_hash;
 mod cut;
 mod dry_run;
@@ -63,6 +64,7 @@ mod run_arguments;
 mod submission;
 mod task_stream;
 mod trace;
+mod undo;
 mod window;
 
 pub use arguments::{
@@ -98,3 +100,4 @@ pub use run_arguments::RunArguments;
 pub use submission::OverlapReason;
 pub use task_stream::TaskStream;
 pub use trace::{Position, ProgramTrace, TracedStop};
+pub use undo::{JobUndo, UndoSummary};

@@ -2,14 +2,14 @@
 //!
 //! Jobs keep their numbers, so the catalog is copied verbatim. Programs go to their homes under the new cluster map.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BackupId, Incarnation, JobEntry, JobNumber, JobPhase, Launch, LaunchedProgram, Outcome, ProgramError,
-    ProgramResult, ProgramState, RecoveryStep, Response, RestorePhase, RestoreRequest, RestoreStatus, RestoredResult,
-    ShardId, ShardRequest, Status, Usage,
+    BackupId, ClusterMap, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, Launch, LaunchedProgram, Outcome,
+    ProgramError, ProgramResult, ProgramState, RecoveryStep, Response, RestorePhase, RestoreRequest, RestoreStatus,
+    RestoredResult, ShardId, ShardRequest, Status, Usage,
 };
 
 use crate::batching::{BatchReceiver, ShardQueues, group_by_shard};
@@ -66,9 +66,14 @@ impl Client {
             self.map().count_hosts(),
             self.options().unacknowledged_bytes_max as usize,
         );
-        let mut queues = ShardQueues::new(&window, |shard, queue| load_shard_programs(self.clone(), id, shard, queue));
+        let mut queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadPrograms)
+        });
+        let mut history_queues = ShardQueues::new(&window, |shard, queue| {
+            load_shard(self.clone(), id, shard, queue, RestoreRequest::LoadHistory)
+        });
         for block in backup.read_job_blocks()? {
-            let (mut catalog, mut programs) = (Vec::new(), Vec::new());
+            let (mut catalog, mut programs, mut history) = (Vec::new(), Vec::new(), Vec::new());
             for entry in block? {
                 match entry {
                     JobEntry::Catalog(entry) => catalog.push(entry),
@@ -81,6 +86,12 @@ impl Client {
                         self.send_request(ShardId::METADATA, request).await?;
                     }
                     JobEntry::Summary(_) | JobEntry::Program(_, ProgramState::Queued { .. }) => {}
+                    JobEntry::ProgramIds(job, block) => {
+                        let shard = self.map().locate_program(job, block.ids.first().map_or("", String::as_str));
+                        let byte_count = block.ids.iter().map(|id| size_of_val(id) + id.len()).sum::<usize>();
+                        history.push((shard, size_of::<JobEntry>() + byte_count, JobEntry::ProgramIds(job, block)));
+                    }
+                    JobEntry::History(block) => history.extend(split_history_block(block, self.map())),
                     JobEntry::Program(program, state) => {
                         let result = create_result(&program, state)?;
                         let result_bytes = result.as_ref().map_or(0, |result| {
@@ -101,7 +112,11 @@ impl Client {
             for group in group_by_shard(programs) {
                 queues.push_group(group).await?;
             }
+            for group in group_by_shard(history) {
+                history_queues.push_group(group).await?;
+            }
         }
+        history_queues.finish().await?;
         queues.finish().await
     }
 
@@ -140,15 +155,31 @@ impl Client {
     }
 }
 
+/// Yields each shard that has a record of `block`, with the size and the content of its part.
+fn split_history_block(
+    block: HistoryBlock,
+    map: &ClusterMap,
+) -> impl Iterator<Item = (ShardId, usize, JobEntry)> + use<> {
+    let (HistoryBlock { position, job, writes }, mut parts) = (block, BTreeMap::<_, Vec<_>>::new());
+    writes
+        .into_iter()
+        .for_each(|write| parts.entry(map.locate_partition(&write.record.partition)).or_default().push(write));
+    parts.into_iter().map(move |(shard, writes)| {
+        let part = HistoryBlock { position, job, writes };
+        (shard, size_of::<JobEntry>() + part.estimate_bytes(), JobEntry::History(part))
+    })
+}
+
 /// Sends one batch at a time, because the first entry of a program counts.
-async fn load_shard_programs(
+async fn load_shard<T>(
     client: Client,
     id: BackupId,
     shard: ShardId,
-    mut queue: BatchReceiver<(LaunchedProgram, Option<RestoredResult>)>,
+    mut queue: BatchReceiver<T>,
+    create_request: fn(Vec<T>) -> RestoreRequest,
 ) -> Result<()> {
     while let Some(batch) = queue.receive_batch().await {
-        client.send_request(shard, ShardRequest::Restore(id, RestoreRequest::LoadPrograms(batch.items))).await?;
+        client.send_request(shard, ShardRequest::Restore(id, create_request(batch.items))).await?;
         drop(batch.permit);
     }
     Ok(())

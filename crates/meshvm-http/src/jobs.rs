@@ -13,10 +13,10 @@ use meshvm_protocol::JobSource;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::ApiState;
 use crate::download::stream_rows;
 use crate::error::ApiError;
 use crate::records::parse_arguments;
+use crate::{ApiState, stream_json_lines};
 
 pub(crate) type JobId = Result<Path<String>, PathRejection>;
 type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
@@ -25,6 +25,12 @@ type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
 struct DeletionQuery {
     #[command(flatten)]
     filter: JobFilter,
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+struct UndoQuery {
     #[arg(long)]
     dry_run: bool,
 }
@@ -99,6 +105,34 @@ pub(crate) async fn delete_job(State(api): ApiState, id: JobId) -> Result<Json<V
     let Path(id) = id?;
     api.get_client().await?.delete_job(&id).await?;
     Ok(Json(json!({"deleted": id})))
+}
+
+pub(crate) async fn read_changes(State(api): ApiState, id: JobId) -> Result<Response, ApiError> {
+    let blocks = api.get_client().await?.read_changes(&id?).await?;
+    Ok(stream_json_lines(stream::try_unfold(blocks, async |mut blocks| {
+        Ok(blocks.next().await?.map(|block| (block, blocks)))
+    })))
+}
+
+/// Streams the conflicts, and then the summary.
+pub(crate) async fn undo_job(
+    State(api): ApiState,
+    id: JobId,
+    query: Parameters,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let UndoQuery { dry_run } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
+    if !matches!(body?.trim_ascii(), b"" | b"{}") {
+        return Err(ApiError::invalid("an undo takes no body; for a dry run, add ?dry_run=true to the URL"));
+    }
+    let undo = api.get_client().await?.start_undo(&id?, dry_run).await?;
+    Ok(stream_json_lines(stream::try_unfold(Some(undo), async |undo| {
+        let Some(mut undo) = undo else { return Ok(None) };
+        Ok(Some(match undo.next_conflicts().await? {
+            Some(lines) => (lines, Some(undo)),
+            None => (format!("{}\n", json!(undo.get_summary())).into_bytes(), None),
+        }))
+    })))
 }
 
 pub(crate) async fn read_results(

@@ -120,6 +120,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
         .route("/v1/jobs/{id}/retry", post(launches::retry_job))
         .route("/v1/jobs/{id}/source", get(jobs::get_job_source))
+        .route("/v1/jobs/{id}/changes", get(jobs::read_changes))
+        .route("/v1/jobs/{id}/undo", post(jobs::undo_job))
         .route("/v1/jobs/{id}/profile", get(jobs::profile_job))
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
         .route("/v1/jobs/{id}/trace", get(jobs::trace_program))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, JobDefinition, JobNumber, JobPhase, Status};
+use crate::{HistoryBlock, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, Status};
 
 /// Random for each backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,10 @@ pub enum JobEntry {
     /// Precedes the job's programs in the state `Queued`. Also present if the catalog lacks the job's definition.
     Definition(JobNumber, JobDefinition),
     Program(LaunchedProgram, ProgramState),
+    /// Any one data shard may store it.
+    ProgramIds(JobNumber, ProgramIdBlock),
+    /// Each write belongs to the shard of its partition.
+    History(HistoryBlock),
 }
 
 /// A key of the metadata shard, and its value.
@@ -97,6 +101,8 @@ pub enum RestoreRequest {
     LoadPrograms(Vec<(LaunchedProgram, Option<RestoredResult>)>),
     /// Like `ShardRequest::OpenImport`. The end of `RestorePhase::Loading` closes the import.
     OpenImport { nonce: u64 },
+    /// Stores `JobEntry::ProgramIds` and `JobEntry::History` entries, and returns `Done`.
+    LoadHistory(Vec<JobEntry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

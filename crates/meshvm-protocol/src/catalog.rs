@@ -50,6 +50,19 @@ pub struct JobRecord {
     pub accepts_calls: bool,
     /// What the homes had when no program was running. Every heartbeat clears it.
     pub cached_counts: Option<JobCounts>,
+    pub history: HistoryState,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryState {
+    /// The job began in format version 1, which recorded no changes.
+    #[default]
+    Missing,
+    Recorded,
+    /// An undo has begun, so the job accepts no submission, retry or call.
+    Undoing,
+    Undone,
 }
 
 /// The maximum length of `JobRecord::retries`.
@@ -180,6 +193,8 @@ pub enum JobEvent {
     Expire {
         heartbeat_count: u64,
     },
+    /// Raises `history`, unless it is `Missing`.
+    AdvanceHistory(HistoryState),
 }
 
 /// A job's number and its `submission_count`, which together determine its program ids.
@@ -206,6 +221,8 @@ impl JobRecord {
                 self.run_phase = RunPhase::Released
             }
             JobEvent::AdvanceRun { .. } | JobEvent::Finished { .. } => {}
+            JobEvent::AdvanceHistory(_) if self.history == HistoryState::Missing => {}
+            JobEvent::AdvanceHistory(state) => self.history = self.history.max(state),
             JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
         }
     }
@@ -215,10 +232,15 @@ impl JobRecord {
         owner.is_none() || owner == self.owner
     }
 
+    pub fn is_closed_by_undo(&self) -> bool {
+        self.history >= HistoryState::Undoing
+    }
+
     /// Whether the job may be running or interrupted.
     pub fn is_unreleased(&self) -> bool {
         self.phase < JobPhase::Deleting
             && self.retried_job.is_none()
+            && !self.is_closed_by_undo()
             && (self.run_phase < RunPhase::Released || self.open_submission_count > 0)
     }
 

@@ -9,6 +9,7 @@ mod cut;
 mod disk_acceptance;
 pub mod format;
 mod histogram;
+mod history;
 mod ids;
 mod job;
 mod packing;
@@ -24,9 +25,9 @@ pub use backup::{
     RestoreRequest, RestoreStatus, RestoredResult,
 };
 pub use catalog::{
-    ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord, JobSource,
-    JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetryClaim, RetryLink, RunPhase,
-    Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
+    JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetryClaim,
+    RetryLink, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
 pub use cut::{
@@ -35,6 +36,10 @@ pub use cut::{
 };
 pub use disk_acceptance::{AcceptanceError, AuditState, DiskAcceptance, accept_disks};
 pub use histogram::Histogram;
+pub use history::{
+    Author, HistoryBlock, HistoryPosition, HistoryRequest, HistoryResponse, ProgramIdBlock, ProgramReference,
+    REPLACED_BYTES_MAX, RecordWrite, UndoMode, UndoPage, UndoRequest, WriteEffect,
+};
 pub use ids::{ClusterId, Epoch, JobNumber, NodeId, ShardId};
 pub use job::{
     INPUT_BYTES_MAX, JobDefinition, JobProgress, LOCK_WAIT_COUNT_MAX, Launch, LockWait, NAME_BYTES_MAX, Placement,

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupId, CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, IdBlock, Incarnation,
-    Initialization, JobDefinition, JobEvent, JobNumber, JobPage, JobProgress, JobRecord, JobSource, Launch,
-    LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState, NodeStatus, ProgramResult, RecoveryProgress,
-    RecoveryStep, RestoreRequest, RestoreStatus, ShardId, ShardOverride, Submission, SubmissionRequest, TraceRequest,
-    TraceResponse,
+    BackupId, CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, HistoryBlock,
+    HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition, JobEvent, JobNumber, JobPage,
+    JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState,
+    NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest, RestoreStatus, ShardId, ShardOverride,
+    Submission, SubmissionRequest, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -180,6 +180,9 @@ pub enum ShardRequest {
         incarnation: Incarnation,
         step: RecoveryStep,
     },
+
+    /// Returns `History`.
+    History(HistoryRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -329,6 +332,7 @@ pub enum Response {
         old_file_bytes: u64,
         new_file_bytes: u64,
     },
+    History(HistoryResponse),
 }
 
 impl Response {
@@ -338,6 +342,12 @@ impl Response {
             Self::Results(results) => results.iter().map(ProgramResult::estimate_bytes).sum(),
             Self::Records { records, .. } | Self::CutPage { records, .. } => {
                 records.iter().map(Record::estimate_bytes).sum()
+            }
+            Self::History(HistoryResponse::Writes { blocks, .. }) => {
+                blocks.iter().map(HistoryBlock::estimate_bytes).sum()
+            }
+            Self::History(HistoryResponse::ProgramIds(blocks)) => {
+                blocks.iter().flat_map(|block| &block.ids).map(|id| size_of_val(id) + id.len()).sum()
             }
             Self::Inputs(launches) => launches.iter().flatten().map(Launch::estimate_bytes).sum(),
             Self::Jobs(jobs) => jobs.iter().map(|job| size_of_val(job) + job.name.len()).sum(),
@@ -385,4 +395,6 @@ pub enum RequestError {
     /// Retry through another gateway, or at another replica. The request may or may not have taken effect.
     #[error("node {0} has not answered the gateway")]
     Unreachable(NodeId),
+    #[error("`meshvm job undo` has closed the job, so it launches no more programs; use another job id")]
+    JobUndone,
 }

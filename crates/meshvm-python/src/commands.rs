@@ -60,6 +60,14 @@ pub(crate) enum Command {
         job_id: String,
         program_id: String,
     },
+    ReadChanges {
+        job_id: String,
+    },
+    UndoJob {
+        job_id: String,
+        #[arg(long)]
+        dry_run: bool,
+    },
     CancelJob {
         job_id: String,
     },
@@ -142,6 +150,17 @@ impl Command {
             }
             Self::TraceProgram { job_id, program_id } => {
                 output.send_summary(client.await?.trace_program(&job_id, &program_id).await?).await
+            }
+            Self::ReadChanges { job_id } => {
+                send_records(client.await?.read_changes(&job_id).await?, output.open_sink(None)?).await
+            }
+            Self::UndoJob { job_id, dry_run } => {
+                let (mut undo, mut sink) = (client.await?.start_undo(&job_id, dry_run).await?, output.open_sink(None)?);
+                while let Some(lines) = undo.next_conflicts().await? {
+                    sink.send_rows(lines).await?;
+                }
+                sink.finish()?;
+                output.send_summary(undo.get_summary()).await
             }
             Self::CancelJob { job_id } => output.send_summary(client.await?.cancel_job(&job_id).await?).await,
             Self::DeleteJob { job_id } => Ok(client.await?.delete_job(&job_id).await?),

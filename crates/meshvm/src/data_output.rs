@@ -38,14 +38,18 @@ impl DataOutput {
         Ok(if is_terminal { progress_bar.suspend(write) } else { write() }?)
     }
 
-    /// Writes every block of JSON lines in `blocks`.
-    pub(crate) async fn write_records(self, mut blocks: TaskStream<Vec<u8>>) -> Result<()> {
-        let (mut output, progress_bar) = (Self(self.0.for_records()), create_progress_bar(None, "records"));
+    pub(crate) async fn write_records(self, blocks: TaskStream<Vec<u8>>) -> Result<()> {
+        Self(self.0.for_records()).write_lines(blocks, "records").await
+    }
+
+    /// Writes every block of JSON lines in `blocks`. The progress bar calls the lines `unit`.
+    pub(crate) async fn write_lines(mut self, mut blocks: TaskStream<Vec<u8>>, unit: &str) -> Result<()> {
+        let progress_bar = create_progress_bar(None, unit);
         while let Some(block) = blocks.next().await? {
-            output.write_block(&block, &progress_bar)?;
+            self.write_block(&block, &progress_bar)?;
             progress_bar.inc(block.iter().filter(|&&byte| byte == b'\n').count() as u64);
         }
-        output.finish()
+        self.finish()
     }
 
     pub(crate) fn finish(self) -> Result<()> {

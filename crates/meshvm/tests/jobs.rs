@@ -13,6 +13,8 @@ mod repeats;
 #[path = "jobs/retries.rs"]
 mod retries;
 mod support;
+#[path = "jobs/undo.rs"]
+mod undo;
 
 use std::process::Child;
 

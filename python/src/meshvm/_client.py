@@ -5,7 +5,7 @@ import logging
 import os
 import sys
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import timedelta
 from types import FrameType
@@ -240,6 +240,18 @@ class Job:
     def get_source(self) -> dict[str, Any]:
         """Return the output of `meshvm job source --json`: `file_name`, `source`, `modules` and `parameters`."""
         return self.client._start_call("get-source", self.id).read_summary()
+
+    def stream_changes(self) -> Iterator[dict[str, Any]]:
+        """Yield the lines of `meshvm job changes`: `id`, `partition`, `key`, and `before` or `after` or both."""
+        return Stream(self.client._start_call("read-changes", self.id), dict)
+
+    def undo(self, *, dry_run: bool = False) -> dict[str, Any]:
+        """Close the finished job and revert its changes. After a crash, the same call continues.
+
+        Return `reverted_count`, `conflict_count`, and as `conflicts` the records that later writes have made it skip.
+        """
+        stream = Stream(self.client._start_call("undo-job", self.id, options={"dry_run": dry_run}), dict)
+        return {"conflicts": list(stream), **stream.wait()}
 
     def get_profile(self) -> dict[str, Any]:
         """Return the output of `meshvm job profile --json`."""

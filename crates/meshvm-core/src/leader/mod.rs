@@ -16,6 +16,7 @@
 //! | `atomic` | Locks at the data, and decisions at the home |
 //! | `delegation` | Assigns delegates to hot partitions, and commits their stops |
 //! | `execution` | Runs stops, and requests the modules and inputs that they lack |
+//! | `history` | Reads, undoes, restores and purges the changes of jobs |
 //! | `jobs` | Launches, results, traces, purges and the catalog |
 //! | `records` | Clients' reads and imports |
 //! | `export` | Cuts, backups and restores |
@@ -28,6 +29,7 @@ mod execution;
 mod export;
 mod failure;
 mod finished_programs;
+mod history;
 mod jobs;
 mod messages;
 mod payloads;
@@ -43,6 +45,7 @@ use self::custody::{Custody, LinkCollector};
 use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StopRunner};
+use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
 use self::jobs::{Calls, Launcher, Purger, ResultReaders};
 use self::payloads::PayloadRequests;
@@ -74,6 +77,7 @@ pub(crate) struct Leader {
     purger: Purger,
     reads: Reads,
     imports: Imports,
+    undos: Undos,
 }
 
 impl Leader {
@@ -102,6 +106,7 @@ impl Leader {
             purger: Purger::default(),
             reads: Reads::default(),
             imports: Imports::default(),
+            undos: Undos::default(),
         })
     }
 
@@ -191,6 +196,7 @@ impl Leader {
         self.borrow_runner(services).finish_tasks(shard, context)?;
         self.participant.release_locks(&mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
+        self.undos.resume_requests(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.reads.resume_reads(&self.participant.locks, &mut self.tail, shard, context)?;
         self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)
     }
@@ -237,6 +243,7 @@ impl Leader {
         tracing::info!(%shard, %epoch, "no longer leading");
         let mut requests: Vec<_> = self.result_readers.into_requests().chain(self.reads.into_requests()).collect();
         requests.extend(self.imports.into_requests().chain(self.calls.into_requests()));
+        requests.extend(self.undos.into_requests());
         for completion in self.tail.into_completions() {
             match completion {
                 Completion::Respond(request, _) | Completion::RespondWithProgress(request, _) => requests.push(request),
@@ -325,6 +332,7 @@ impl Leader {
             self.calls.get_deadline(),
             self.reads.get_deadline(),
             self.imports.get_deadline(),
+            self.undos.get_deadline(),
         ])
     }
 

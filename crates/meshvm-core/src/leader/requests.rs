@@ -3,11 +3,14 @@
 //! The leader decides each request against its uncommitted tail and answers when the tail is committed up to that
 //! point. So even a read or a refusal is confirmed by a quorum, and a zombie leader answers nothing.
 
-use meshvm_protocol::{Call, CutRequest, JobNumber, Response, ShardId, ShardRequest, StopWait};
+use meshvm_protocol::{
+    Call, CutRequest, HistoryRequest, HistoryResponse, JobNumber, Response, ShardId, ShardRequest, StopWait,
+};
 
 use super::Leader;
 use super::export::{handle_cut_request, handle_restore_request, refuse_during_restore};
 use super::failure::{Failure, create_invalid_failure};
+use super::history::{read_program_ids, read_writes};
 use super::jobs::{
     LaunchBatch, WaitingCall, answer_trace_request, decide_catalog_request, read_definition, read_launches,
     read_retained_launches,
@@ -31,13 +34,8 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), FatalError> {
-        match self.decide_request(id, request, services, shard, context) {
-            Ok(()) => {}
-            Err(Failure::Immediate(error)) => context.refuse(id, error),
-            Err(Failure::Confirmed(error)) => self.tail.respond_after_commit(id, Response::Error(error), 0, context),
-            Err(Failure::Fatal(error)) => return Err(error),
-        }
-        Ok(())
+        self.decide_request(id, request, services, shard, context)
+            .or_else(|failure| self.tail.report_failure(id, failure, context))
     }
 
     fn decide_request(
@@ -56,6 +54,7 @@ impl Leader {
                 | ShardRequest::Merge { .. }
                 | ShardRequest::ReadRecords(_)
                 | ShardRequest::Restore(..)
+                | ShardRequest::History(_)
         );
         let is_catalog_access = shard.id == ShardId::METADATA && !matches!(request, ShardRequest::Cut(..));
         if (is_access || is_catalog_access) && self.tail.get_cuts().is_starting() {
@@ -116,6 +115,7 @@ impl Leader {
                 let response = answer_trace_request(job, request, |id| self.describe_wait(id), shard, context)?;
                 context.respond(id, Response::Trace(response));
             }
+            ShardRequest::History(request) => self.handle_history_request(id, request, shard, context)?,
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
             ShardRequest::PurgeJob { job } => self.purger.purge_job(id, job, &mut self.tail, shard, context)?,
@@ -142,6 +142,33 @@ impl Leader {
             }
             _ => return Err(create_invalid_failure(format!("shard {} does not hold the job catalog", shard.id))),
         }
+        Ok(())
+    }
+
+    fn handle_history_request(
+        &mut self,
+        id: RequestId,
+        request: HistoryRequest,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        let (locks, tail) = (&mut self.participant.locks, &mut self.tail);
+        let response = Response::History(match request {
+            HistoryRequest::Undo(request) => {
+                return self.undos.handle_request(id, request, locks, tail, shard, context);
+            }
+            HistoryRequest::ReadProgramIds { job, start_after } => {
+                HistoryResponse::ProgramIds(read_program_ids(job, start_after, &tail.read(shard))?)
+            }
+            HistoryRequest::ReadWrites { jobs, cursor, is_finished } => {
+                tail.seal_history();
+                let (blocks, next_cursor) =
+                    read_writes(&jobs, &cursor, is_finished, locks, &tail.read(shard), context)?;
+                HistoryResponse::Writes { blocks, next_cursor }
+            }
+        });
+        let byte_count = response.estimate_page_bytes();
+        tail.respond_after_commit(id, response, byte_count, context);
         Ok(())
     }
 

@@ -103,7 +103,7 @@ impl Footprint {
             let sum = reader.get_inline(&key)?.and_then(|document| adds.apply(document));
             let sum = sum
                 .ok_or_else(|| FatalError::ViolatedInvariant(format!("{adds:?} do not apply to the record {key:?}")))?;
-            self.writes.put(key, sum[..].into());
+            self.writes.put_sum(key, sum[..].into());
         }
         Ok(self.writes)
     }

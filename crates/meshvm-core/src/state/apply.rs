@@ -1,6 +1,6 @@
 //! The effect of each command on a shard.
 
-use meshvm_protocol::{JobNumber, ShardId, Status};
+use meshvm_protocol::{JobNumber, ProgramIdBlock, ProgramReference, ShardId, Status};
 use smallvec::SmallVec;
 
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
@@ -109,6 +109,9 @@ impl Shard {
                 self.table.apply_writes(writes)?;
                 programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
                 self.unload_finished_jobs();
+            }
+            Command::History { key, block: history } => {
+                self.table.active.insert_new(Key::from_slice(key.0), block.resolve_payload(history)?)
             }
             Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
@@ -221,6 +224,12 @@ impl Shard {
     ) -> Result<Applied> {
         self.ledger.last_job = self.ledger.last_job.max(job);
         let first_serial = self.ledger.next_serial;
+        if !launches.is_empty() && self.table.read().get(&keys::encode_retains_inputs(job))?.is_some() {
+            let first_program = ProgramReference { restore_count: 0, home: self.id, serial: first_serial };
+            let ids = launches.iter().map(|launch| launch.program_id.to_owned()).collect();
+            let block = encode(&ProgramIdBlock { first_program, ids });
+            self.table.active.insert_new(keys::encode_program_id_block(job, first_program), block[..].into());
+        }
         let home_job = self.ledger.jobs.entry(job).or_default();
         for launch in launches {
             let serial = self.ledger.next_serial;

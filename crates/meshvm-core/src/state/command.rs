@@ -77,6 +77,11 @@ pub(crate) enum Command<'a> {
         programs: Vec<RestoredProgram<'a>>,
         writes: Slice<'a>,
     },
+    /// Stores the history of the preceding commands of this entry.
+    History {
+        key: Slice<'a>,
+        block: Payload<'a>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -164,12 +169,13 @@ impl EntryBuilder {
 
     pub(crate) fn add_command(&mut self, command: &Command<'_>) {
         encode_into(command, &mut self.commands);
-        if self.commands.len() >= BLOCK_BYTES {
-            self.pack_block();
-        }
     }
 
-    fn pack_block(&mut self) {
+    pub(crate) fn is_block_full(&self) -> bool {
+        self.commands.len() >= BLOCK_BYTES
+    }
+
+    pub(crate) fn pack_block(&mut self) {
         self.blocks.push(pack_quickly(&self.commands));
         self.block_bytes += self.commands.len();
         self.commands.clear();

@@ -6,6 +6,7 @@
 mod apply;
 mod command;
 mod control;
+pub(crate) mod history;
 mod home_jobs;
 mod incarnation;
 pub(crate) mod link;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 pub(crate) use self::command::{
-    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, has_program_effects,
+    Command, Decision, EntryBuilder, LaunchRecord, Payload, RestoredProgram, StopRecord, has_program_effects,
 };
 pub(crate) use self::control::{ControlEntry, EncodedMap};
 pub(crate) use self::trailer::{close_trace, split_trace, strip_trace};

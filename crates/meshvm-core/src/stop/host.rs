@@ -88,6 +88,12 @@ impl Host for StopHost<'_, '_> {
         self.writes.put(key, value.into());
     }
 
+    fn finish_add(&mut self, key: &str, _field: &str, _amount: i64, value: &[u8]) {
+        let key = keys::extend(self.partition_prefix, key.as_bytes());
+        self.gaps.record_put(&key);
+        self.writes.put_sum(key, value.into());
+    }
+
     fn delete(&mut self, key: &str) {
         self.writes.delete(keys::extend(self.partition_prefix, key.as_bytes()));
     }

@@ -212,7 +212,8 @@ impl Host for LockingHost<'_, '_> {
 
     fn finish_add(&mut self, key: &str, field: &str, amount: i64, value: &[u8]) {
         if !self.tracker.is_add_pending {
-            return self.put(key, value);
+            self.record_write(key);
+            return self.records.finish_add(key, field, amount, value);
         }
         let table_key = self.create_key(key.as_bytes());
         let adds = self.tracker.footprint.adds.entry(table_key).or_default();

@@ -130,7 +130,11 @@ impl RunningStop {
             run_machine(&mut self.machine, &mut host, limits)
         };
         self.scanned_bytes = host.scanned_bytes;
-        let failure = host.failure;
+        let mut failure = host.failure;
+        // The history needs the old values. If one is not in memory, the stop waits for it here instead of blocking later.
+        if failure.is_none() && host.reader.is_backed_by_store() {
+            failure = host.writes.iter_from(&[]).find_map(|(key, _)| host.reader.get(key).err());
+        }
         // A panic fails the program only if it recurs on a worker, whose reads are validated.
         let ending = ending.unwrap_or_default();
         self.slice_gas_used = self.measure_gas(ending.as_ref());

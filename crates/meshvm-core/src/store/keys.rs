@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use meshvm_protocol::{JobNumber, PARTITION_BYTES_MAX, ShardId, SubmissionKey};
+use bytes::Buf;
+use meshvm_protocol::{HistoryPosition, JobNumber, PARTITION_BYTES_MAX, ProgramReference, ShardId, SubmissionKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -63,10 +64,18 @@ enum Space {
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
-    /// Job: empty. Absent for launches of format version 1, so that replaying their results retains no input.
+    /// Job: empty. Absent for launches of format version 1, so that replaying them retains no input and no id.
     RetainsInputs = 42,
     /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
     FinishedJob = 48,
+    /// `HistoryPosition`, job or 0, and after a restore a hash: a block of the history (see `state::history`).
+    History = 56,
+    /// Job: its `HistorySpan`.
+    HistorySpan = 57,
+    /// Job, first program: a `ProgramIdBlock`.
+    ProgramIdBlock = 58,
+    /// Job, the number of its retries, record key: what an undo does with the record.
+    UndoPlan = 59,
 }
 
 #[inline(always)]
@@ -162,7 +171,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 17] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 21] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -182,6 +191,10 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 17] {
         Space::RetainedInput,
         Space::RetainsInputs,
         Space::FinishedJob,
+        Space::History,
+        Space::HistorySpan,
+        Space::ProgramIdBlock,
+        Space::UndoPlan,
     ]
     .map(|space| join(space, &[]))
 }
@@ -401,4 +414,69 @@ pub(crate) fn get_before_image_prefix() -> Key {
 
 pub(crate) fn encode_before_image(clock: u32, record_key: &[u8]) -> Key {
     join(Space::BeforeImage, &[&clock.to_be_bytes(), record_key])
+}
+
+pub(crate) fn get_history_prefix() -> Key {
+    join(Space::History, &[])
+}
+
+pub(crate) fn encode_history(position: HistoryPosition, job: Option<JobNumber>) -> Key {
+    join(
+        Space::History,
+        &[
+            &(!position.restore_count).to_be_bytes(),
+            &position.leader_index.to_be_bytes(),
+            &position.command_index.to_be_bytes(),
+            &position.write_index.to_be_bytes(),
+            &job.unwrap_or_default().0.to_be_bytes(),
+        ],
+    )
+}
+
+/// Inverts [`encode_history`].
+pub(crate) fn decode_history(key: &[u8]) -> Result<(HistoryPosition, Option<JobNumber>)> {
+    let read_fields = |mut rest: &[u8]| {
+        let position = HistoryPosition {
+            restore_count: !rest.try_get_u16().ok()?,
+            leader_index: rest.try_get_u64().ok()?,
+            command_index: rest.try_get_u64().ok()?,
+            write_index: rest.try_get_u32().ok()?,
+        };
+        Some((position, Some(JobNumber(rest.try_get_u64().ok()?)).filter(|job| job.0 > 0)))
+    };
+    let fields = key.get(1..).and_then(read_fields);
+    fields.ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not a key of the history")))
+}
+
+pub(crate) fn get_history_span_prefix() -> Key {
+    join(Space::HistorySpan, &[])
+}
+
+pub(crate) fn encode_history_span(job: JobNumber) -> Key {
+    join(Space::HistorySpan, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn get_program_id_block_prefix() -> Key {
+    join(Space::ProgramIdBlock, &[])
+}
+
+pub(crate) fn encode_program_id_block_prefix(job: JobNumber) -> Key {
+    join(Space::ProgramIdBlock, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_program_id_block(job: JobNumber, first_program: ProgramReference) -> Key {
+    let ProgramReference { restore_count, home, serial } = first_program;
+    join(
+        Space::ProgramIdBlock,
+        &[&job.0.to_be_bytes(), &restore_count.to_be_bytes(), &home.0.to_be_bytes(), &serial.to_be_bytes()],
+    )
+}
+
+pub(crate) fn encode_undo_plan_prefix(job: JobNumber) -> Key {
+    join(Space::UndoPlan, &[&job.0.to_be_bytes()])
+}
+
+/// `jobs` is a job followed by its retries. A retry after a dry run begins another plan.
+pub(crate) fn encode_undo_plan(jobs: &[JobNumber]) -> Key {
+    extend(&encode_undo_plan_prefix(jobs[0]), &(jobs.len() as u16 - 1).to_be_bytes())
 }

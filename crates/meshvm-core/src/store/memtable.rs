@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::{Bound, Range};
 
-use super::{Key, LoggedValue, Value, ValueRef};
+use super::{Key, LoggedValue, Value, ValueRef, WrittenValue};
 use crate::io::LogPosition;
 
 /// The memory that a key takes beyond its bytes and its value's: the tree slot, its slack and the allocator's.
@@ -16,6 +16,8 @@ struct Slot {
     value: Option<Value>,
     /// No older layer has the key, so deleting it needs no tombstone.
     is_new: bool,
+    /// Every write to the key in this memtable was an `add`.
+    is_sum: bool,
 }
 
 impl Slot {
@@ -57,21 +59,26 @@ impl Memtable {
     }
 
     pub(crate) fn put(&mut self, key: Key, value: Value) {
-        self.set_slot(key, Slot { value: Some(value), is_new: false });
+        self.set_slot(key, Slot { value: Some(value), is_new: false, is_sum: false });
+    }
+
+    /// Like `put`, for the result of an `add`.
+    pub(crate) fn put_sum(&mut self, key: Key, value: Value) {
+        self.set_slot(key, Slot { value: Some(value), is_new: false, is_sum: true });
     }
 
     /// Like `put`, for a key that has never been written to the table.
     pub(crate) fn insert_new(&mut self, key: Key, value: Value) {
-        self.set_slot(key, Slot { value: Some(value), is_new: true });
+        self.set_slot(key, Slot { value: Some(value), is_new: true, is_sum: false });
     }
 
     pub(crate) fn delete(&mut self, key: Key) {
-        self.set_slot(key, Slot { value: None, is_new: false });
+        self.set_slot(key, Slot { value: None, is_new: false, is_sum: false });
     }
 
     /// Puts `value`, or deletes the key if there is none.
     pub(crate) fn write(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.set_slot(Key::from_slice(key), Slot { value: value.map(Value::from), is_new: false });
+        self.set_slot(Key::from_slice(key), Slot { value: value.map(Value::from), is_new: false, is_sum: false });
     }
 
     /// Moves the writes of `newer` into this memtable.
@@ -114,7 +121,7 @@ impl Memtable {
         memtable
     }
 
-    fn set_slot(&mut self, key: Key, slot: Slot) {
+    fn set_slot(&mut self, key: Key, mut slot: Slot) {
         if let Some(Value::Logged(LoggedValue { slice, .. })) = &slot.value {
             self.first_log_position = Some(slice.position.min(self.first_log_position.unwrap_or(LogPosition::MAX)));
         }
@@ -124,6 +131,7 @@ impl Memtable {
                 self.bytes -= entry.remove().measure(key_length);
             }
             Entry::Occupied(mut entry) => {
+                slot.is_sum &= entry.get().is_sum;
                 self.bytes += slot.measure(key_length);
                 self.bytes -= entry.insert(slot).measure(key_length);
             }
@@ -134,6 +142,13 @@ impl Memtable {
     /// Returns `Some(None)` for a tombstone.
     pub(crate) fn get(&self, key: &[u8]) -> Option<Option<ValueRef<'_>>> {
         self.slots.get(key).map(Slot::get_value)
+    }
+
+    /// Iterates over all writes. Their values must be inline.
+    pub(crate) fn iter_written_values(&self) -> impl Iterator<Item = (&[u8], WrittenValue<'_>)> {
+        self.slots.iter().map(|(key, slot)| {
+            (&key[..], WrittenValue::new(slot.get_value().map(ValueRef::expect_inline), slot.is_sum))
+        })
     }
 
     /// Iterates over the values and tombstones from `first_key` on.

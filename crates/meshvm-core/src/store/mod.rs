@@ -28,4 +28,4 @@ pub(crate) use self::partition_copy::PartitionCopy;
 pub(crate) use self::reader::TableReader;
 pub(crate) use self::table::{FrozenTable, Table, TableId};
 pub(crate) use self::value::{LogSlice, LoggedValue, UnpackedCommands, Value, ValueRef, unpack_commands};
-pub(crate) use self::writes::{Slice, decode_writes, encode_write, encode_writes, visit_writes};
+pub(crate) use self::writes::{Slice, WrittenValue, decode_writes, encode_write, encode_writes, visit_writes};

@@ -64,6 +64,10 @@ impl<'a> TableReader<'a> {
         self
     }
 
+    pub(crate) fn is_backed_by_store(&self) -> bool {
+        matches!(self.base, Base::Store { .. })
+    }
+
     fn check_records(&self, key_or_prefix: &[u8]) {
         if let Base::Store { table, has_records: false, .. } = self.base {
             assert!(

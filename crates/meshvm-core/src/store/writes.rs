@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Memtable, ValueRef};
+use super::{Key, Memtable, ValueRef};
 use crate::codec::{decode_next, encode_into};
 use crate::error::Result;
 
@@ -18,24 +18,53 @@ impl Serialize for Slice<'_> {
     }
 }
 
+/// The first two variants have the encoding of an `Option`, which format version 1 stored.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum WrittenValue<'a> {
+    Deleted,
+    Put(#[serde(borrow)] Slice<'a>),
+    /// Its writer has changed the record only with `add`.
+    Sum(Slice<'a>),
+}
+
+impl<'a> WrittenValue<'a> {
+    pub(crate) fn new(document: Option<&'a [u8]>, is_sum: bool) -> Self {
+        document.map(Slice).map_or(Self::Deleted, if is_sum { Self::Sum } else { Self::Put })
+    }
+
+    pub(crate) fn get_document(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Deleted => None,
+            Self::Put(Slice(document)) | Self::Sum(Slice(document)) => Some(document),
+        }
+    }
+
+    pub(crate) fn is_sum(self) -> bool {
+        matches!(self, Self::Sum(_))
+    }
+
+    /// Appends the write of this value to `key`.
+    pub(crate) fn encode(self, key: &[u8], buffer: &mut Vec<u8>) {
+        encode_into(&(Slice(key), self), buffer);
+    }
+}
+
 /// Replaces the content of `buffer` with the encoding of `writes`.
 pub(crate) fn encode_writes<'a>(writes: &Memtable, buffer: &'a mut Vec<u8>) -> Slice<'a> {
     buffer.clear();
-    for (key, value) in writes.iter_from(&[]) {
-        encode_write(key, value.map(ValueRef::expect_inline), buffer);
-    }
+    writes.iter_written_values().for_each(|(key, value)| value.encode(key, buffer));
     Slice(buffer)
 }
 
 /// Appends one write. `None` deletes the key.
 pub(crate) fn encode_write(key: &[u8], value: Option<&[u8]>, buffer: &mut Vec<u8>) {
-    encode_into(&(Slice(key), value.map(Slice)), buffer);
+    WrittenValue::new(value, false).encode(key, buffer);
 }
 
 pub(crate) fn visit_writes<'a>(mut writes: &'a [u8], mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>)) -> Result<()> {
     while !writes.is_empty() {
-        let (key, value) = decode_next(&mut writes)?;
-        visit(key, value);
+        let (key, value): (_, WrittenValue<'_>) = decode_next(&mut writes)?;
+        visit(key, value.get_document());
     }
     Ok(())
 }
@@ -50,8 +79,13 @@ pub(super) fn sort_writes(writes: &[u8]) -> Result<impl Iterator<Item = (&[u8], 
     Ok(sorted.into_iter().map(|(key, value)| (key, value.map(ValueRef::Inline))))
 }
 
-pub(crate) fn decode_writes(writes: &[u8]) -> Result<Memtable> {
+pub(crate) fn decode_writes(mut writes: &[u8]) -> Result<Memtable> {
     let mut memtable = Memtable::default();
-    visit_writes(writes, |key, value| memtable.write(key, value))?;
+    while !writes.is_empty() {
+        match decode_next(&mut writes)? {
+            (key, WrittenValue::Sum(Slice(document))) => memtable.put_sum(Key::from_slice(key), document.into()),
+            (key, value) => memtable.write(key, value.get_document()),
+        }
+    }
     Ok(memtable)
 }

@@ -324,7 +324,10 @@ fn purge_waits_for_a_cut_that_only_the_catalog_has_passed() {
     assert_eq!(bank.test.run_client(&["job", "delete", "plain", "--request-timeout=2"]).code, Some(2));
     (0..2).for_each(|_| drop(send_request(CutRequest::Start)));
     let page = send_request(CutRequest::ReadJobs(Default::default()));
-    assert!(matches!(&page, Response::JobPage(page) if page.entries.len() == 1), "{page:?}");
+    let Response::JobPage(mut page) = page else { panic!("{page:?}") };
+    use meshvm_protocol::JobEntry::{History, Program, ProgramIds};
+    page.entries.retain(|entry| !matches!(entry, History(_)));
+    assert!(matches!(page.entries[..], [Program(..), ProgramIds(..)]), "{page:?}");
 }
 
 #[test]

@@ -58,4 +58,7 @@ fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {
         assert_eq!((results.len(), counts), (PROGRAM_COUNT, vec![1; PROGRAM_COUNT]), "{options}");
     }
     assert_eq!(count_jobs(), 7);
+    for command in ["changes finished", "undo finished", "undo named", "undo named --dry-run"] {
+        run_client(&format!("job {command}")).assert_error("has no history");
+    }
 }

@@ -12,12 +12,12 @@ use crate::error::Result;
 use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Inbox, Origin};
 use crate::leader::services::LeaderServices;
-use crate::leader::tail::{Completion, Inbound, Proposal, Tail};
+use crate::leader::tail::{Completion, Inbound, Proposal, Tail, Writer};
 use crate::locks::{Access, FOOTPRINT_BYTES_MAX, Footprint, FootprintRecord, LockTable, Owner, ReleasedLocks};
 use crate::state::{Command, Shard};
 use crate::stop::{Attempt, Ending};
 use crate::store::{Memtable, UnpackedCommands, keys};
-use crate::token::{AttemptId, FencingToken};
+use crate::token::{AttemptId, FencingToken, ProgramKey};
 
 /// The end of an attempt, as a participant learns it.
 pub(crate) struct Release {
@@ -153,6 +153,9 @@ impl Participant {
                 return Ok(());
             }
         }
+        let writer = self.locks.get_holder(attempt).map_or(Writer::Other, |holder| {
+            Writer::Program(ProgramKey { job: holder.job, home: attempt.home, serial: attempt.serial })
+        });
         let (mut writes, mut stop_indexes) = (Memtable::default(), SmallVec::new());
         if let Some(ReleasedLocks { stop_indexes: indexes, modifications }) = self.locks.release(attempt)? {
             stop_indexes = indexes;
@@ -166,7 +169,7 @@ impl Participant {
             Some(context.memory.uncommitted_stops.reserve(size_of::<Completion>() + 2 * writes.memory_bytes()));
         let completion = inbound.map_or(Completion::Nothing, Completion::Release);
         let proposal = Proposal { writes, decision_clock: commit_clock, completion, reservation };
-        tail.propose(proposal, shard, context, |_, writes| Command::Release {
+        tail.propose_as(writer, proposal, shard, context, |_, writes| Command::Release {
             inbound: inbound.map(|inbound| inbound.id),
             attempt,
             stop_indexes,

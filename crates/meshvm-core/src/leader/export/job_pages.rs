@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, CatalogEntry, JobCursor, JobEntry, JobNumber, JobPage, JobRecord, JobSummary, ProgramState, ShardId,
+    BATCH_BYTES, CatalogEntry, HistoryBlock, JobCursor, JobEntry, JobNumber, JobPage, JobRecord, JobSummary,
+    ProgramIdBlock, ProgramState, ShardId,
 };
 use rustc_hash::FxHashSet;
 
@@ -14,6 +15,7 @@ use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{FatalError, Result, create_busy_error};
 use crate::leader::failure::{Failure, check_length};
+use crate::leader::history::read_backup_blocks;
 use crate::leader::jobs::{decode_job, read_retained_input};
 use crate::leader::tail::{CutValue, read_launch, read_unfinished_state, scan_cut};
 use crate::state::{Shard, split_trace};
@@ -29,7 +31,8 @@ const KEY_OVERHEAD_BYTES: usize = 256;
 type Section = fn(&mut PageBuilder<'_>, &[u8]) -> Result<(), Failure>;
 
 const METADATA_SECTIONS: &[Section] = &[add_catalog];
-const HOME_SECTIONS: &[Section] = &[add_unfinished_programs, add_results, add_abandoned_programs];
+const HOME_SECTIONS: &[Section] =
+    &[add_unfinished_programs, add_results, add_abandoned_programs, add_program_ids, add_history];
 
 struct PageBuilder<'a> {
     shard: &'a Shard,
@@ -178,5 +181,30 @@ fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Resul
             })?;
         }
     }
+    Ok(())
+}
+
+/// The block of a launch after the cut is omitted, because the cut may lack its job.
+fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
+    let reader = page.shard.table.read();
+    Ok(reader.scan(&keys::get_program_id_block_prefix(), first_key, |key, value| {
+        let (job, block) =
+            (JobNumber(keys::decode_first_number(key)?), decode::<ProgramIdBlock>(value.expect_inline())?);
+        let launch_key = keys::encode_input_hash(job, block.ids.first().map_or("", String::as_str));
+        let is_after_cut = block.first_program.restore_count == 0
+            && reader.get_inline(&keys::encode_before_image(page.clock, &launch_key))?.is_some_and(<[u8]>::is_empty);
+        if !is_after_cut {
+            page.entries.push(JobEntry::ProgramIds(job, block));
+        }
+        Ok(page.finish_key(key, value.expect_inline().len()))
+    })?)
+}
+
+fn add_history(page: &mut PageBuilder<'_>, cursor: &[u8]) -> Result<(), Failure> {
+    let (reader, bytes_max) = (page.shard.table.read(), BATCH_BYTES.saturating_sub(page.bytes));
+    let (blocks, next_cursor) = read_backup_blocks(page.clock, cursor, bytes_max, &reader, page.context)?;
+    page.bytes += blocks.iter().map(HistoryBlock::estimate_bytes).sum::<usize>();
+    page.entries.extend(blocks.into_iter().map(JobEntry::History));
+    page.next_key = next_cursor.map(|cursor| Key::from_slice(&cursor));
     Ok(())
 }

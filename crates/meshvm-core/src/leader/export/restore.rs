@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
+use crate::leader::history::load_history;
 use crate::leader::records::open_import;
 use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
 use crate::state::{Command, RestoredProgram, RetainedInput, Shard, close_trace};
@@ -90,6 +91,11 @@ pub(crate) fn handle_restore_request(
         }
         RestoreRequest::LoadPrograms(programs) if !is_metadata => {
             return load_programs(request_id, &programs, tail, shard, context);
+        }
+        RestoreRequest::LoadHistory(entries) if !is_metadata => {
+            writes = load_history(entries, shard.id, &tail.read(shard), context)?;
+            // In this phase, imported records do not count as later writes.
+            writes.put(keys::encode_restore(), encode(&(backup, RestorePhase::Loading))[..].into());
         }
         RestoreRequest::OpenImport { nonce } if !is_metadata => {
             return Ok(open_import(request_id, nonce, tail, shard, context)?);

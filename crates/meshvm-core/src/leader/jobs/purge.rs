@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::io::RequestId;
 use crate::leader::failure::Failure;
+use crate::leader::history::purge_history;
 use crate::leader::tail::{Completion, Tail};
 use crate::state::{Command, RetainedInput, Shard};
 use crate::store::{Key, Memtable, keys};
@@ -33,6 +34,10 @@ struct Purge {
 #[derive(Default)]
 pub(crate) struct Purger {
     purges: FxHashMap<JobNumber, Purge>,
+}
+
+fn report_progress(deleted_count: usize) -> Response {
+    Response::Error(create_busy_error(format!("{deleted_count} keys of the job are deleted so far")))
 }
 
 impl Purger {
@@ -59,6 +64,14 @@ impl Purger {
         let purge = self.purges.remove(&job).unwrap_or_default();
         let (mut deletions, mut next_key) = (Memtable::default(), None);
         let bytes_max = context.memory.memtable_limit / MEMTABLE_SHARE_DIVISOR;
+        // Before the plan of an undo, which a delayed request could otherwise build again.
+        tail.seal_history();
+        let partial_block_count = purge_history(job, &mut deletions, bytes_max, &tail.read(shard), context)?;
+        if let Some(block_count) = partial_block_count {
+            let deleted_count = purge.deleted_count + block_count;
+            self.purges.insert(job, Purge { deleted_count, ..purge });
+            return Ok(tail.write_and_respond(deletions, request, report_progress(deleted_count), shard, context)?);
+        }
         // In key order.
         for prefix in [
             keys::encode_input_hash(job, ""),
@@ -67,6 +80,8 @@ impl Purger {
             keys::encode_launch_count_prefix(job),
             keys::encode_retained_input(job, ""),
             keys::encode_retains_inputs(job),
+            keys::encode_program_id_block_prefix(job),
+            keys::encode_undo_plan_prefix(job),
         ] {
             tail.read(shard).scan(&prefix, &purge.next_key, |key, value| {
                 if deletions.len() >= KEY_COUNT_MIN && deletions.memory_bytes() > bytes_max {
@@ -86,8 +101,7 @@ impl Purger {
         if let Some(next_key) = next_key {
             let deleted_count = purge.deleted_count + deletions.len();
             self.purges.insert(job, Purge { next_key, deleted_count });
-            response =
-                Response::Error(create_busy_error(format!("{deleted_count} keys of the job are deleted so far")));
+            response = report_progress(deleted_count);
         }
         tail.write_and_respond(deletions, request, response, shard, context)?;
         Ok(())

@@ -1,12 +1,13 @@
 //! A leader's uncommitted tail, and the only way to add to it.
 //!
 //! Every write goes through [`Tail::propose`], which runs all hooks in order: it advances the cut clock, logs the
-//! before-images that open cuts lack, outdates the copies of the written partitions, and makes the writes visible to
-//! later commands.
+//! before-images that open cuts lack, outdates the copies of the written partitions, adds the writes to the history,
+//! and makes them visible to later commands.
 
 mod before_images;
 mod completion;
 mod cuts;
+mod history;
 mod job_images;
 mod partition_cache;
 mod proposals;
@@ -20,6 +21,8 @@ use meshvm_protocol::{Epoch, Response, ShardId};
 pub(crate) use self::before_images::{CutValue, read_cut_page, scan_cut};
 pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopCompletion, Successor};
 pub(crate) use self::cuts::Cuts;
+use self::history::{HistoryItem, HistoryRecorder};
+pub(crate) use self::history::{Writer, read_span};
 pub(crate) use self::job_images::{read_launch, read_unfinished_state};
 use self::proposals::Proposals;
 use self::versions::Versions;
@@ -28,6 +31,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
+use crate::leader::failure::Failure;
 use crate::raft::Group;
 use crate::state::{Command, EntryBuilder, JobFlags, Shard};
 use crate::store::{Key, Memtable, Slice, TableReader, encode_writes};
@@ -56,6 +60,7 @@ pub(crate) struct Tail {
     pub versions: Versions,
     proposals: Proposals,
     cuts: Cuts,
+    history: HistoryRecorder,
     job_flags: JobFlags,
     next_disk_probe: Timestamp,
     /// Reused for encoding each command's writes.
@@ -71,6 +76,7 @@ impl Tail {
             versions: Versions::new(epoch),
             proposals: Proposals::default(),
             cuts: Cuts::load(shard, now)?,
+            history: HistoryRecorder::new(shard),
             job_flags: shard.ledger.job_flags.clone(),
             next_disk_probe: now,
             write_buffer: Vec::new(),
@@ -117,6 +123,23 @@ impl Tail {
         context: &mut Context,
         build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
     ) -> Result<()> {
+        let writer = match &proposal.completion {
+            Completion::Stop(stop) => Writer::Program(stop.outbound.program),
+            _ => Writer::Other,
+        };
+        self.propose_as(writer, proposal, shard, context, build_command)
+    }
+
+    /// Like `propose`, for a command whose completion does not name its `writer`.
+    #[inline]
+    pub(crate) fn propose_as<'a>(
+        &'a mut self,
+        writer: Writer,
+        proposal: Proposal,
+        shard: &Shard,
+        context: &mut Context,
+        build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
+    ) -> Result<()> {
         if let Some(inbound) = proposal.completion.get_inbound() {
             self.advance_cut_clock(inbound.clock, context);
         }
@@ -131,7 +154,8 @@ impl Tail {
         }
         self.watches.record_writes(&proposal.writes);
         self.versions.record_writes(&proposal.writes, context);
-        self.append_command(proposal, context, build_command);
+        let history = self.build_history_item(writer, &proposal, shard, context)?;
+        self.append_with_history(proposal, history, context, build_command);
         Ok(())
     }
 
@@ -139,11 +163,26 @@ impl Tail {
     #[inline]
     fn append_command<'a>(
         &'a mut self,
-        Proposal { writes, completion, reservation, .. }: Proposal,
+        proposal: Proposal,
+        context: &Context,
+        build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
+    ) {
+        self.append_with_history(proposal, None, context, build_command);
+    }
+
+    #[inline]
+    fn append_with_history<'a>(
+        &'a mut self,
+        Proposal { writes, completion, mut reservation, .. }: Proposal,
+        history: Option<HistoryItem>,
         context: &Context,
         build_command: impl FnOnce(&mut EntryBuilder, Slice<'a>) -> Command<'a>,
     ) {
         let batch = self.proposals.open_batch();
+        if let Some(item) = history {
+            reservation.iter_mut().for_each(|reservation| reservation.grow(item.encoded.len()));
+            batch.add_history(item);
+        }
         batch.reservations.extend(reservation);
         let command = build_command(&mut batch.entry, encode_writes(&writes, &mut self.write_buffer));
         batch.add(&command, completion);
@@ -180,6 +219,16 @@ impl Tail {
         let reservation = Some(context.memory.uncommitted_requests.reserve(REQUEST_OVERHEAD_BYTES + response_bytes));
         let proposal = Proposal { completion: Completion::Respond(id, response), reservation, ..Proposal::default() };
         self.append_command(proposal, context, |_, writes| Command::Write(writes));
+    }
+
+    /// Refuses the request `id`, unless `failure` is fatal.
+    pub(crate) fn report_failure(&mut self, id: RequestId, failure: Failure, context: &mut Context) -> Result<()> {
+        match failure {
+            Failure::Immediate(error) => context.refuse(id, error),
+            Failure::Confirmed(error) => self.respond_after_commit(id, Response::Error(error), 0, context),
+            Failure::Fatal(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Runs `completion` once a quorum has confirmed this leader and its tail.

@@ -6,13 +6,14 @@ use std::mem;
 use meshvm_protocol::Epoch;
 
 use super::completion::Completion;
+use super::history::HistoryItem;
 use super::partition_cache::PartitionCache;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::state::{Command, EntryBuilder, Shard};
-use crate::store::{Key, Memtable, TableReader};
+use crate::state::{Command, EntryBuilder, Payload, Shard};
+use crate::store::{Key, Memtable, Slice, TableReader, Value, keys};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
@@ -21,6 +22,8 @@ const BATCH_BYTES: usize = 256 << 10;
 pub(super) struct Batch {
     pub entry: EntryBuilder,
     overlay: Memtable,
+    /// The history of the last commands, which is not in `entry` yet.
+    history: Option<HistoryItem>,
     pub completions: Vec<Completion>,
     pub reservations: Vec<Reservation>,
     /// The index of its entry, once proposed.
@@ -32,6 +35,30 @@ impl Batch {
     pub(super) fn add(&mut self, command: &Command<'_>, completion: Completion) {
         self.entry.add_command(command);
         self.completions.push(completion);
+        if self.entry.is_block_full() {
+            // In the same block as the writes that it repeats, the history compresses to a few bytes.
+            self.seal_history();
+            self.entry.pack_block();
+        }
+    }
+
+    /// Must be followed by `add` with the command of `item`.
+    pub(super) fn add_history(&mut self, item: HistoryItem) {
+        match &mut self.history {
+            Some(history) if history.job == item.job => history.encoded.extend_from_slice(&item.encoded),
+            _ => {
+                self.seal_history();
+                self.history = Some(item);
+            }
+        }
+    }
+
+    fn seal_history(&mut self) {
+        let Some(HistoryItem { position, job, encoded }) = self.history.take() else { return };
+        let key = keys::encode_history(position, job);
+        self.entry.add_command(&Command::History { key: Slice(&key), block: Payload::Inline(Slice(&encoded)) });
+        self.completions.push(Completion::Nothing);
+        self.overlay.put(key, Value::Inline(encoded.into()));
     }
 }
 
@@ -76,6 +103,10 @@ impl Proposals {
         self.batches.back_mut().expect("a command was added").overlay.absorb(writes);
     }
 
+    pub(super) fn seal_history(&mut self) {
+        self.batches.iter_mut().for_each(Batch::seal_history);
+    }
+
     pub(super) fn has_open_batch(&self) -> bool {
         self.batches.len() > self.proposed_count
     }
@@ -96,6 +127,7 @@ impl Proposals {
     /// Passes the next batch to `append`, which returns the index of its entry.
     pub(super) fn propose_next(&mut self, epoch: Epoch, now: Timestamp, append: impl FnOnce(Vec<u8>) -> u64) {
         let batch = &mut self.batches[self.proposed_count];
+        batch.seal_history();
         batch.index = append(mem::take(&mut batch.entry).build(epoch));
         batch.proposed_at = now;
         self.proposed_count += 1;

@@ -14,7 +14,7 @@ use meshvm_protocol::{JobSource, Status};
 
 use self::reports::{DeleteReport, ListReport, ProfileReport, RetentionReport, SourceReport, StatusReport};
 use super::block_on;
-use crate::data_output::{DataOutput, create_progress_bar};
+use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
 use crate::options::GlobalOptions;
 use crate::text::{describe_results, format_count};
@@ -25,9 +25,11 @@ Examples:
   meshvm job results nightly-0108 --output results.jsonl
   meshvm job results nightly-0108 --status failed,gas_exhausted
   meshvm job retry nightly-0108 corrected.py --output results.jsonl
+  meshvm job changes nightly-0108 > changes.jsonl
+  meshvm job undo nightly-0108 --dry-run
   meshvm job delete --older-than 30d";
 
-/// Lists, inspects, retries, cancels and deletes jobs, and reads their results
+/// Lists, inspects, retries, cancels, undoes and deletes jobs, and reads their results
 #[derive(Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
@@ -55,9 +57,22 @@ enum Command {
         #[arg(long, short, value_name = "DIR")]
         output: Option<PathBuf>,
     },
+    /// Prints each change that a job has made to a record, with the values before and after, as JSON Lines
+    Changes { id: String },
+    /// Closes a finished job and reverts its changes. Prints the records that it leaves alone because of later writes,
+    /// and then exits with 1
+    Undo {
+        id: String,
+        /// Print the conflicts, but change no record and leave the job open
+        #[arg(long)]
+        dry_run: bool,
+        /// Do not ask for confirmation on a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Ends each unfinished program of a job at its next stop; plain programs keep the writes already made
     Cancel { id: String },
-    /// Cancels a job and removes its inputs and results; its id cannot be used again. With --older-than, removes the
+    /// Cancels a job and removes its inputs, results and history; its id cannot be used again. With --older-than, removes the
     /// finished jobs instead; interrupted ones and those with calls only if --outcome is given
     Delete {
         #[arg(required_unless_present = "older_than", conflicts_with_all = ["JobFilter", "dry_run"])]
@@ -95,6 +110,19 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
                 (source, None) if options.json => options.print_report(&SourceReport(source))?,
                 (source, None) => write!(std::io::stdout(), "{}", SourceReport(source))?,
             },
+            Command::Changes { id } => {
+                DataOutput::open(None)?.write_lines(client.read_changes(&id).await?, "changes").await?
+            }
+            Command::Undo { id, dry_run, yes } => {
+                if !(yes || dry_run) {
+                    client.get_job(&id).await?;
+                    ensure!(
+                        confirm_action(&format!("Close job {id} and revert its changes?"))?,
+                        "nothing was reverted"
+                    );
+                }
+                return undo_job(&client, &id, dry_run, options).await;
+            }
             Command::Delete { id: Some(id), yes, .. } => {
                 if !yes {
                     client.get_job(&id).await?;
@@ -144,6 +172,30 @@ async fn retry_job(client: &Client, arguments: RetryArguments, options: &GlobalO
     }
 }
 
+async fn undo_job(client: &Client, job_id: &str, is_dry_run: bool, options: &GlobalOptions) -> Result<ExitCode> {
+    let (mut output, progress_bar) = (DataOutput::open(None)?, create_progress_bar(None, "records"));
+    let mut undo = client.start_undo(job_id, is_dry_run).await?;
+    loop {
+        match tokio::time::timeout(PROGRESS_INTERVAL, undo.next_conflicts()).await {
+            Ok(Ok(None)) => break,
+            Ok(lines) => output.write_block(&lines?.unwrap_or_default(), &progress_bar)?,
+            Err(_) => {}
+        }
+        progress_bar.set_position(undo.get_summary().reverted_count);
+    }
+    output.finish()?;
+    drop(progress_bar);
+    let summary = undo.get_summary();
+    if options.json {
+        eprintln!("{}", serde_json::to_string(&summary)?);
+    } else {
+        let records = format_count(summary.reverted_count, "record");
+        let verb = if is_dry_run { "would be reverted" } else { "reverted" };
+        eprintln!("job {job_id}: {records} {verb}, {}", format_count(summary.conflict_count, "conflict"));
+    }
+    Ok(exit_code::from_success(summary.conflict_count == 0))
+}
+
 async fn write_results(
     client: &Client,
     job_id: &str,
@@ -180,15 +232,20 @@ async fn write_results(
     ))
 }
 
-/// Asks `question` if standard input is a terminal.
 fn confirm_deletion(question: &str) -> Result<()> {
-    if std::io::stdin().is_terminal() {
-        eprint!("{question} [y/N] ");
-        let mut answer = String::new();
-        std::io::stdin().read_line(&mut answer)?;
-        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "no job was deleted");
-    }
+    ensure!(confirm_action(question)?, "no job was deleted");
     Ok(())
+}
+
+/// Asks `question` if standard input is a terminal.
+fn confirm_action(question: &str) -> Result<bool> {
+    if !std::io::stdin().is_terminal() {
+        return Ok(true);
+    }
+    eprint!("{question} [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
 }
 
 /// Returns the relative path and the text of each file, the main file first.

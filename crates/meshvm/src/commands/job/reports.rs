@@ -78,6 +78,7 @@ impl fmt::Display for StatusReport {
         let launch_note = if counts.is_launch_complete { "" } else { " (launching is not complete)" };
         writeln!(formatter, "job       {}", status.id)?;
         writeln!(formatter, "phase     {}", format_variant(&status.phase))?;
+        writeln!(formatter, "history   {}", format_variant(&status.history))?;
         writeln!(formatter, "created   {}", format_time(status.created_at_ms))?;
         writeln!(formatter, "launched  {}{launch_note}", counts.launched_count)?;
         writeln!(formatter, "queued    {}", counts.queued_count)?;

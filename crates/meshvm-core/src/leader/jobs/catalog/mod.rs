@@ -8,7 +8,7 @@ mod version_1;
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{
-    JobDefinition, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest,
+    HistoryState, JobDefinition, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest,
 };
 use twox_hash::XxHash3_128;
 
@@ -103,6 +103,7 @@ impl Catalog<'_> {
     fn find_matching_job(&self, name: &str, definition: &JobDefinition) -> Result<Option<JobRecord>, Failure> {
         match self.find_job(name)? {
             Some(job) if job.phase >= JobPhase::Deleting => Err(Failure::Confirmed(RequestError::JobDeleted)),
+            Some(job) if job.is_closed_by_undo() => Err(Failure::Confirmed(RequestError::JobUndone)),
             Some(job) if job.definition_hash != XxHash3_128::oneshot(&encode(definition)) => {
                 Err(Failure::Confirmed(RequestError::JobConflict(job.name)))
             }
@@ -123,7 +124,14 @@ impl Catalog<'_> {
         let number = JobNumber(1 + read_last_job(self.shard, &self.reader)?.0);
         self.writes.put(keys::encode_job_counter(), encode(&number)[..].into());
         let definition_hash = self.save_definition(number, definition)?;
-        Ok(JobRecord { name, number, definition_hash, created_at_ms, ..Default::default() })
+        Ok(JobRecord {
+            name,
+            number,
+            definition_hash,
+            created_at_ms,
+            history: HistoryState::Recorded,
+            ..Default::default()
+        })
     }
 
     /// Returns the hash of `definition`.

@@ -19,7 +19,9 @@ impl Catalog<'_> {
         }
         let Some(claim) = claim else { return Ok(()) };
         let mut job = self.get_undeleted_job(claim.job_name.clone())?;
-        if job.retries.iter().any(|link| link.name == retry.name) {
+        if job.is_closed_by_undo() {
+            return Err(Failure::Confirmed(RequestError::JobUndone));
+        } else if job.retries.iter().any(|link| link.name == retry.name) {
             return Ok(());
         } else if job.retries.len() != claim.earlier_retry_count {
             return refuse(format!("another retry of job {:?} has started meanwhile; repeat the command", job.name));

@@ -1,0 +1,138 @@
+//! Reads what a job and its retries have changed.
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshvm_protocol::{
+    Author, HistoryRequest, HistoryResponse, HistoryState, JobNumber, JobRecord, ProgramIdBlock, REPLACED_BYTES_MAX,
+    RecordWrite, Response, ShardId, ShardRequest, WriteEffect,
+};
+use tokio::sync::mpsc;
+
+use crate::catalog::refuse_deleted;
+use crate::json::{write_document, write_member};
+use crate::records::EXPORT_CONCURRENCY;
+use crate::{Client, ClientError, Result, TaskStream};
+
+/// Appends a line of JSON if `write` has changed its record. It skips a program that was launched after `ids` were read.
+fn write_change_line(write: &RecordWrite, ids: &[ProgramIdBlock], output: &mut Vec<u8>) -> Result<()> {
+    let (Author::Program(program), WriteEffect::Changed { before, after }) = (write.author, &write.effect) else {
+        return Ok(());
+    };
+    let Some(id) = ProgramIdBlock::find_id(ids, program) else { return Ok(()) };
+    write_member(br#"{"id":"#, id, output);
+    write_member(br#","partition":"#, &write.record.partition, output);
+    write_member(br#","key":"#, &write.record.key, output);
+    for (prefix, document) in [(r#","before":"#, before), (r#","after":"#, after)] {
+        if let Some(document) = document {
+            output.extend_from_slice(prefix.as_bytes());
+            write_document(document, output)?;
+        }
+    }
+    output.extend_from_slice(b"}\n");
+    Ok(())
+}
+
+impl Client {
+    /// Streams the changes that the job and its retries have made so far, as blocks of JSON lines.
+    pub async fn read_changes(&self, job_id: &str) -> Result<TaskStream<Vec<u8>>> {
+        let jobs = self.list_recorded_jobs(&self.get_job(job_id).await?).await?;
+        let is_finished = self.count_unfinished_programs(&jobs).await? == 0;
+        let homes: Vec<_> = self.map().data_shards().collect();
+        let reads = stream::iter(homes).map(|home| self.read_program_ids(home, &jobs));
+        let mut ids: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_concat().await?;
+        ids.sort_by_key(|block| block.first_program);
+
+        let (output, mut blocks) = TaskStream::new();
+        let (client, job_id) = (self.clone(), job_id.to_owned());
+        blocks.spawn(async move {
+            let shards: Vec<_> = client.map().data_shards().collect();
+            let reads = stream::iter(shards).map(|shard| client.send_changes(shard, &jobs, is_finished, &ids, &output));
+            let omitted_counts: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_collect().await?;
+            // A shard that has purged the job reports no changes.
+            refuse_deleted(client.get_job(&job_id).await?)?;
+            match omitted_counts.into_iter().sum::<u64>() {
+                0 => Ok(()),
+                omitted_count => Err(ClientError::InvalidArgument(format!(
+                    "the output lacks {omitted_count} writes of job {job_id:?}, because one stop or atomic program \
+                     replaced or deleted more than {REPLACED_BYTES_MAX} bytes"
+                ))),
+            }
+        });
+        Ok(blocks)
+    }
+
+    /// Returns the numbers of `job` and of its retries.
+    pub(crate) async fn list_recorded_jobs(&self, job: &JobRecord) -> Result<Vec<JobNumber>> {
+        if refuse_deleted(job.clone())?.history == HistoryState::Missing {
+            return Err(ClientError::InvalidArgument(format!(
+                "job {:?} has no history, because it began under a release that recorded none; its changes cannot be \
+                 listed or undone",
+                job.name
+            )));
+        }
+        Ok([job].into_iter().chain(&self.get_retries(job).await?).map(|job| job.number).collect())
+    }
+
+    pub(crate) async fn count_unfinished_programs(&self, jobs: &[JobNumber]) -> Result<u64> {
+        let mut program_count = 0;
+        for &job in jobs {
+            for (_, progress) in self.get_progress_by_shard(job).await? {
+                program_count += progress.get_final_result_count() - progress.finished_count();
+            }
+        }
+        Ok(program_count)
+    }
+
+    pub(crate) async fn request_history(&self, shard: ShardId, request: HistoryRequest) -> Result<HistoryResponse> {
+        match self.send_request(shard, ShardRequest::History(request)).await? {
+            Response::History(response) => Ok(response),
+            _ => Err(ClientError::unexpected_response("the history of a job")),
+        }
+    }
+
+    async fn read_program_ids(&self, home: ShardId, jobs: &[JobNumber]) -> Result<Vec<ProgramIdBlock>> {
+        let mut blocks = Vec::new();
+        for &job in jobs {
+            let mut start_after = None;
+            loop {
+                let request = HistoryRequest::ReadProgramIds { job, start_after };
+                let HistoryResponse::ProgramIds(page) = self.request_history(home, request).await? else {
+                    return Err(ClientError::unexpected_response("program ids"));
+                };
+                let Some(last_block) = page.last() else { break };
+                start_after = Some(last_block.first_program);
+                blocks.extend(page);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Returns the number of writes whose old value the history lacks.
+    async fn send_changes(
+        &self,
+        shard: ShardId,
+        jobs: &[JobNumber],
+        is_finished: bool,
+        ids: &[ProgramIdBlock],
+        output: &mpsc::Sender<Vec<u8>>,
+    ) -> Result<u64> {
+        let (mut cursor, mut omitted_count) = (Bytes::new(), 0);
+        loop {
+            let request = HistoryRequest::ReadWrites { jobs: jobs.to_vec(), cursor, is_finished };
+            let HistoryResponse::Writes { blocks, next_cursor } = self.request_history(shard, request).await? else {
+                return Err(ClientError::unexpected_response("the writes of a job"));
+            };
+            let mut lines = Vec::new();
+            for write in blocks.iter().flat_map(|block| &block.writes) {
+                omitted_count += u64::from(write.effect == WriteEffect::TooLarge);
+                write_change_line(write, ids, &mut lines)?;
+            }
+            if !lines.is_empty() {
+                // A closed channel means that the stream was dropped, which aborts this task.
+                let _ = output.send(lines).await;
+            }
+            let Some(next_cursor) = next_cursor else { return Ok(omitted_count) };
+            cursor = next_cursor;
+        }
+    }
+}

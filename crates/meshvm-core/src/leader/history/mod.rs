@@ -1,0 +1,16 @@
+//! Everything that uses the history which `tail` records: `job changes`, `job undo`, backups and purges.
+//!
+//! The history is one sequence of all writes to the shard's records since the first write of its oldest job. Programs'
+//! writes have their old and new values. Those of imports, undos and deleted jobs have only their keys.
+
+mod pages;
+mod plan;
+mod purge;
+mod restore;
+mod scan;
+mod undo;
+
+pub(crate) use self::pages::{read_backup_blocks, read_program_ids, read_writes};
+pub(crate) use self::purge::purge_history;
+pub(crate) use self::restore::load_history;
+pub(crate) use self::undo::Undos;

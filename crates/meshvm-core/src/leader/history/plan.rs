@@ -1,0 +1,193 @@
+//! The plan of an undo: for each record that its jobs have changed, a summary of all writes since their first change.
+//!
+//! A plan is in the table, so it takes bounded memory and survives a change of leader. It is derived from the history
+//! alone, which also has the undo's own writes. So a dry run may build it, and a backup omits it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meshvm_document::{read_int, read_map, write_int};
+use meshvm_protocol::{Author, JobNumber, RECORD_BYTES_MAX, WriteEffect};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::scan::{HistoryCursor, HistoryScan};
+use crate::codec::{decode, encode};
+use crate::context::Context;
+use crate::error::Result;
+use crate::store::{Key, Memtable, TableReader, keys};
+
+type Amounts = BTreeMap<String, i128>;
+
+/// Stored under the prefix of the plan's records.
+#[derive(Serialize, Deserialize)]
+struct PlanHeader {
+    cursor: HistoryCursor,
+    /// A record whose old value the history lacks.
+    incomplete_key: Option<Key>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum RecordPlan {
+    /// Only the jobs have written the record. `amounts` is present if they have used only `add`.
+    Restore {
+        original: Option<Bytes>,
+        latest_hash: u64,
+        amounts: Option<Amounts>,
+    },
+    /// The jobs and the later writers have used only `add`.
+    Subtract(Amounts),
+    Conflict,
+    Reverted,
+}
+
+pub(super) enum Revert {
+    Write { document: Option<Bytes>, is_sum: bool },
+    Conflict,
+    Done,
+}
+
+/// A document is never empty.
+fn hash_document(document: Option<&[u8]>) -> u64 {
+    XxHash3_64::oneshot(document.unwrap_or_default())
+}
+
+/// Yields the name, the encoded value and the value of each int field.
+fn iter_int_fields(document: Option<&[u8]>) -> impl Iterator<Item = (&str, &[u8], i64)> {
+    let entries = document.and_then(|document| read_map(document).ok()).into_iter().flatten();
+    entries.map_while(Result::ok).filter_map(|(name, value)| Some((name, value, read_int(value).ok()?)))
+}
+
+fn add_differences(amounts: &mut Amounts, before: Option<&[u8]>, after: Option<&[u8]>) {
+    let old_values: BTreeMap<_, _> = iter_int_fields(before).map(|(name, _, value)| (name, value)).collect();
+    for (name, _, value) in iter_int_fields(after) {
+        let amount = i128::from(value) - i128::from(old_values.get(name).copied().unwrap_or(0));
+        if amount != 0 {
+            *amounts.entry(name.to_owned()).or_default() += amount;
+        }
+    }
+}
+
+/// Returns `None` if a field is missing, or if a difference or the record would exceed its limit.
+fn subtract_amounts(mut amounts: Amounts, document: &[u8]) -> Option<Bytes> {
+    let (mut result, mut copied_bytes) = (Vec::new(), 0);
+    for (name, encoded, value) in iter_int_fields(Some(document)) {
+        let Some(amount) = amounts.remove(name) else { continue };
+        let offset = encoded.as_ptr().addr() - document.as_ptr().addr();
+        result.extend_from_slice(&document[copied_bytes..offset]);
+        write_int(i64::try_from(i128::from(value) - amount).ok()?, &mut result);
+        copied_bytes = offset + encoded.len();
+    }
+    result.extend_from_slice(&document[copied_bytes..]);
+    (amounts.is_empty() && result.len() <= RECORD_BYTES_MAX).then(|| result.into())
+}
+
+impl RecordPlan {
+    fn add_foreign_write(self, is_sum: bool) -> Self {
+        match self {
+            Self::Restore { amounts: Some(amounts), .. } | Self::Subtract(amounts) if is_sum => Self::Subtract(amounts),
+            Self::Reverted => Self::Reverted,
+            _ => Self::Conflict,
+        }
+    }
+
+    /// The cut of a backup can have an atomic `add` and lack a concurrent one that the shard committed first. The restored
+    /// record then differs from the values in the history, but the amounts are right.
+    fn compare_document(self, document: Option<&[u8]>) -> Self {
+        match self {
+            Self::Restore { latest_hash, .. } if latest_hash != hash_document(document) => self.add_foreign_write(true),
+            _ => self,
+        }
+    }
+
+    fn add_own_write(plan: Option<Self>, effect: WriteEffect, is_sum: bool) -> Option<Self> {
+        let mut plan = match effect {
+            WriteEffect::Changed { before, after } => {
+                let mut plan = plan.map_or_else(
+                    || Self::Restore { original: before.clone(), latest_hash: 0, amounts: Some(Amounts::new()) },
+                    |plan| plan.compare_document(before.as_deref()),
+                );
+                if let Self::Restore { latest_hash, .. } = &mut plan {
+                    *latest_hash = hash_document(after.as_deref());
+                }
+                if is_sum && let Self::Restore { amounts: Some(amounts), .. } | Self::Subtract(amounts) = &mut plan {
+                    add_differences(amounts, before.as_deref(), after.as_deref());
+                }
+                plan
+            }
+            WriteEffect::Untracked | WriteEffect::TooLarge => plan?,
+        };
+        match &mut plan {
+            Self::Restore { amounts, .. } if !is_sum => *amounts = None,
+            Self::Subtract(_) if !is_sum => plan = Self::Conflict,
+            _ => {}
+        }
+        Some(plan)
+    }
+
+    /// `current` is the record after all writes that the plan includes.
+    pub(super) fn decide_revert(self, current: Option<&[u8]>) -> Revert {
+        match self.compare_document(current) {
+            Self::Restore { original, amounts, .. } => Revert::Write { document: original, is_sum: amounts.is_some() },
+            Self::Subtract(amounts) => match current.and_then(|document| subtract_amounts(amounts, document)) {
+                None => Revert::Conflict,
+                document => Revert::Write { document, is_sum: true },
+            },
+            Self::Conflict => Revert::Conflict,
+            Self::Reverted => Revert::Done,
+        }
+    }
+}
+
+pub(super) struct PlanUpdate {
+    pub writes: Memtable,
+    /// Whether the plan, with `writes`, includes the whole history.
+    pub is_current: bool,
+    /// A record whose old value the history lacks.
+    pub incomplete_key: Option<Key>,
+}
+
+/// Adds about `bytes_max` of the history to the plan of `jobs`, whose first block has `first_key`.
+pub(super) fn advance_plan(
+    jobs: &[JobNumber],
+    first_key: &Key,
+    bytes_max: usize,
+    reader: &TableReader<'_>,
+    context: &Context,
+) -> Result<PlanUpdate> {
+    let (prefix, mut writes) = (keys::encode_undo_plan(jobs), Memtable::default());
+    let stored_header = reader.get_inline(&prefix)?;
+    let mut header = stored_header.map(decode).transpose()?.unwrap_or_else(|| PlanHeader {
+        cursor: HistoryCursor { key: first_key.clone(), write_index: 0 },
+        incomplete_key: None,
+    });
+    let (scan, mut plans) = (HistoryScan { selection: None, bytes_max }, BTreeMap::<Key, RecordPlan>::new());
+    let has_more = scan.visit_writes(&mut header.cursor, reader, context, |_, _, job, write| {
+        let key = keys::extend(&prefix, write.key);
+        let (mut plan, mut loaded_bytes) = (plans.remove(&key), 0);
+        if plan.is_none()
+            && let Some(stored) = reader.get_inline(&key)?
+        {
+            (plan, loaded_bytes) = (Some(decode(stored)?), stored.len());
+        }
+        let plan = if job.is_some_and(|job| jobs.contains(&job)) && write.author != Author::Other {
+            let effect = write.get_effect()?;
+            if effect == WriteEffect::TooLarge {
+                header.incomplete_key = Some(write.key.into());
+            }
+            RecordPlan::add_own_write(plan, effect, write.is_sum())
+        } else if write.author == Author::Undo(jobs[0]) {
+            Some(RecordPlan::Reverted)
+        } else {
+            plan.map(|plan| plan.add_foreign_write(write.is_sum()))
+        };
+        plans.extend(plan.map(|plan| (key, plan)));
+        Ok(loaded_bytes)
+    })?;
+    plans.into_iter().for_each(|(key, plan)| writes.put(key, encode(&plan)[..].into()));
+    let encoded_header = encode(&header);
+    if stored_header != Some(&encoded_header) {
+        writes.put(prefix, encoded_header[..].into());
+    }
+    Ok(PlanUpdate { writes, is_current: !has_more, incomplete_key: header.incomplete_key })
+}

@@ -1,0 +1,96 @@
+//! Reads the history in bounded steps.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use meshvm_protocol::{HistoryPosition, JobNumber, RETRY_COUNT_MAX, RequestError};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::error::{Result, create_busy_error};
+use crate::leader::failure::{Failure, create_invalid_failure};
+use crate::leader::tail::read_span;
+use crate::locks::LockTable;
+use crate::state::history::{StoredWrite, decode_block};
+use crate::store::{Key, TableReader, UnpackedCommands, keys};
+
+/// What a step counts for each block beyond its writes.
+pub(super) const BLOCK_OVERHEAD_BYTES: usize = 64;
+
+/// The next write to visit.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct HistoryCursor {
+    pub key: Key,
+    pub write_index: u32,
+}
+
+pub(super) struct HistoryScan<'a> {
+    /// Selects the blocks of these jobs, and gives their last key. `None` selects all blocks.
+    pub selection: Option<(&'a [JobNumber], &'a Key)>,
+    pub bytes_max: usize,
+}
+
+impl HistoryScan<'_> {
+    /// Visits writes in commit order, advances `cursor` past them, and returns whether more follow. `visit` returns the
+    /// bytes that it has loaded besides the write.
+    pub(super) fn visit_writes(
+        &self,
+        cursor: &mut HistoryCursor,
+        reader: &TableReader<'_>,
+        context: &Context,
+        mut visit: impl FnMut(&[u8], HistoryPosition, Option<JobNumber>, &StoredWrite<'_>) -> Result<usize>,
+    ) -> Result<bool> {
+        let (mut byte_count, mut has_more, mut cache) = (0, false, UnpackedCommands::default());
+        let start = cursor.clone();
+        reader.scan(&keys::get_history_prefix(), &start.key, |key, value| {
+            if self.selection.is_some_and(|(_, last_key)| key > &last_key[..]) {
+                return Ok(ControlFlow::Break(()));
+            }
+            has_more = byte_count > self.bytes_max;
+            if has_more {
+                return Ok(ControlFlow::Break(()));
+            }
+            let (position, job) = keys::decode_history(key)?;
+            if self.selection.is_none_or(|(jobs, _)| job.is_some_and(|job| jobs.contains(&job))) {
+                let block = value.read_cached(&context.disk.log, &mut cache)?;
+                let first_index = if key == &start.key[..] { start.write_index } else { 0 };
+                for (write_index, write) in (0..).zip(decode_block(&block)?).skip(first_index as usize) {
+                    if byte_count > self.bytes_max {
+                        (*cursor, has_more) = (HistoryCursor { key: key.into(), write_index }, true);
+                        return Ok(ControlFlow::Break(()));
+                    }
+                    byte_count += write.estimate_bytes();
+                    let write_index = position.write_index.saturating_add(write_index);
+                    byte_count += visit(key, HistoryPosition { write_index, ..position }, job, &write)?;
+                }
+            }
+            byte_count += BLOCK_OVERHEAD_BYTES;
+            *cursor = HistoryCursor { key: keys::get_successor(key), write_index: 0 };
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(has_more)
+    }
+}
+
+/// Returns a range with the keys of all blocks of `jobs`, or `None` if they have written nothing on this shard.
+pub(super) fn find_key_range(
+    jobs: &[JobNumber],
+    reader: &TableReader<'_>,
+) -> Result<Option<RangeInclusive<Key>>, Failure> {
+    if !(1..=1 + RETRY_COUNT_MAX).contains(&jobs.len()) {
+        return Err(create_invalid_failure(format!("{} job numbers are not one job and its retries", jobs.len())));
+    }
+    let spans: Vec<_> = jobs.iter().filter_map(|&job| read_span(job, reader).transpose()).collect::<Result<_>>()?;
+    if spans.iter().any(|span| span.is_purging) {
+        return Err(Failure::Confirmed(RequestError::JobDeleted));
+    }
+    let bounds = spans.iter().map(|span| &span.first_key).min().zip(spans.iter().map(|span| &span.last_key).max());
+    Ok(bounds.map(|(first_key, last_key)| first_key.clone()..=last_key.clone()))
+}
+
+/// An atomic program has its result before its participants have its writes.
+pub(super) fn check_decisions_arrived(jobs: &[JobNumber], locks: &LockTable) -> Result<(), Failure> {
+    match locks.iter_holders().filter(|holder| jobs.contains(&holder.job)).count() {
+        0 => Ok(()),
+        count => Err(Failure::Immediate(create_busy_error(format!("{count} programs of the job still hold locks")))),
+    }
+}

@@ -1,0 +1,150 @@
+//! Adds each command that writes records to the shard's history (see `state::history`), in the command's own log entry.
+
+use std::ops::ControlFlow;
+
+use meshvm_protocol::{
+    Author, BackupId, HistoryPosition, JobNumber, ProgramReference, REPLACED_BYTES_MAX, RestorePhase,
+};
+use rustc_hash::FxHashSet;
+
+use super::{Proposal, Tail};
+use crate::codec::{decode, encode, encode_into};
+use crate::context::Context;
+use crate::error::Result;
+use crate::state::history::{CommandHeader, HistorySpan, OldValue, encode_untracked_command};
+use crate::state::{Command, Shard};
+use crate::store::{Key, Memtable, Slice, TableReader, keys};
+use crate::token::ProgramKey;
+
+/// A job's span is extended by this many commands at a time.
+const SPAN_STEP: u64 = 4096;
+
+/// Who makes the writes of a command.
+#[derive(Clone, Copy)]
+pub(crate) enum Writer {
+    Program(ProgramKey),
+    Undo(JobNumber),
+    Other,
+}
+
+/// The history of one command.
+pub(super) struct HistoryItem {
+    pub position: HistoryPosition,
+    pub job: Option<JobNumber>,
+    pub encoded: Vec<u8>,
+}
+
+pub(super) struct HistoryRecorder {
+    next_position: HistoryPosition,
+    /// The jobs whose span reaches the next multiple of `SPAN_STEP`.
+    covered_jobs: FxHashSet<JobNumber>,
+}
+
+impl HistoryRecorder {
+    pub(super) fn new(shard: &Shard) -> Self {
+        let next_position = HistoryPosition { leader_index: shard.applied.index, ..HistoryPosition::default() };
+        Self { next_position, covered_jobs: FxHashSet::default() }
+    }
+}
+
+pub(crate) fn read_span(job: JobNumber, reader: &TableReader<'_>) -> Result<Option<HistorySpan>> {
+    reader.get_inline(&keys::encode_history_span(job))?.map(decode).transpose()
+}
+
+/// Whether a write could be later than a change of a job. The records of a restore are not.
+fn has_earlier_changes(reader: &TableReader<'_>) -> Result<bool> {
+    let mut has_span = false;
+    reader.scan(&keys::get_history_span_prefix(), &[], |_, _| {
+        has_span = true;
+        Ok(ControlFlow::Break(()))
+    })?;
+    let restore = reader.get_inline(&keys::encode_restore())?.map(decode::<(BackupId, RestorePhase)>).transpose()?;
+    Ok(has_span && !matches!(restore, Some((_, RestorePhase::Loading))))
+}
+
+impl Tail {
+    /// Makes the history of all commands so far visible to `read`.
+    pub(crate) fn seal_history(&mut self) {
+        self.proposals.seal_history();
+    }
+
+    /// Must precede the command of `proposal`. Returns `None` if the history does not need it.
+    pub(super) fn build_history_item(
+        &mut self,
+        writer: Writer,
+        proposal: &Proposal,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<Option<HistoryItem>> {
+        // Records have the least keys.
+        let iter_writes = || proposal.writes.iter_written_values().take_while(|(key, _)| keys::is_record(key));
+        let Some((first_key, _)) = iter_writes().next() else { return Ok(None) };
+        let (author, job) = match writer {
+            Writer::Program(ProgramKey { job, home, serial }) => {
+                (Author::Program(ProgramReference { restore_count: 0, home, serial }), Some(job))
+            }
+            Writer::Undo(job) => (Author::Undo(job), None),
+            Writer::Other if has_earlier_changes(&self.read(shard))? => (Author::Other, None),
+            Writer::Other => return Ok(None),
+        };
+        let position = self.allocate_position(job, shard, context)?;
+        let clock = proposal.decision_clock.unwrap_or(self.cuts.clock);
+        let mut encoded = Vec::new();
+        if job.is_none() {
+            let writes = iter_writes().map(|(key, value)| (key, value.is_sum()));
+            encode_untracked_command(author, clock, writes, &mut encoded);
+        } else {
+            self.write_buffer.clear();
+            iter_writes().for_each(|(key, value)| value.encode(key, &mut self.write_buffer));
+            encoded.reserve(proposal.writes.memory_bytes());
+            encode_into(&CommandHeader { author, clock, writes: Slice(&self.write_buffer) }, &mut encoded);
+
+            // Only the commit of an atomic program can write to several partitions.
+            let reader = match keys::get_partition_prefix(first_key).filter(|_| proposal.decision_clock.is_none()) {
+                Some(prefix) => self.proposals.read_partition(&Key::from_slice(prefix), 0, shard, context)?,
+                None => self.proposals.read(shard),
+            };
+            let mut replaced_bytes = 0;
+            for (key, value) in iter_writes() {
+                let mut old_value = OldValue::TooLarge;
+                if replaced_bytes <= REPLACED_BYTES_MAX {
+                    old_value = OldValue::new(reader.get_inline(key)?, value.get_document());
+                }
+                if let OldValue::Delta { middle, .. } = old_value {
+                    replaced_bytes += middle.0.len();
+                }
+                encode_into(
+                    if replaced_bytes > REPLACED_BYTES_MAX { &OldValue::TooLarge } else { &old_value },
+                    &mut encoded,
+                );
+            }
+        }
+        Ok(Some(HistoryItem { position, job, encoded }))
+    }
+
+    /// Returns the position of the next command, after extending the span of `job` to it.
+    fn allocate_position(
+        &mut self,
+        job: Option<JobNumber>,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<HistoryPosition> {
+        let position = self.history.next_position;
+        self.history.next_position.command_index += 1;
+        if position.command_index.is_multiple_of(SPAN_STEP) {
+            self.history.covered_jobs.clear();
+        }
+        if let Some(number) = job.filter(|&number| self.history.covered_jobs.insert(number)) {
+            let command_index = (position.command_index + 1).next_multiple_of(SPAN_STEP);
+            let last_key = keys::encode_history(HistoryPosition { command_index, ..position }, job);
+            let stored = read_span(number, &self.read(shard))?;
+            let span = HistorySpan::extend(stored, keys::encode_history(position, job), last_key);
+            let mut writes = Memtable::default();
+            writes.put(keys::encode_history_span(number), encode(&span)[..].into());
+            self.append_command(Proposal { writes, ..Proposal::default() }, context, |_, writes| {
+                Command::Write(writes)
+            });
+        }
+        Ok(position)
+    }
+}

@@ -1,0 +1,204 @@
+//! The stored form of a shard's history.
+//!
+//! A block is one value of the table, and holds consecutive writing commands of one job and one log entry. Each command
+//! repeats its encoded writes verbatim, which the compression of the entry reduces to one back reference. It adds only
+//! the part of each old value that differs from the new one.
+
+use bytes::Bytes;
+use meshvm_protocol::{Author, RecordCursor, RecordWrite, WriteEffect};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode_next, encode_into};
+use crate::error::{FatalError, Result};
+use crate::store::{Key, Slice, WrittenValue, keys};
+
+/// The range of keys that has all blocks of a job.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HistorySpan {
+    pub first_key: Key,
+    pub last_key: Key,
+    /// If set, the job's blocks before `first_key` are removed.
+    pub is_purging: bool,
+}
+
+impl HistorySpan {
+    /// Returns the smallest span that covers `stored` and the given keys.
+    pub(crate) fn extend(stored: Option<Self>, first_key: Key, last_key: Key) -> Self {
+        match stored {
+            Some(span) => {
+                Self { first_key: span.first_key.min(first_key), last_key: span.last_key.max(last_key), ..span }
+            }
+            None => Self { first_key, last_key, is_purging: false },
+        }
+    }
+}
+
+/// Followed by one `OldValue` per write, if `author` is a program.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommandHeader<'a> {
+    pub author: Author,
+    /// The command is in the cuts with a greater clock.
+    pub clock: u32,
+    #[serde(borrow)]
+    pub writes: Slice<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum OldValue<'a> {
+    Unchanged,
+    Absent,
+    /// `middle` between the first `prefix_bytes` and the last `suffix_bytes` of the new value.
+    Delta {
+        prefix_bytes: usize,
+        suffix_bytes: usize,
+        #[serde(borrow)]
+        middle: Slice<'a>,
+    },
+    TooLarge,
+}
+
+fn count_equal_pairs<T: PartialEq>(first: impl Iterator<Item = T>, second: impl Iterator<Item = T>) -> usize {
+    first.zip(second).take_while(|(first, second)| first == second).count()
+}
+
+fn measure_common_prefix(first: &[u8], second: &[u8]) -> usize {
+    let length = 8 * count_equal_pairs(first.as_chunks::<8>().0.iter(), second.as_chunks().0.iter());
+    length + count_equal_pairs(first[length..].iter(), second[length..].iter())
+}
+
+fn measure_common_suffix(first: &[u8], second: &[u8]) -> usize {
+    let length = 8 * count_equal_pairs(first.as_rchunks::<8>().1.iter().rev(), second.as_rchunks().1.iter().rev());
+    length + count_equal_pairs(first.iter().rev().skip(length), second.iter().rev().skip(length))
+}
+
+impl<'a> OldValue<'a> {
+    pub(crate) fn new(before: Option<&'a [u8]>, after: Option<&[u8]>) -> Self {
+        if before == after {
+            return Self::Unchanged;
+        }
+        let (Some(before), after) = (before, after.unwrap_or_default()) else { return Self::Absent };
+        let prefix_bytes = measure_common_prefix(before, after);
+        let suffix_bytes = measure_common_suffix(&before[prefix_bytes..], &after[prefix_bytes..]);
+        Self::Delta { prefix_bytes, suffix_bytes, middle: Slice(&before[prefix_bytes..before.len() - suffix_bytes]) }
+    }
+
+    fn to_effect(&self, after: Option<&[u8]>) -> Result<WriteEffect> {
+        let before = match *self {
+            Self::Unchanged => return Ok(WriteEffect::Untracked),
+            Self::TooLarge => return Ok(WriteEffect::TooLarge),
+            Self::Absent => None,
+            Self::Delta { prefix_bytes, suffix_bytes, middle } => {
+                let after = after.unwrap_or_default();
+                if prefix_bytes + suffix_bytes > after.len() {
+                    let message = format!("a delta reuses {prefix_bytes} + {suffix_bytes} of {} bytes", after.len());
+                    return Err(FatalError::ViolatedInvariant(message));
+                }
+                Some([&after[..prefix_bytes], middle.0, &after[after.len() - suffix_bytes..]].concat().into())
+            }
+        };
+        Ok(WriteEffect::Changed { before, after: after.map(Bytes::copy_from_slice) })
+    }
+}
+
+/// Appends a command that has only the keys of `writes`, and whether each is a sum. `author` is not a program.
+pub(crate) fn encode_untracked_command<'a>(
+    author: Author,
+    clock: u32,
+    writes: impl Iterator<Item = (&'a [u8], bool)>,
+    block: &mut Vec<u8>,
+) {
+    let mut encoded = Vec::new();
+    writes.for_each(|(key, is_sum)| WrittenValue::new(Some(&[]), is_sum).encode(key, &mut encoded));
+    encode_into(&CommandHeader { author, clock, writes: Slice(&encoded) }, block);
+}
+
+/// Appends `write` as a command that is in all cuts.
+pub(crate) fn encode_restored_write(write: &RecordWrite, block: &mut Vec<u8>) {
+    let (old_value, after) = match &write.effect {
+        WriteEffect::Changed { before, after } => {
+            (OldValue::new(before.as_deref(), after.as_deref()), after.as_deref())
+        }
+        WriteEffect::Untracked => (OldValue::Unchanged, Some(&[][..])),
+        WriteEffect::TooLarge => (OldValue::TooLarge, Some(&[][..])),
+    };
+    let (key, mut encoded) = (keys::encode_record(&write.record.partition, &write.record.key), Vec::new());
+    WrittenValue::new(after, write.is_sum).encode(&key, &mut encoded);
+    encode_into(&CommandHeader { author: write.author, clock: 0, writes: Slice(&encoded) }, block);
+    if matches!(write.author, Author::Program(_)) {
+        encode_into(&old_value, block);
+    }
+}
+
+/// One write of a block.
+pub(crate) struct StoredWrite<'a> {
+    pub author: Author,
+    pub clock: u32,
+    pub key: &'a [u8],
+    value: WrittenValue<'a>,
+    old_value: OldValue<'a>,
+}
+
+impl StoredWrite<'_> {
+    pub(crate) fn is_sum(&self) -> bool {
+        self.value.is_sum()
+    }
+
+    /// An upper bound on the size of the result of `expand`.
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        let middle_bytes = if let OldValue::Delta { middle, .. } = self.old_value { middle.0.len() } else { 0 };
+        size_of::<RecordWrite>() + self.key.len() + 2 * self.value.get_document().map_or(0, <[u8]>::len) + middle_bytes
+    }
+
+    pub(crate) fn get_effect(&self) -> Result<WriteEffect> {
+        self.old_value.to_effect(self.value.get_document())
+    }
+
+    pub(crate) fn expand(&self) -> Result<RecordWrite> {
+        let (partition, key) = keys::decode_record(self.key)?;
+        let record = RecordCursor { partition: partition.to_owned(), key: key.to_owned() };
+        Ok(RecordWrite { author: self.author, record, is_sum: self.is_sum(), effect: self.get_effect()? })
+    }
+}
+
+pub(crate) fn decode_block(mut block: &[u8]) -> Result<Vec<StoredWrite<'_>>> {
+    let mut decoded = Vec::new();
+    while !block.is_empty() {
+        let CommandHeader { author, clock, writes: Slice(mut writes) } = decode_next(&mut block)?;
+        while !writes.is_empty() {
+            let (key, value) = decode_next(&mut writes)?;
+            let is_tracked = matches!(author, Author::Program(_));
+            let old_value = if is_tracked { decode_next(&mut block)? } else { OldValue::Unchanged };
+            decoded.push(StoredWrite { author, clock, key, value, old_value });
+        }
+    }
+    Ok(decoded)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::option;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::codec::encode;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn old_value_is_restored_from_only_the_differing_bytes(
+            prefix in vec(0..2u8, 0..40),
+            suffix in vec(0..2u8, 0..40),
+            middles in [option::of(vec(0..2u8, 0..4)), option::of(vec(0..2u8, 0..4))],
+        ) {
+            let [before, after] = middles.map(|middle| Some(Bytes::from([&prefix[..], &middle?, &suffix].concat())));
+            let old_value = OldValue::new(before.as_deref(), after.as_deref());
+            prop_assert!(after.is_none() || encode(&old_value).len() < 8);
+            let actual = old_value.to_effect(after.as_deref()).unwrap();
+            let expected = if before == after { WriteEffect::Untracked } else { WriteEffect::Changed { before, after } };
+            prop_assert_eq!(actual, expected);
+        }
+    }
+}
