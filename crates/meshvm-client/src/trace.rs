@@ -52,7 +52,7 @@ pub struct TracedStop {
     pub write_count: u64,
     /// When the stop ended, in Unix microseconds by the clock of `node`.
     pub time_us: u64,
-    /// Since the end of the previous stop; 0 for stop 0.
+    /// Since the end of the previous stop. For stop 0, only its measured running time.
     pub elapsed_us: u64,
     /// The part of `elapsed_us` in which the stop was executing: measured for a long stop, else estimated from its gas.
     pub running_us: u64,
@@ -96,10 +96,11 @@ impl ProgramTrace {
                 _ => continue,
             };
             let gas_used = entry.gas_used.saturating_sub(previous.map_or(0, |previous| previous.gas_used));
-            let elapsed_us = previous.map_or(0, |_| time_us.saturating_sub(entries[position - 1].0));
+            let elapsed_us =
+                previous.map(|_| time_us.saturating_sub(entries[position - 1].0)).max(entry.running_us).unwrap_or(0);
             self.stops.push(TracedStop {
                 elapsed_us,
-                running_us: (gas_used / GAS_PER_MICROSECOND).min(elapsed_us),
+                running_us: entry.running_us.unwrap_or(gas_used / GAS_PER_MICROSECOND).min(elapsed_us),
                 index: entry.stop_index,
                 partition: partition.map(str::to_owned),
                 shard: partition.map_or(self.home_shard, |partition| map.locate_partition(partition)),

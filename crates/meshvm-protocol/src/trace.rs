@@ -33,6 +33,9 @@ pub struct TraceEntry<'a> {
     pub write_count: u64,
     #[serde(borrow)]
     pub exit: StopExit<'a>,
+    /// Measured only for long stops.
+    #[serde(skip)]
+    pub running_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,8 @@ pub enum StopExit<'a> {
     Finish,
     /// The entry records that the home shard has stored the result.
     Store,
+    /// Encodes the `running_us` of the next entry, so that other entries pay nothing. `read_trace` never yields it.
+    RunningTime(u64),
 }
 
 /// Appends `entry`, made at `unix_microseconds`, to the trace that is `buffer[start..]`, which may be empty.
@@ -53,7 +58,10 @@ pub fn append_trace_entry(buffer: &mut Vec<u8>, start: usize, unix_microseconds:
     let start_time = buffer[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
     // The clocks of two nodes differ, so the offset is signed.
     let offset = unix_microseconds.wrapping_sub(start_time) as i64 / MICROSECONDS_PER_TICK;
-    postcard::to_io(&(offset, entry), &mut *buffer).expect("an entry is serializable");
+    let prefix = entry.running_us.map(|running_us| TraceEntry { exit: StopExit::RunningTime(running_us), ..*entry });
+    for entry in prefix.iter().chain([entry]) {
+        postcard::to_io(&(offset, entry), &mut *buffer).expect("an entry is serializable");
+    }
     if buffer.len() - start > TRACE_BYTES_MAX {
         let shortened = shorten_trace(&buffer[start..]);
         buffer.splice(start.., shortened);
@@ -95,7 +103,11 @@ pub fn read_trace(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>)> {
 fn iterate_entries(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>, usize)> {
     let (start_time, mut rest) = trace.split_first_chunk().unwrap_or((&[0; START_TIME_BYTES], &[]));
     std::iter::from_fn(move || {
-        let ((offset, entry), after) = postcard::take_from_bytes::<(i64, TraceEntry<'_>)>(rest).ok()?;
+        let ((offset, mut entry), mut after) = postcard::take_from_bytes::<(i64, TraceEntry<'_>)>(rest).ok()?;
+        if let StopExit::RunningTime(running_us) = entry.exit {
+            ((_, entry), after) = postcard::take_from_bytes::<(i64, TraceEntry<'_>)>(after).ok()?;
+            entry.running_us = Some(running_us);
+        }
         rest = after;
         Some((
             u64::from_le_bytes(*start_time).wrapping_add_signed(offset.wrapping_mul(MICROSECONDS_PER_TICK)),
@@ -204,13 +216,23 @@ mod tests {
             let get_time = |index: u32| 900_000 - 100 * u64::from(index) + if index >= 400 { 5000 } else { 0 };
             for stop_index in 0..1000 {
                 let (node, epoch, exit) = (NodeId(1), Epoch(2), StopExit::Hop(&partition));
-                let entry =
-                    TraceEntry { stop_index, node, epoch, source_epoch: epoch, gas_used: 5, write_count: 0, exit };
+                let entry = TraceEntry {
+                    stop_index,
+                    node,
+                    epoch,
+                    source_epoch: epoch,
+                    gas_used: 5,
+                    write_count: 0,
+                    exit,
+                    running_us: (stop_index == 400).then_some(7),
+                };
                 append_trace_entry(&mut buffer, 5, get_time(stop_index), &entry);
                 assert!(buffer.len() - 5 <= TRACE_BYTES_MAX && buffer.starts_with(b"image"));
             }
             let entries: Vec<_> = read_trace(&buffer[5..]).map(|(time, entry)| (entry.stop_index, time)).collect();
             assert!(entries.is_sorted());
+            let times = read_trace(&buffer[5..]).filter_map(|(_, entry)| Some((entry.stop_index, entry.running_us?)));
+            assert!(times.eq([(400, 7)]));
             for index in [0, 1, 399, 400, 998, 999] {
                 assert!(entries.contains(&(index, get_time(index))), "stop {index} is missing");
             }

@@ -229,7 +229,7 @@ impl PartitionRunner<'_> {
     ) -> usize {
         let holding = self.holdings.stops.get_mut(&key).expect("the stop has just run");
         let (token, epoch) = (holding.token, self.partition.cache.get_version().epoch);
-        let tracer = Tracer { inbound: Some((&token, &holding.state.image)), epoch, context };
+        let tracer = Tracer { inbound: Some((&token, &holding.state.image)), epoch, context, running_us: None };
         let (stop, next_state) =
             PreparedStop::new(token.transfer.program, &tracer, token.transfer.get_input(), ending, None);
         if has_remote_input(holding)

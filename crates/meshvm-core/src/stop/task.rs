@@ -76,6 +76,8 @@ pub(crate) struct StopRun {
     pub tracker: Option<AccessTracker>,
     pub writes: Memtable,
     pub gas: u64,
+    /// The time on a worker, which the leader fills in.
+    pub running_us: Option<u64>,
 }
 
 pub(crate) enum RunEnd {
@@ -137,7 +139,7 @@ impl StopTask {
         TaskResult {
             task,
             shard,
-            run: StopRun { end, tracker: Some(tracker), writes: stop.writes, gas },
+            run: StopRun { end, tracker: Some(tracker), writes: stop.writes, gas, running_us: None },
             accessed_keys,
             cancellation,
         }

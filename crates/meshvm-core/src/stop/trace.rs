@@ -14,6 +14,7 @@ pub(crate) struct Tracer<'a> {
     /// The epoch of the leader that commits the entry.
     pub epoch: Epoch,
     pub context: &'a Context,
+    pub running_us: Option<u64>,
 }
 
 impl Tracer<'_> {
@@ -30,6 +31,7 @@ impl Tracer<'_> {
             gas_used: usage.gas_used,
             write_count: usage.write_count,
             exit,
+            running_us: self.running_us,
         };
         let mut buffer = Vec::with_capacity(body.len() + trace.len() + ENTRY_CAPACITY);
         buffer.extend_from_slice(body);

@@ -195,7 +195,8 @@ impl Coordinator {
         let (participants, clock) = (attempt.participants, tail.get_cuts().clock);
         let decision = Decision { program, attempt: attempt.number, commits, participants, clock };
 
-        let result = Tracer { inbound: Some((token, image)), epoch: tail.epoch, context }.finish_trace(&packed_outcome);
+        let result = Tracer { inbound: Some((token, image)), epoch: tail.epoch, context, running_us: None }
+            .finish_trace(&packed_outcome);
         if is_final {
             self.finishing_serials.insert(program.serial);
         }

@@ -290,7 +290,7 @@ impl StopRunner<'_> {
         let RunningTask { id, mut stop, attempt, partition_prefix, start_time, result, .. } = task;
         let TaskResult { mut run, accessed_keys, .. } = result.expect("the task has ended");
         let (job, partition) = (stop.arrival.get_program().job, stop.arrival.get_queue_key());
-        tracing::trace!(%job, gas = run.gas, duration = ?(context.now - start_time), "a worker has run a stop");
+        run.running_us = Some((context.now - start_time).as_micros() as u64);
         let is_unchanged = self.tail.watches.is_unchanged(id, &accessed_keys);
         self.tail.watches.end_watch(id);
         if stop.is_protected() {

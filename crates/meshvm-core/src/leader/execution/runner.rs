@@ -97,7 +97,8 @@ impl StopRunner<'_> {
                 )?;
             } else {
                 self.executor.remote_inputs.release(program.serial);
-                let tracer = Tracer { inbound: Some((&token, image)), epoch: self.tail.epoch, context };
+                let tracer =
+                    Tracer { inbound: Some((&token, image)), epoch: self.tail.epoch, context, running_us: None };
                 let result = tracer.finish_trace(split_trace(image).0);
                 propose_result(inbound, program, status, &result, self.tail, shard, context)?;
             }
@@ -152,7 +153,7 @@ impl StopRunner<'_> {
             self.record_delegable_stop(&arrival, &stop, context);
         }
         let (end, gas) = (RunEnd::new(ending, &stop), stop.slice_gas_used);
-        let run = StopRun { end, tracker, gas, writes: stop.into_writes(&mut self.services.runtime) };
+        let run = StopRun { end, tracker, gas, running_us: None, writes: stop.into_writes(&mut self.services.runtime) };
         Ok(gas + self.finish_run(arrival, job, attempt, run, shard, context)? as u64 / 8)
     }
 
@@ -176,7 +177,7 @@ impl StopRunner<'_> {
         mut arrival: Arrival,
         job: LoadedJob,
         attempt: Option<Attempt>,
-        StopRun { end, mut tracker, writes, gas }: StopRun,
+        StopRun { end, mut tracker, writes, gas, running_us }: StopRun,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<usize> {
@@ -228,7 +229,7 @@ impl StopRunner<'_> {
             arrival.input =
                 self.executor.remote_inputs.leave_at_home(program, &mut state.input, self.services, shard, context);
         }
-        self.propose_ending(arrival, attempt, footprint, ending, shard, context)
+        self.propose_ending(arrival, attempt, footprint, (ending, running_us), shard, context)
     }
 
     fn queue_for_worker(&mut self, arrival: Arrival, job: LoadedJob, context: &Context) {
@@ -262,7 +263,8 @@ impl StopRunner<'_> {
         let image = strip_trailers(&arrival)?;
         let usage = read_summary(&image).map(|summary| summary.usage).unwrap_or_default();
         let outcome = Outcome { error, output: read_output(&image).unwrap_or_default(), ..Outcome::new(status, usage) };
-        self.propose_ending(arrival, attempt, Footprint::default(), Ending::Finished(outcome), shard, context).map(drop)
+        self.propose_ending(arrival, attempt, Footprint::default(), (Ending::Finished(outcome), None), shard, context)
+            .map(drop)
     }
 
     /// Returns the state without its trailers and, for an atomic program, the attempt.
@@ -303,7 +305,7 @@ impl StopRunner<'_> {
         arrival: Arrival,
         mut attempt: Option<Attempt>,
         mut footprint: Footprint,
-        mut ending: Ending,
+        (mut ending, running_us): (Ending, Option<u64>),
         shard: &Shard,
         context: &mut Context,
     ) -> Result<usize> {
@@ -328,7 +330,7 @@ impl StopRunner<'_> {
                 (Some((token, &arrival.state.image[..])), Some(Inbound::new(token, *holder)))
             }
         };
-        let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context };
+        let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context, running_us };
         let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
         let image_bytes = state.image.len();
         propose_stop(
