@@ -3,9 +3,10 @@
 import json
 import math
 import re
+import ssl
 import time
 from contextlib import closing
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -57,8 +58,9 @@ def reject_constant(literal: str) -> None:
 class Api:
     """Validates each request and response, and records the operations that have succeeded."""
 
-    def __init__(self, address: str) -> None:
-        self.address = address
+    def __init__(self, address: str, credentials: Path | None = None, token: str = "") -> None:
+        self.address, self.token = address, token
+        self.tls_context = ssl.create_default_context(cafile=credentials / "ca.pem") if credentials else None
         text = (HTTP_SOURCE_DIRECTORY / "openapi.json").read_text()
         self.description = json.loads(text, object_hook=forbid_undescribed_members)
         paths = self.description["paths"]
@@ -66,6 +68,11 @@ class Api:
             (method, path): paths[path][method] for path in paths for method in METHODS if method in paths[path]
         }
         self.succeeded_operations: set[tuple[str, str]] = set()
+
+    def open_connection(self) -> HTTPConnection:
+        if self.tls_context:
+            return HTTPSConnection(self.address, timeout=TIMEOUT_SECONDS, context=self.tls_context)
+        return HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)
 
     def check_value(self, value: Any, schema: dict[str, Any]) -> None:
         Draft202012Validator({**schema, "components": self.description["components"]}).validate(value)
@@ -75,8 +82,9 @@ class Api:
         path = target.partition("?")[0]
         templates = (name for name in self.description["paths"] if re.fullmatch(re.sub("{.*?}", "[^/]+", name), path))
         key = (method.lower(), next(templates, ""))
-        with closing(HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)) as connection:
-            connection.request(method, target, json.dumps(body) if isinstance(body, dict) else body, {"Accept": accept})
+        with closing(self.open_connection()) as connection:
+            headers = {"Accept": accept, "Authorization": f"Bearer {self.token}"}
+            connection.request(method, target, json.dumps(body) if isinstance(body, dict) else body, headers)
             response = connection.getresponse()
             text = response.read().decode()
         assert response.status == expected_status, text
@@ -171,7 +179,9 @@ def test_every_operation_matches_its_schema(api: Api) -> None:
             api.send_request(f"GET {path.replace('{id}', 'all')}")
     api.send_request("POST /v1/jobs/all/cancel")
     api.send_request("DELETE /v1/jobs/all")
-    assert api.succeeded_operations == set(api.operations)
+    api.send_request("POST /v1/tokens", {"name": "unchecked", "role": "reader"}, 400)
+    # These need credentials; see test_tokens.py.
+    assert set(api.operations) - api.succeeded_operations == {("post", "/v1/tokens"), ("delete", "/v1/tokens/{name}")}
 
 
 def test_errors_match_the_schema(api: Api) -> None:

@@ -23,7 +23,7 @@
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
 //! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `retention`, `trace`, `profile`, `changes`, `undo` |
 //! | Records | `import`, `records`, `cut` |
-//! | Operating a cluster | `membership`, `recovery`, `backup`, `restore` |
+//! | Operating a cluster | `membership`, `tokens`, `recovery`, `backup`, `restore` |
 //! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
 //! | Shared | `files`, `output`, `batching`, `task_stream`, `json`, `error` |
 
@@ -63,6 +63,7 @@ mod run;
 mod run_arguments;
 mod submission;
 mod task_stream;
+mod tokens;
 mod trace;
 mod undo;
 mod window;
@@ -83,8 +84,8 @@ pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
 pub use job_results::JobResults;
-pub use meshvm_protocol::Status;
-pub use meshvm_transport::Credentials;
+pub use meshvm_protocol::{AccessRole, Status};
+pub use meshvm_transport::{Credentials, Session};
 pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind};
 pub use profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes};
 pub use program_file::{DEFAULT_FILE_NAME, compile_file};
@@ -99,5 +100,6 @@ pub use run::{JobRun, RunOptions, RunPlan, RunProgress, RunSummary, find_percent
 pub use run_arguments::RunArguments;
 pub use submission::OverlapReason;
 pub use task_stream::TaskStream;
+pub use tokens::{TokenChange, TokenList, TokenListing};
 pub use trace::{Position, ProgramTrace, TracedStop};
 pub use undo::{JobUndo, UndoSummary};

@@ -26,4 +26,4 @@ pub use links::LinkBlocker;
 pub use machine::Machine;
 pub use monitor::{Monitor, QUERY_TIMEOUT};
 pub use polling::wait_until;
-pub use scope::{TemporaryScope, clean_up_on_signal};
+pub use scope::{TemporaryScope, clean_up_on_signal, clean_up_on_signals};

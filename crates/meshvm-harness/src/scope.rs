@@ -63,6 +63,10 @@ impl TemporaryScope {
         &self.directory
     }
 
+    pub fn get_process_group(&self) -> Pid {
+        Pid::from_child(&lock(&self.watchdogs).group_leader)
+    }
+
     /// Starts `command` in the scope's process group, which cannot read from the terminal.
     pub fn spawn_process(&self, command: &mut Command) -> Result<Child> {
         let watchdogs = lock(&self.watchdogs);
@@ -90,7 +94,12 @@ impl Drop for Watchdogs {
 
 /// Makes SIGINT, SIGTERM and SIGHUP finish the cleanup of every scope before this process exits, instead of after it.
 pub fn clean_up_on_signal() -> Result<()> {
-    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+    clean_up_on_signals(&[SIGINT, SIGTERM, SIGHUP])
+}
+
+/// Like [`clean_up_on_signal`], for `signals` only.
+pub fn clean_up_on_signals(signals: &[i32]) -> Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new(signals)?;
     std::thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         // The locks are held until the exit, so that no other thread starts a process or a scope.

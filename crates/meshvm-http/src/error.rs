@@ -56,7 +56,8 @@ impl From<ClientError> for ApiError {
             | ClientError::Refused(RequestError::CutClosed(_) | RequestError::ImportClosed(_)) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
             }
-            ClientError::Refused(RequestError::JobNotFound(_))
+            ClientError::Refused(RequestError::Forbidden(_)) => Self::new(StatusCode::FORBIDDEN, "forbidden", message),
+            ClientError::Refused(RequestError::JobNotFound(_) | RequestError::TokenNotFound(_))
             | ClientError::ProgramNotFound { .. }
             | ClientError::SourceNotFound(_) => Self::new(StatusCode::NOT_FOUND, "not_found", message),
             ClientError::Refused(RequestError::JobDeleted) => Self::new(StatusCode::GONE, "job_deleted", message),

@@ -114,6 +114,11 @@ pub(crate) async fn read_changes(State(api): ApiState, id: JobId) -> Result<Resp
     })))
 }
 
+pub(crate) fn is_undo_dry_run(uri: &axum::http::Uri) -> bool {
+    let parse_query = |query: Parameters| parse_arguments(query.ok()?.0).ok();
+    uri.path().ends_with("/undo") && matches!(parse_query(Query::try_from_uri(uri)), Some(UndoQuery { dry_run: true }))
+}
+
 /// Streams the conflicts, and then the summary.
 pub(crate) async fn undo_job(
     State(api): ApiState,

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::access::get_token_name;
 use crate::error::ApiError;
 use crate::jobs::JobId;
 use crate::json_body::BodyPermit;
@@ -108,7 +109,7 @@ enum InputOrigin {
 }
 
 /// Reads a JSON body of any content type and passes it to the CPU-bound `process`.
-async fn process_body<T: Send + 'static>(
+pub(crate) async fn process_body<T: Send + 'static>(
     api: &Api,
     request: Request,
     process: fn(&[u8]) -> Result<T, ApiError>,
@@ -141,6 +142,7 @@ pub(crate) async fn check_program(State(api): ApiState, request: Request) -> Res
 }
 
 pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
+    let submitter = get_token_name(&request);
     let ((source, arguments, origin, options), _permit) = process_body(&api, request, parse_launch).await?;
     let parser_permit = api.admit_parser().await;
     let (definition, source) = arguments.compile_job(source, None).await?;
@@ -151,8 +153,11 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
         InputOrigin::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
         InputOrigin::Retained(job_id) => Inputs::from_retained(client.get_job(&job_id).await?.number),
     };
-    launch_programs(client, RunPlan { definition, inputs, options: RunOptions { source: Some(source), ..options } })
-        .await
+    launch_programs(
+        client,
+        RunPlan { definition, inputs, options: RunOptions { source: Some(source), submitter, ..options } },
+    )
+    .await
 }
 
 fn parse_launch(body: &[u8]) -> Result<(JobSource, DefinitionArguments, InputOrigin, RunOptions), ApiError> {
@@ -190,6 +195,7 @@ async fn launch_programs(client: &Client, plan: RunPlan) -> Result<Json<Value>, 
 }
 
 pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request) -> Result<Json<Value>, ApiError> {
+    let submitter = get_token_name(&request);
     let parse_retry = |body: &[u8]| {
         let request: RetryRequest<'_> =
             serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(ApiError::invalid)?;
@@ -208,13 +214,15 @@ pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request)
     let Path(job_id) = id?;
     let (retry, _) = process_body(&api, request, parse_retry).await?;
     let client = api.get_client().await?;
-    match client.plan_retry(&JobRetry { job_id: job_id.clone(), ..retry }).await? {
+    let options = RunOptions { submitter, ..retry.options };
+    match client.plan_retry(&JobRetry { job_id: job_id.clone(), options, ..retry }).await? {
         Some(plan) => launch_programs(client, plan).await,
         None => Ok(Json(json!({"job_id": job_id, "program_count": 0, "new_count": 0}))),
     }
 }
 
 pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Result<Response, ApiError> {
+    let submitter = get_token_name(&request);
     let parse_call = |body: &[u8]| {
         let request: CallRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
         let definition = request.get_definition();
@@ -231,6 +239,7 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
     };
     let _permit = api.call_bytes.acquire_many(byte_count as u32).await.map_err(ApiError::internal)?;
     drop(upload_permit);
-    let result = api.get_client().await?.call_program(&options, id, input.get().as_bytes()).await?;
+    let result =
+        api.get_client().await?.call_program(&CallOptions { submitter, ..options }, id, input.get().as_bytes()).await?;
     Ok(([(CONTENT_TYPE, "application/json")], result.json_lines).into_response())
 }

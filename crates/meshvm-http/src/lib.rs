@@ -9,7 +9,9 @@ mod json_body;
 mod launches;
 mod metrics;
 mod non_finite;
+mod probes;
 mod records;
+mod tokens;
 mod upload;
 
 use std::sync::Arc;
@@ -21,7 +23,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures_util::Stream;
 use futures_util::future::join_all;
@@ -52,6 +54,7 @@ const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 struct Api {
     node_address: String,
     metric_sources: MetricSources,
+    readiness: probes::ReadinessCache,
     options: ClientOptions,
     client: OnceCell<Client>,
     uploads: Arc<Semaphore>,
@@ -80,7 +83,7 @@ impl Api {
     }
 }
 
-/// Creates the API of the node at `node_address`. With `credentials`, requests need their bearer token; without, they
+/// Creates the API of the node at `node_address`. With `credentials`, requests need a bearer token; without, they
 /// must be addressed to a loopback host. No connection exists before the first request.
 pub fn create_router(node_address: String, credentials: Option<Credentials>, metric_sources: MetricSources) -> Router {
     let options = ClientOptions {
@@ -97,6 +100,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         metric_sources,
         options,
         client: OnceCell::new(),
+        readiness: Default::default(),
         uploads,
         imports,
         call_bytes,
@@ -115,6 +119,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/check", post(launches::check_program))
         .route("/v1/call", post(launches::call_program))
         .route("/v1/retention", get(jobs::get_retention).put(jobs::set_retention))
+        .route("/v1/tokens", get(tokens::list_tokens).post(tokens::create_token))
+        .route("/v1/tokens/{name}", delete(tokens::revoke_token))
         .route("/v1/jobs", get(jobs::list_jobs).post(launches::launch_job).delete(jobs::delete_old_jobs))
         .route("/v1/jobs/{id}", get(jobs::get_job_status).delete(jobs::delete_job))
         .route("/v1/jobs/{id}/cancel", post(jobs::cancel_job))
@@ -133,6 +139,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
         .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .layer(middleware::from_fn_with_state(api.clone(), access::check_access))
+        .route("/healthz", get(probes::get_liveness))
+        .route("/readyz", get(probes::get_readiness))
         .with_state(api);
     dashboard::add_routes(router)
 }

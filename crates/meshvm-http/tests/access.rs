@@ -52,7 +52,7 @@ async fn node_with_credentials_requires_the_token() {
     let directory = tempfile::tempdir().unwrap();
     meshvm_transport::create_credentials(directory.path(), &[]).unwrap();
     let credentials = Credentials::load_for_client(directory.path()).unwrap();
-    let valid = format!("Bearer {}", credentials.token());
+    let valid = format!("Bearer {}", credentials.get_token());
     for (authorization, expected) in [(valid.as_str(), 200), ("Bearer other", 401), ("Bearer ", 401), ("", 401)] {
         let headers = [("host", "node.example.test"), ("authorization", authorization)];
         assert_eq!(get_status_code(Some(credentials.clone()), &headers).await, expected);
@@ -95,11 +95,11 @@ async fn every_described_operation_is_routed() {
     let mut operation_count = 0;
     for (path, operations) in description["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys().filter(|&key| key != "parameters") {
-            let (method, path) = (method.to_uppercase(), path.replace("{id}", "a"));
+            let (method, path) = (method.to_uppercase(), path.replace(['{', '}'], ""));
             let (status, _) = send_request(None, (&method, &path), &[HOST], String::new()).await;
             assert!(![404, 405].contains(&status), "{method} {path}: {status}");
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 25);
+    assert_eq!(operation_count, 30);
 }

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshvm_protocol::{Request, RequestError, Response};
-use meshvm_transport::{CallId, FrameReader, FrameWriter, TransportError};
+use meshvm_transport::{CallId, FrameReader, FrameWriter, Session, TransportError};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
+use crate::authorization::{authorize_request, redact_response};
 use crate::connection_slots::Slot;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
@@ -79,14 +80,15 @@ impl ClientServer {
         &self,
         mut reader: FrameReader,
         writer: FrameWriter,
+        session: Option<&Session>,
         slot: &Slot,
     ) -> Result<(), TransportError> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let response_quota = OutboundQuota::new(self.response_limits.clone());
-        let mut sending = pin!(self.send_responses(writer, receiver, &response_quota));
+        let mut sending = pin!(self.send_responses(writer, receiver, &response_quota, session));
         tokio::select! {
             result = &mut sending => return result,
-            result = self.receive_requests(&mut reader, sender, &response_quota) => return result,
+            result = self.receive_requests(&mut reader, sender, &response_quota, session) => return result,
             () = slot.wait_for_eviction() => {}
         }
         // The client repeats them on its next connection. Unread input would make the close a reset.
@@ -106,10 +108,11 @@ impl ClientServer {
         reader: &mut FrameReader,
         responses: mpsc::UnboundedSender<QueuedResponse>,
         response_quota: &Arc<OutboundQuota>,
+        session: Option<&Session>,
     ) -> Result<(), TransportError> {
         let call_quota = InboundQuota::new(CALL_COUNT_MAX);
         loop {
-            while let Some(((call_id, request), length)) = reader.decode_buffered()? {
+            while let Some(((call_id, mut request), length)) = reader.decode_buffered()? {
                 let is_timed = matches!(&request, Request::Shard(_, request) | Request::Forward(.., request) if !request.is_long_poll());
                 let received_at = is_timed.then(Instant::now);
                 let call_permit = call_quota.acquire(1).await;
@@ -118,7 +121,10 @@ impl ClientServer {
                 let (responses, response_quota) = (responses.clone(), response_quota.clone());
                 let responder =
                     Responder { call_id, received_at, responses, response_quota, call_permit, _request_permit };
-                self.inbox.push(Event::Request(request, responder));
+                match authorize_request(&mut request, session) {
+                    Ok(()) => self.inbox.push(Event::Request(request, responder)),
+                    Err(error) => responder.respond(Response::Error(error)),
+                }
             }
             reader.fill_buffer().await?;
         }
@@ -129,11 +135,13 @@ impl ClientServer {
         mut writer: FrameWriter,
         mut responses: mpsc::UnboundedReceiver<QueuedResponse>,
         response_quota: &OutboundQuota,
+        session: Option<&Session>,
     ) -> Result<(), TransportError> {
-        while let Some(QueuedResponse { frame, reserved_bytes, received_at, .. }) = responses.recv().await {
+        while let Some(QueuedResponse { mut frame, reserved_bytes, received_at, .. }) = responses.recv().await {
             if let Some(received_at) = received_at {
                 self.metrics.request_duration.lock().unwrap().record_duration(received_at.elapsed());
             }
+            redact_response(&mut frame.1, session);
             let length = writer
                 .push(&frame)
                 .or_else(|error| writer.push(&(frame.0, Response::Error(RequestError::Invalid(error.to_string())))))?;

@@ -47,6 +47,7 @@ pub(crate) struct Driver {
     clock_origin: Instant,
     metrics: Arc<Metrics>,
     memory_monitor: Option<MemoryMonitor>,
+    credentials: Option<meshvm_transport::Credentials>,
 }
 
 impl Driver {
@@ -100,7 +101,15 @@ impl Driver {
             clock_origin,
             metrics,
             memory_monitor: MemoryMonitor::open(options),
+            credentials: options.credentials.clone(),
         })
+    }
+
+    /// Passes the tokens of the core's map to the tasks that serve clients.
+    pub(crate) fn publish_tokens(&self) {
+        if let Some(credentials) = &self.credentials {
+            credentials.get_authenticator().update_named_tokens(&self.node.map().tokens);
+        }
     }
 
     pub(crate) fn metrics(&self) -> Arc<Metrics> {
@@ -339,6 +348,7 @@ impl Driver {
     }
 
     fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
+        self.publish_tokens();
         self.links.update_members(self.node.map());
         self.links.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {

@@ -6,6 +6,7 @@
 //! Long stops run on `workers`. They all reach the
 //! core through one channel of batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).
 
+mod authorization;
 mod clients;
 mod connection_slots;
 mod disk;

@@ -184,6 +184,7 @@ fn serve(
 
     let (inbox, mut events) = Inbox::new();
     let driver = Driver::recover(options, directory, &inbox, runtime.spawner())?;
+    driver.publish_tokens();
     forward_stop_request(stop_request.cloned(), inbox.clone())?;
     // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.
     let listener = socket.listen(LISTEN_BACKLOG).map_err(describe)?;

@@ -129,7 +129,7 @@ impl Server {
         };
         match accepted {
             // The handshake has checked the cluster id. A sender that has joined may not be in this node's map yet.
-            Accepted::Frames(Role::Peer(hello @ PeerHello { source, lane, .. }), reader, writer) => {
+            Accepted::Frames(Role::Peer(hello @ PeerHello { source, lane, .. }), reader, writer, _) => {
                 if source == self.identity.node || usize::from(lane) >= LANE_COUNT {
                     return Err(TransportError::Refused(format!(
                         "node {source} on lane {lane} is not a peer of this node"
@@ -138,9 +138,9 @@ impl Server {
                 self.inbox.push(Event::PeerConnected(hello, Box::new((reader, writer))));
                 Ok(())
             }
-            Accepted::Frames(Role::Client, reader, writer) => {
+            Accepted::Frames(Role::Client, reader, writer, session) => {
                 let slot = exchange_slot(handshake_slot, &self.client_slots).await?;
-                Box::pin(self.clients.serve(reader, writer, &slot)).await
+                Box::pin(self.clients.serve(reader, writer, session.as_ref(), &slot)).await
             }
             Accepted::Http(stream) => {
                 let slot = exchange_slot(handshake_slot, &self.http_slots).await?;

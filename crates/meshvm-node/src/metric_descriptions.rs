@@ -13,6 +13,7 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
     ("cluster_shards", "Shards of the cluster, including the metadata shard."),
     ("commit_duration", "The time from the proposal of a Raft entry until its leader applies it."),
     ("cpu_microseconds", "The CPU time of the process."),
+    ("delegation_bytes", "The memory of diverted states and of the versions of copied partitions."),
     ("ghost_bytes", "Copies of states that are kept until their receiver has committed them."),
     ("host_cpu_microseconds", "The time that the host's cores have spent on any process or interrupt."),
     ("host_tcp_segments", "TCP segments that the host has sent and received."),
@@ -57,7 +58,9 @@ const DESCRIPTIONS: &[(&str, &str)] = &[
 pub fn describe_metric(name: &str) -> String {
     match DESCRIPTIONS.iter().chain(COUNTER_DESCRIPTIONS).find(|(described_name, _)| *described_name == name) {
         Some((_, description)) => description.trim().to_owned(),
-        // Such as the counter of each kind of message.
-        None => format!("The {} of this node.", name.replace('_', " ")),
+        None => match name.strip_suffix("_messages_sent") {
+            Some(kind) => format!("Messages of the kind `{kind}` sent to peers."),
+            None => format!("The {} of this node.", name.replace('_', " ")),
+        },
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, JobNumber, NodeId, ReplicaSet, ShardId};
+use crate::{ClusterId, JobNumber, NodeId, ReplicaSet, ShardId, TokenTable};
 
 pub const REPLICA_COUNT: usize = 3;
 const DEFAULT_SHARDS_PER_NODE: u32 = 4;
@@ -56,6 +56,8 @@ pub struct ClusterMap {
     pub dead_nodes: BTreeSet<NodeId>,
     /// Indexed by shard id.
     replicas: Vec<ReplicaSet>,
+    #[serde(default, deserialize_with = "crate::format::deserialize_since::<2, _, _>")]
+    pub tokens: TokenTable,
 }
 
 impl ClusterMap {
@@ -89,6 +91,7 @@ impl ClusterMap {
             node_states: BTreeMap::new(),
             dead_nodes: BTreeSet::new(),
             replicas: replicas.collect(),
+            tokens: TokenTable::default(),
             members,
         })
     }

@@ -2,6 +2,7 @@
 //!
 //! [`CutOpener`] and [`RecoveryPlan`] are client logic without I/O. They are here so that the simulator runs them too.
 
+mod access;
 mod backup;
 mod catalog;
 mod cluster_map;
@@ -18,8 +19,10 @@ mod recovery_procedure;
 mod replica_set;
 mod request;
 mod status;
+mod tokens;
 mod trace;
 
+pub use access::AccessRole;
 pub use backup::{
     BackupId, CatalogEntry, JobCursor, JobEntry, JobPage, JobSummary, LaunchedProgram, ProgramState, RestorePhase,
     RestoreRequest, RestoreStatus, RestoredResult,
@@ -60,6 +63,7 @@ pub use request::{
     RecordQuery, Request, RequestError, Response, ShardRequest, WIRE_VERSION,
 };
 pub use status::{HOT_PARTITION_COUNT_MAX, HotPartition, Initialization, NodeStatus, ReplicaRole, ReplicaStatus};
+pub use tokens::{CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenRequest, TokenTable};
 pub use trace::{
     StopExit, StopWait, TraceEntry, TraceRequest, TraceResponse, TransferLocation, append_trace_entry, read_trace,
 };

@@ -11,11 +11,11 @@ use crate::{
     HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition, JobEvent, JobNumber, JobPage,
     JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState,
     NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest, RestoreStatus, ShardId, ShardOverride,
-    Submission, SubmissionRequest, TraceRequest, TraceResponse,
+    Submission, SubmissionRequest, TokenRequest, TokenTable, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u16 = 2;
 /// The size at which a batch of launches, records or results is closed. One item may exceed it.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// The same for a page of results that passes a gateway, where the pages of many shards meet.
@@ -174,6 +174,8 @@ pub enum ShardRequest {
 
     /// Metadata shard. Returns a `ClusterMap` in which the request has taken effect, and `Busy` until then.
     ChangeMembership(MembershipChange),
+    /// Metadata shard. Returns `Tokens` in which the request has taken effect, and `Busy` until then.
+    Tokens(TokenRequest),
 
     /// Returns `RecoveryProgress` once the shard has committed this step or a later one, and `Busy` until then.
     Recover {
@@ -276,6 +278,7 @@ pub struct RecordCursor {
 pub enum Response {
     ClusterMap(ClusterMap),
     NodeStatus(NodeStatus),
+    Tokens(TokenTable),
     Job(Box<JobRecord>),
     Jobs(Vec<JobRecord>),
     Submission(Box<(JobRecord, Submission)>),
@@ -364,6 +367,11 @@ pub enum RequestError {
     /// Retry later. The request had no effect.
     #[error("{reason}; retry after {retry_after_ms} ms")]
     Busy { reason: String, retry_after_ms: u32 },
+    /// The client's token is revoked, or lacks the role.
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("there is no token {0:?}")]
+    TokenNotFound(String),
     #[error("there is no job {0:?}")]
     JobNotFound(String),
     #[error("the job was deleted, and its id cannot be used again")]

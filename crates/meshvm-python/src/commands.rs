@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use meshvm_client::{
-    CallArguments, Client, ExportArguments, ImportArguments, ImportProgress, JobFilter, JobQuery, ResultsArguments,
-    Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, Status, TaskStream, add_url_checks,
-    compile_file,
+    AccessRole, CallArguments, Client, ExportArguments, ImportArguments, ImportProgress, JobFilter, JobQuery,
+    ResultsArguments, Retention, RetryArguments, RunCommandArguments, ScanArguments, Source, Status, TaskStream,
+    add_url_checks, compile_file,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::{PyErr, PyResult};
@@ -41,6 +41,14 @@ pub(crate) enum Command {
         filter: JobFilter,
         #[arg(long)]
         dry_run: bool,
+    },
+    CreateToken {
+        name: String,
+        role: AccessRole,
+    },
+    ListTokens,
+    RevokeToken {
+        name: String,
     },
     GetRetention,
     SetRetention {
@@ -138,6 +146,11 @@ impl Command {
                 };
                 output.send_summary(json!({"deleted": ids})).await
             }
+            Self::CreateToken { name, role } => {
+                output.send_summary(client.await?.create_token(name, role).await?).await
+            }
+            Self::ListTokens => output.send_summary(client.await?.list_tokens().await?).await,
+            Self::RevokeToken { name } => output.send_summary(client.await?.revoke_token(name).await?).await,
             Self::GetRetention => output.send_summary(client.await?.get_retention().await?).await,
             Self::SetRetention { retention } => {
                 output.send_summary(client.await?.set_retention(retention).await?).await

@@ -19,6 +19,7 @@ const DESCRIPTORS_PER_NODE: u64 = 4;
 pub(crate) struct Settings {
     addresses: Vec<String>,
     credentials: Option<PathBuf>,
+    token: Option<String>,
     request_timeout: Option<NonZeroU32>,
     gateways: Option<usize>,
 }
@@ -44,12 +45,13 @@ impl Connection {
     }
 
     async fn connect(&self) -> Result<Client> {
-        let Settings { addresses, credentials, request_timeout, gateways } = &self.settings;
+        let Settings { addresses, credentials, token, request_timeout, gateways } = &self.settings;
         ensure!(
             !addresses.is_empty(),
             "no cluster is named: pass address=\"HOST:PORT\" or set MESHVM_ADDRESS (`meshvm cluster up` prints it)"
         );
-        let credentials = credentials.as_deref().map(Credentials::load_for_client).transpose()?;
+        let load_credentials = |directory| Credentials::load_with_token(directory, token.as_deref());
+        let credentials = credentials.as_deref().map(load_credentials).transpose()?;
         let mut options = ClientOptions { credentials, gateway_count: *gateways, ..Default::default() };
         if let Some(seconds) = request_timeout {
             options.request_timeout = Duration::from_secs(seconds.get().into());

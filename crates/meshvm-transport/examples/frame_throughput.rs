@@ -23,7 +23,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             async { accept(listener.accept().await?.0, &identity).await },
             connect(&address, Role::Client, identity.credentials.as_ref()),
         )?;
-        let Accepted::Frames(_, mut reader, _writer) = accepted else { unreachable!("the client sends frames") };
+        let Accepted::Frames(_, mut reader, _writer, _) = accepted else { unreachable!("the client sends frames") };
         for batch_length in [1, 8] {
             let start = Instant::now();
             for _ in 0..FRAME_COUNT / batch_length {

@@ -22,6 +22,7 @@ pub type CallId = u64;
 pub struct Connection {
     requests: mpsc::UnboundedSender<(CallId, Request)>,
     calls: Arc<Mutex<Calls>>,
+    token: Option<Arc<str>>,
 }
 
 #[derive(Default)]
@@ -63,12 +64,13 @@ impl Connection {
         credentials: Option<&Credentials>,
     ) -> Result<Self, TransportError> {
         let permit = HANDSHAKE_PERMITS.acquire().await;
+        let token = credentials.map(|credentials| credentials.get_token().into());
         let (reader, writer) = connect_to_cluster(address, Role::Client, cluster_id, credentials).await?;
         drop(permit);
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Mutex<Calls>>::default();
         tokio::spawn(run_connection(reader, writer, request_receiver, calls.clone(), flush_interval));
-        Ok(Self { requests, calls })
+        Ok(Self { requests, calls, token })
     }
 
     /// Queues `request` immediately, so requests are sent in call order, whenever their futures are polled.
@@ -90,6 +92,11 @@ impl Connection {
             let response = receiver.await;
             response.map_err(|_| lock_calls(&guard.connection.calls).failure.clone().unwrap_or(TransportError::Closed))
         }
+    }
+
+    /// False once a reload of `credentials` has replaced the token, which nodes may then stop accepting.
+    pub fn has_current_token(&self, credentials: Option<&Credentials>) -> bool {
+        self.token.as_deref() == credentials.map(Credentials::get_token).as_deref()
     }
 
     /// Whether the connection has failed, so that every call fails.

@@ -2,12 +2,13 @@
 //!
 //! A credentials directory has four files. A client needs `ca.pem` and `token`; a node also needs `node.pem` and
 //! `node.key`. All nodes share one certificate, because they trust each other equally.
+//! During a rotation, `ca.pem` has several authorities and `token` has several lines.
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::{error, fmt};
 
 use rcgen::{
@@ -17,10 +18,11 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use subtle::ConstantTimeEq;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::{Authenticator, generate_token};
 
 const AUTHORITY_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
@@ -45,10 +47,19 @@ fn attach_path<T>(path: &Path, operation: impl FnOnce(&Path) -> Result<T, Cause>
     operation(path).map_err(|cause| CredentialsError { path: path.to_owned(), cause })
 }
 
-/// A loaded credentials directory. Cloning is cheap.
+/// A loaded credentials directory. Clones share their state.
 #[derive(Clone)]
-pub struct Credentials {
-    token: Arc<str>,
+pub struct Credentials(Arc<SharedCredentials>);
+
+struct SharedCredentials {
+    directory: PathBuf,
+    secrets: RwLock<Arc<Secrets>>,
+    authenticator: Authenticator,
+}
+
+struct Secrets {
+    /// The first is sent, and a node accepts all.
+    tokens: Vec<String>,
     connector: TlsConnector,
     acceptor: Option<TlsAcceptor>,
 }
@@ -62,27 +73,104 @@ impl fmt::Debug for Credentials {
 impl Credentials {
     /// Reads `ca.pem` and `token` from `directory`.
     pub fn load_for_client(directory: &Path) -> Result<Self, CredentialsError> {
-        Self::load(directory, None)
+        Self::load_with_token(directory, None)
+    }
+
+    /// Like [`Self::load_for_client`], but `token` replaces the file of that name unless it is blank.
+    pub fn load_with_token(directory: &Path, token: Option<&str>) -> Result<Self, CredentialsError> {
+        let token = token.map(str::trim).filter(|token| !token.is_empty());
+        Ok(Self::new(directory, Secrets::load_files(directory, token, false)?))
     }
 
     /// Reads all four files from `directory`. The result also works for client connections.
     pub fn load_for_node(directory: &Path) -> Result<Self, CredentialsError> {
-        let certificate = read_pem(&directory.join(CERTIFICATE_FILE))?;
-        Self::load(directory, Some((certificate, read_pem(&directory.join(KEY_FILE))?)))
+        Ok(Self::new(directory, Secrets::load_files(directory, None, true)?))
     }
 
-    fn load(
-        directory: &Path,
-        node_identity: Option<(CertificateDer<'static>, PrivateKeyDer<'static>)>,
-    ) -> Result<Self, CredentialsError> {
-        let authority = read_pem(&directory.join(AUTHORITY_FILE))?;
-        let token = attach_path(&directory.join(TOKEN_FILE), |path| match fs::read_to_string(path)?.trim() {
-            token if token.len() >= TOKEN_LENGTH_MIN => Ok(Arc::from(token)),
-            _ => Err(format!("the token must have at least {TOKEN_LENGTH_MIN} characters").into()),
-        })?;
+    fn new(directory: &Path, secrets: Secrets) -> Self {
+        let authenticator = Authenticator::default();
+        authenticator.set_cluster_tokens(&secrets.tokens);
+        Self(Arc::new(SharedCredentials {
+            directory: directory.to_owned(),
+            secrets: Arc::new(secrets).into(),
+            authenticator,
+        }))
+    }
+
+    /// Reads a node's files again. Open connections keep their certificates. After an error, nothing has changed.
+    /// Must not be called on a runtime.
+    pub fn reload_files(&self) -> Result<(), CredentialsError> {
+        let secrets = Secrets::load_files(&self.0.directory, None, true)?;
+        attach_path(&self.0.directory, |_| secrets.check_own_certificate())?;
+        self.0.authenticator.set_cluster_tokens(&secrets.tokens);
+        *self.0.secrets.write().unwrap() = Arc::new(secrets);
+        Ok(())
+    }
+
+    fn get_secrets(&self) -> Arc<Secrets> {
+        self.0.secrets.read().unwrap().clone()
+    }
+
+    pub fn get_token(&self) -> String {
+        self.get_secrets().tokens[0].clone()
+    }
+
+    pub fn get_authenticator(&self) -> &Authenticator {
+        &self.0.authenticator
+    }
+
+    pub fn has_node_certificate(&self) -> bool {
+        self.get_secrets().acceptor.is_some()
+    }
+
+    pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<BufReader<TcpStream>>> {
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+        self.get_secrets().connector.connect(get_node_name(), socket).await
+    }
+
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<server::TlsStream<BufReader<TcpStream>>> {
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+        let acceptor = self.get_secrets().acceptor.clone();
+        acceptor.ok_or_else(|| io::Error::other("the node certificate is not loaded"))?.accept(socket).await
+    }
+}
+
+fn get_node_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_NAME).expect("NODE_NAME is a DNS name")
+}
+
+impl Secrets {
+    /// Runs a handshake of the node with itself, in memory.
+    fn check_own_certificate(&self) -> Result<(), Cause> {
+        let acceptor = self.acceptor.as_ref().ok_or("the node certificate is not loaded")?;
+        let (initiator_end, acceptor_end) = tokio::io::duplex(1 << 20);
+        let handshake = async {
+            tokio::try_join!(self.connector.connect(get_node_name(), initiator_end), acceptor.accept(acceptor_end))
+        };
+        let result = tokio::runtime::Builder::new_current_thread().build()?.block_on(handshake);
+        Ok(result
+            .map(drop)
+            .map_err(|error| format!("{CERTIFICATE_FILE} is not valid under {AUTHORITY_FILE}: {error}"))?)
+    }
+
+    fn load_files(directory: &Path, token: Option<&str>, is_node: bool) -> Result<Self, CredentialsError> {
+        let read_key = |path: &Path| Ok(PrivateKeyDer::from_pem_slice(&fs::read(path)?)?);
+        let node_identity = if is_node {
+            Some((
+                attach_path(&directory.join(CERTIFICATE_FILE), read_certificates)?,
+                attach_path(&directory.join(KEY_FILE), read_key)?,
+            ))
+        } else {
+            None
+        };
+        let authorities = attach_path(&directory.join(AUTHORITY_FILE), read_certificates)?;
+        let tokens = match token {
+            Some(token) => vec![token.to_owned()],
+            None => attach_path(&directory.join(TOKEN_FILE), read_tokens)?,
+        };
         attach_path(directory, |_| {
             let mut roots = RootCertStore::empty();
-            roots.add(authority)?;
+            authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
             let roots = Arc::new(roots);
             #[allow(
                 deprecated,
@@ -92,55 +180,43 @@ impl Credentials {
             let client_builder = ClientConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
                 .with_root_certificates(roots.clone());
-            let Some((certificate, key)) = node_identity else {
+            let Some((chain, key)) = node_identity else {
                 return Ok(Self {
-                    token,
+                    tokens,
                     connector: Arc::new(client_builder.with_no_client_auth()).into(),
                     acceptor: None,
                 });
             };
-            let client_config = client_builder.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+            let client_config = client_builder.with_client_auth_cert(chain.clone(), key.clone_key())?;
             // Clients have no certificate. The handshake demands one of peers.
             let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).allow_unauthenticated();
             let mut server_config = ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier.build()?)
-                .with_single_cert(vec![certificate], key)?;
+                .with_single_cert(chain, key)?;
             server_config.send_tls13_tickets = 0;
             Ok(Self {
-                token,
+                tokens,
                 connector: Arc::new(client_config).into(),
                 acceptor: Some(Arc::new(server_config).into()),
             })
         })
     }
-
-    pub fn token(&self) -> &str {
-        &self.token
-    }
-
-    /// Compares in constant time.
-    pub fn is_token_valid(&self, token: &str) -> bool {
-        self.token.as_bytes().ct_eq(token.as_bytes()).into()
-    }
-
-    pub fn has_node_certificate(&self) -> bool {
-        self.acceptor.is_some()
-    }
-
-    pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<BufReader<TcpStream>>> {
-        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-        self.connector.connect(ServerName::try_from(NODE_NAME).expect("NODE_NAME is a DNS name"), socket).await
-    }
-
-    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<server::TlsStream<BufReader<TcpStream>>> {
-        let acceptor = self.acceptor.as_ref().ok_or_else(|| io::Error::other("the node certificate is not loaded"))?;
-        acceptor.accept(BufReader::with_capacity(READ_BUFFER_BYTES, socket)).await
-    }
 }
 
-fn read_pem<T: PemObject>(path: &Path) -> Result<T, CredentialsError> {
-    attach_path(path, |path| Ok(T::from_pem_slice(&fs::read(path)?)?))
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Cause> {
+    let certificates = CertificateDer::pem_slice_iter(&fs::read(path)?).collect::<Result<Vec<_>, _>>()?;
+    if certificates.is_empty() { Err("the file has no certificate".into()) } else { Ok(certificates) }
+}
+
+fn read_tokens(path: &Path) -> Result<Vec<String>, Cause> {
+    let text = fs::read_to_string(path)?;
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
+    let tokens = Vec::from_iter(lines.map(str::to_owned));
+    if tokens.is_empty() || tokens.iter().any(|token| token.len() < TOKEN_LENGTH_MIN) {
+        return Err(format!("the token must have at least {TOKEN_LENGTH_MIN} characters").into());
+    }
+    Ok(tokens)
 }
 
 /// Writes new credentials, readable only by the owner, to `directory`, which must be missing or empty.
@@ -183,7 +259,6 @@ fn generate_files(host_names: &[String]) -> Result<[(&'static str, String); 4], 
         (AUTHORITY_FILE, authority_pem),
         (CERTIFICATE_FILE, node_pem),
         (KEY_FILE, node_key.serialize_pem()),
-        // The thread's generator is cryptographically secure and seeded by the operating system.
-        (TOKEN_FILE, hex::encode(rand::random::<[u8; 32]>()) + "\n"),
+        (TOKEN_FILE, generate_token() + "\n"),
     ])
 }

@@ -129,13 +129,15 @@ impl FrameReader {
 }
 
 pub struct FrameWriter {
+    /// Negotiated by the handshake. A message that a later version has added must not be sent.
+    pub wire_version: u16,
     stream: WriteHalf,
     buffer: Vec<u8>,
 }
 
 impl FrameWriter {
     pub fn new(stream: WriteHalf) -> Self {
-        Self { stream, buffer: Vec::new() }
+        Self { wire_version: meshvm_protocol::WIRE_VERSION, stream, buffer: Vec::new() }
     }
 
     /// Buffers one frame and returns its length in bytes. After an error, the writer is unchanged and still usable.

@@ -1,12 +1,12 @@
 //! Opens and accepts connections.
 //!
-//! The initiator sends [`MAGIC`], its wire version and a [`Hello`] frame, inside TLS if it has credentials. The node
-//! answers with a `Result<(), String>` frame. The preamble and the answer are the same in every wire version.
+//! The initiator sends [`MAGIC`], its wire versions and a [`Hello`] frame, inside TLS if it has credentials. The node
+//! answers with a `Result<u16, String>` frame, which has the chosen version. Later versions must not change these.
 
 use std::io::{self, Cursor};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterId, EXECUTION_FINGERPRINT, NodeId, WIRE_VERSION};
+use meshvm_protocol::{ClusterId, EXECUTION_FINGERPRINT, NodeId};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
@@ -14,7 +14,8 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
 use crate::local::{connect_locally, split_local_socket};
-use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, TransportError, WriteHalf};
+use crate::versions::{ExecutionVersion, WireVersions};
+use crate::{Credentials, FRAME_BYTES_MAX, FrameReader, FrameWriter, ReadHalf, Session, TransportError, WriteHalf};
 
 /// The first byte starts neither an HTTP request nor a TLS record.
 const MAGIC: [u8; 4] = *b"\x89MVM";
@@ -49,12 +50,12 @@ pub enum Role {
 #[derive(Serialize, Deserialize)]
 enum Hello {
     Client { token: Option<String>, cluster_id: Option<ClusterId> },
-    Peer { peer: PeerHello, execution_fingerprint: u64 },
+    Peer { peer: PeerHello, execution: ExecutionVersion },
 }
 
 impl From<PeerHello> for Hello {
     fn from(peer: PeerHello) -> Self {
-        Self::Peer { peer, execution_fingerprint: EXECUTION_FINGERPRINT }
+        Self::Peer { peer, execution: ExecutionVersion::get_own() }
     }
 }
 
@@ -69,7 +70,8 @@ pub struct ServerIdentity {
 pub type HttpStream = Join<ReadHalf, WriteHalf>;
 
 pub enum Accepted {
-    Frames(Role, FrameReader, FrameWriter),
+    /// A client of a node with credentials has a session.
+    Frames(Role, FrameReader, FrameWriter, Option<Session>),
     /// No byte of the request is consumed. The caller checks the bearer token.
     Http(HttpStream),
 }
@@ -91,9 +93,7 @@ pub(crate) async fn connect_to_cluster(
     credentials: Option<&Credentials>,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
     let hello = match role {
-        Role::Client => {
-            Hello::Client { token: credentials.map(|credentials| credentials.token().to_owned()), cluster_id }
-        }
+        Role::Client => Hello::Client { token: credentials.map(Credentials::get_token), cluster_id },
         Role::Peer(hello) => hello.into(),
     };
     open_connection(address, hello, None, credentials).await
@@ -157,10 +157,13 @@ async fn send_hello(
     hello: Hello,
 ) -> Result<(FrameReader, FrameWriter), TransportError> {
     let (mut reader, mut writer) = (FrameReader::new(read_half), FrameWriter::new(write_half));
-    writer.push_unframed(&[MAGIC, WIRE_VERSION.to_le_bytes()].concat());
+    writer.push_unframed(&[MAGIC, WireVersions::OWN.to_bytes()].concat());
     writer.send(&hello).await?;
-    match reader.read::<Result<(), String>>().await {
-        Ok(answer) => answer.map(|()| (reader, writer)).map_err(TransportError::Refused),
+    match reader.read::<Result<u16, String>>().await {
+        Ok(answer) => {
+            writer.wire_version = answer.map_err(TransportError::Refused)?;
+            Ok((reader, writer))
+        }
         Err(TransportError::FrameTooLarge { .. } | TransportError::ChecksumMismatch { .. }) => {
             Err(TransportError::Refused("the server is not a meshvm node".to_owned()))
         }
@@ -224,11 +227,12 @@ async fn receive_hello(
         };
         return Err(refuse(read_half, write_half, reason).await);
     }
-    let version = (u64::from_le_bytes(preamble) >> 32) as u32;
-    if version != WIRE_VERSION {
-        let reason = format!("node {} has wire version {WIRE_VERSION}, but the other side {version}", identity.node);
+    let versions = WireVersions::from_bytes(*preamble.last_chunk().expect("the preamble has 8 bytes"));
+    let Some(wire_version) = WireVersions::OWN.negotiate_version(versions) else {
+        let reason =
+            format!("node {} has wire version {}, but the other side {versions}", identity.node, WireVersions::OWN);
         return Err(refuse(read_half, write_half, reason).await);
-    }
+    };
 
     let mut reader = FrameReader::new(read_half);
     reader.length_max = HELLO_BYTES_MAX;
@@ -236,16 +240,19 @@ async fn receive_hello(
     reader.length_max = FRAME_BYTES_MAX;
     let verdict = check_hello(hello, identity, has_node_certificate);
     let mut writer = FrameWriter::new(write_half);
-    writer.send(&verdict.as_ref().map(|_| ())).await?;
-    Ok(Accepted::Frames(verdict.map_err(TransportError::Refused)?, reader, writer))
+    writer.wire_version = wire_version;
+    writer.send(&verdict.as_ref().map(|_| wire_version)).await?;
+    let (role, session) = verdict.map_err(TransportError::Refused)?;
+    Ok(Accepted::Frames(role, reader, writer, session))
 }
 
-fn check_hello(hello: Hello, identity: &ServerIdentity, has_node_certificate: bool) -> Result<Role, String> {
+fn check_hello(
+    hello: Hello,
+    identity: &ServerIdentity,
+    has_node_certificate: bool,
+) -> Result<(Role, Option<Session>), String> {
     let ServerIdentity { cluster_id, node, credentials } = identity;
     match hello {
-        Hello::Client { token, .. } if !is_token_valid(token.as_deref(), credentials.as_ref()) => {
-            Err("the token is not this cluster's token".to_owned())
-        }
         Hello::Peer { .. } if credentials.is_some() && !has_node_certificate => {
             Err("a peer must present the cluster's node certificate".to_owned())
         }
@@ -255,21 +262,22 @@ fn check_hello(hello: Hello, identity: &ServerIdentity, has_node_certificate: bo
         {
             Err(format!("node {node} belongs to cluster {cluster_id}, not to cluster {expected}"))
         }
-        Hello::Client { .. } => Ok(Role::Client),
+        Hello::Client { token, .. } => {
+            let Some(credentials) = credentials else { return Ok((Role::Client, None)) };
+            let (authenticator, token) = (credentials.get_authenticator(), token.unwrap_or_default());
+            let session = authenticator.open_session(&token).ok_or_else(|| authenticator.describe_refusal(&token))?;
+            Ok((Role::Client, Some(session)))
+        }
         Hello::Peer { peer, .. } if peer.destination != *node => {
             Err(format!("this address belongs to node {node}, not to node {}", peer.destination))
         }
-        Hello::Peer { peer, execution_fingerprint } if execution_fingerprint != EXECUTION_FINGERPRINT => Err(format!(
+        Hello::Peer { peer, execution } if !execution.is_equivalent(&ExecutionVersion::get_own()) => Err(format!(
             "node {node} has execution fingerprint {EXECUTION_FINGERPRINT:016x}, but node {} has \
-             {execution_fingerprint:016x}, so their results or gas could differ; install the same release on all nodes",
-            peer.source
+             {:016x}, so their results or gas could differ; install the same release on all nodes",
+            peer.source, execution.fingerprint
         )),
-        Hello::Peer { peer, .. } => Ok(Role::Peer(peer)),
+        Hello::Peer { peer, .. } => Ok((Role::Peer(peer), None)),
     }
-}
-
-fn is_token_valid(token: Option<&str>, credentials: Option<&Credentials>) -> bool {
-    credentials.is_none_or(|credentials| token.is_some_and(|token| credentials.is_token_valid(token)))
 }
 
 async fn refuse_plaintext(socket: TcpStream, first_byte: u8) -> TransportError {
@@ -324,7 +332,27 @@ fn split_stream(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (ReadHa
 
 #[cfg(test)]
 mod tests {
+    use meshvm_protocol::WIRE_VERSION;
+
     use super::*;
+
+    #[tokio::test]
+    async fn later_release_is_accepted_if_it_has_this_wire_version_and_an_equivalent_vm() {
+        let identity = ServerIdentity { cluster_id: ClusterId(9), node: NodeId(1), credentials: None };
+        let peer = PeerHello { cluster_id: ClusterId(9), source: NodeId(2), destination: NodeId(1), lane: 0 };
+        for (earlier_count, expected) in [(1, None), (2, Some(WIRE_VERSION)), (3, Some(WIRE_VERSION))] {
+            let (initiator, acceptor) = tokio::io::duplex(HELLO_BYTES_MAX);
+            let (read_half, write_half) = split_stream(initiator);
+            let mut writer = FrameWriter::new(write_half);
+            writer
+                .push_unframed(&[MAGIC, WireVersions { newest: WIRE_VERSION + 2, earlier_count }.to_bytes()].concat());
+            let execution =
+                ExecutionVersion { fingerprint: 0xabc, equivalent_fingerprints: vec![EXECUTION_FINGERPRINT] };
+            writer.send(&Hello::Peer { peer, execution }).await.unwrap();
+            assert_eq!(receive_hello(split_stream(acceptor), &identity, false).await.is_ok(), expected.is_some());
+            assert_eq!(FrameReader::new(read_half).read::<Result<u16, String>>().await.unwrap().ok(), expected);
+        }
+    }
 
     #[tokio::test]
     async fn peer_with_another_execution_fingerprint_is_refused() {
@@ -332,7 +360,13 @@ mod tests {
         let peer = PeerHello { cluster_id: ClusterId(9), source: NodeId(2), destination: NodeId(1), lane: 0 };
         let (initiator, acceptor) = tokio::io::duplex(HELLO_BYTES_MAX);
         let (connected, accepted) = tokio::join!(
-            send_hello(split_stream(initiator), Hello::Peer { peer, execution_fingerprint: 0xabc }),
+            send_hello(
+                split_stream(initiator),
+                Hello::Peer {
+                    peer,
+                    execution: ExecutionVersion { fingerprint: 0xabc, equivalent_fingerprints: vec![0xdef] }
+                }
+            ),
             receive_hello(split_stream(acceptor), &identity, false),
         );
         for error in [connected.err().unwrap(), accepted.err().unwrap()] {

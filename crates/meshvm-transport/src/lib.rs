@@ -10,6 +10,8 @@ mod frame;
 mod handshake;
 mod local;
 mod resolver;
+mod sessions;
+mod versions;
 
 pub use client::{CallId, Connection};
 pub use credentials::{Credentials, CredentialsError, create_credentials};
@@ -20,3 +22,4 @@ pub use handshake::{
 };
 pub use local::listen_locally;
 pub use resolver::resolve_address;
+pub use sessions::{Authenticator, REVOKED_TOKEN_REFUSAL, Session, generate_token, hash_token};

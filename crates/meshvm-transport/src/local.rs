@@ -145,7 +145,7 @@ mod tests {
             connect(&address, Role::Client, None),
         )
         .unwrap();
-        let Accepted::Frames(Role::Client, mut reader, _writer) = accepted else { panic!("expected a client") };
+        let Accepted::Frames(Role::Client, mut reader, _writer, _) = accepted else { panic!("expected a client") };
         for length in [1, 16 * SEND_BUFFER_BYTES, 100, 4 * SEND_BUFFER_BYTES] {
             let expected: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
             let ((), actual) = tokio::try_join!(writer.send(&expected), reader.read::<Vec<u8>>()).unwrap();

@@ -28,7 +28,7 @@ async fn start_server(credentials: Option<Credentials>) -> String {
 }
 
 async fn serve_connection(socket: TcpStream, identity: &ServerIdentity) -> Result<(), TransportError> {
-    if let Accepted::Frames(Role::Client, mut reader, mut writer) = accept(socket, identity).await? {
+    if let Accepted::Frames(Role::Client, mut reader, mut writer, _) = accept(socket, identity).await? {
         let calls: [(CallId, Request); 2] = [reader.read().await?, reader.read().await?];
         for (id, request) in calls.into_iter().rev() {
             let Request::Shard(shard, _) = request else { panic!("unexpected {request:?}") };

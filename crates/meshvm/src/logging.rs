@@ -31,6 +31,8 @@ impl LoggingOptions {
     /// The text log of a node has times and module names. That of any other command reads like its other messages.
     pub(crate) fn install_subscriber(&self, is_node: bool) {
         let builder = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&self.log)).with_writer(std::io::stderr);
+        // The report of a failed write would panic, and so end a node whose terminal is closed.
+        let builder = builder.log_internal_errors(false);
         match self.log_format {
             LogFormat::Text if is_node => builder.with_ansi(std::io::stderr().is_terminal()).init(),
             LogFormat::Text => builder.with_ansi(false).event_format(MessageFormat).init(),

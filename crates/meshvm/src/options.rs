@@ -16,7 +16,8 @@ pub(crate) struct GlobalOptions {
     /// Any nodes of the cluster
     #[arg(long, global = true, env = "MESHVM_ADDRESS", value_delimiter = ',', value_name = "HOST:PORT[,...]")]
     pub(crate) address: Vec<String>,
-    /// Directory written by `meshvm credentials create`; required unless the cluster listens on loopback only
+    /// Directory written by `meshvm credentials create`; required unless the cluster listens on loopback only.
+    /// MESHVM_TOKEN replaces its file `token`
     #[arg(long, global = true, env = "MESHVM_CREDENTIALS", value_name = "DIR")]
     pub(crate) credentials: Option<PathBuf>,
     /// Give up when a shard serves no request for this long [default: 120]
@@ -40,7 +41,10 @@ impl GlobalOptions {
     }
 
     pub(crate) fn load_client_options(&self) -> Result<ClientOptions> {
-        let credentials = self.credentials.as_deref().map(Credentials::load_for_client).transpose()?;
+        // Not an option, because other users can read a command line.
+        let token = std::env::var("MESHVM_TOKEN").ok();
+        let load_credentials = |directory| Credentials::load_with_token(directory, token.as_deref());
+        let credentials = self.credentials.as_deref().map(load_credentials).transpose()?;
         let mut options = ClientOptions { credentials, gateway_count: self.gateways, ..Default::default() };
         if let Some(seconds) = self.request_timeout {
             options.request_timeout = Duration::from_secs(seconds.get().into());

@@ -1,5 +1,7 @@
 //! Membership changes, a rolling restart, and backup and restore, with real processes.
 
+#[path = "operations/credentials.rs"]
+mod credentials;
 mod support;
 
 use std::process::Child;

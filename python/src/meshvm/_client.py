@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import timedelta
 from types import FrameType
-from typing import Any, TypedDict, Unpack, cast
+from typing import Any, Literal, TypedDict, Unpack, cast
 
 from meshvm._error import MeshvmError
 from meshvm._options import (
@@ -53,9 +53,10 @@ Inputs = Rows | Partitions | None
 class Client:
     """A cluster, reached at `address` (`HOST:PORT[,...]`). Threads and forked processes may share a client.
 
-    The defaults of the arguments are `MESHVM_ADDRESS`, `MESHVM_CREDENTIALS`, `MESHVM_REQUEST_TIMEOUT` (seconds) and
-    `MESHVM_GATEWAYS`, from `environment` or else from that of the process. Every method raises `MeshvmError` for a
-    compile error, a refused request or an unreachable cluster. `options` are those of the corresponding command.
+    The defaults of the arguments are `MESHVM_ADDRESS`, `MESHVM_CREDENTIALS`, `MESHVM_TOKEN`, `MESHVM_REQUEST_TIMEOUT`
+    (seconds) and `MESHVM_GATEWAYS`, from `environment` or else from that of the process. Every method raises
+    `MeshvmError` for a compile error, a refused request or an unreachable cluster. `options` are those of the
+    corresponding command.
     """
 
     def __init__(
@@ -63,6 +64,7 @@ class Client:
         address: str | None = None,
         *,
         credentials: FilePath | None = None,
+        token: str | None = None,
         request_timeout: int | None = None,
         gateways: int | None = None,
         environment: Mapping[str, str] | None = None,
@@ -73,6 +75,7 @@ class Client:
         arguments = {
             "ADDRESS": address,
             "CREDENTIALS": credentials,
+            "TOKEN": token,
             "REQUEST_TIMEOUT": request_timeout,
             "GATEWAYS": gateways,
         }
@@ -165,6 +168,18 @@ class Client:
         """Make the cluster delete each finished job `retention` after its last result, or never if it is `None`."""
         self._start_call("set-retention", "off" if retention is None else format_duration(retention)).read_summary()
 
+    def create_token(self, name: str, *, role: Literal["reader", "writer", "admin"]) -> str:
+        """Create a named token and return its secret, of which the cluster keeps only a hash."""
+        return str(self._start_call("create-token", name, role).read_summary()["token"])
+
+    def list_tokens(self) -> list[dict[str, Any]]:
+        """Return the `name`, `role` and `created_at_ms` of each named token."""
+        return list(self._start_call("list-tokens").read_summary()["tokens"])
+
+    def revoke_token(self, name: str) -> list[int]:
+        """Revoke a token, also for its open connections. Return the ids of the nodes that have not confirmed that."""
+        return list(self._start_call("revoke-token", name).read_summary()["pending_nodes"])
+
     def _start_run(self, mode: str, program: FilePath, inputs: Inputs, options: Mapping[str, Any]) -> CallReader:
         modes, rows = {"detach": mode == "launch", "dry_run": mode == "dry-run"}, None
         if names := options.keys() & modes:
@@ -185,6 +200,7 @@ class Client:
         settings = {
             "addresses": [address for address in get_variable("MESHVM_ADDRESS").split(",") if address],
             "credentials": get_variable("MESHVM_CREDENTIALS") or None,
+            "token": get_variable("MESHVM_TOKEN") or None,
             "request_timeout": int(seconds) if (seconds := get_variable("MESHVM_REQUEST_TIMEOUT")) else None,
             "gateways": int(count) if (count := get_variable("MESHVM_GATEWAYS")) else None,
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use meshvm_protocol::{ClusterId, NodeStatus, Request, Response};
-use meshvm_transport::{Connection, Credentials, TransportError};
+use meshvm_protocol::{ClusterId, NodeStatus, Request, RequestError, Response};
+use meshvm_transport::{Connection, Credentials, REVOKED_TOKEN_REFUSAL, TransportError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::stopwatch::Stopwatch;
@@ -76,7 +76,12 @@ impl Link {
     }
 
     pub(super) async fn call(&self, request: &Request) -> Result<Response, TransportError> {
-        let response = self.get_connection().await?.call(request.clone()).await?;
+        let response = match self.get_connection().await {
+            Err(TransportError::Refused(reason)) if reason == REVOKED_TOKEN_REFUSAL => {
+                Response::Error(RequestError::Forbidden(reason))
+            }
+            connection => connection?.call(request.clone()).await?,
+        };
         *self.last_response_at.lock().unwrap() = Instant::now();
         Ok(response)
     }
@@ -118,7 +123,10 @@ impl Link {
 
     fn get_connection(&self) -> PendingConnection {
         let mut slot = self.connection.lock().unwrap();
-        let has_failed = |outcome: &Result<Connection, _>| outcome.as_ref().map_or(true, Connection::is_closed);
+        let is_usable = |connection: &Connection| {
+            !connection.is_closed() && connection.has_current_token(self.credentials.as_ref())
+        };
+        let has_failed = |outcome: &Result<Connection, _>| !outcome.as_ref().is_ok_and(is_usable);
         slot.take_if(|pending| pending.peek().is_some_and(has_failed));
         let connect = || {
             let (address, cluster_id, credentials) = (self.address.clone(), self.cluster_id, self.credentials.clone());

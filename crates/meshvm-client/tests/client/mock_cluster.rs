@@ -87,7 +87,7 @@ impl MockCluster {
     async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
         let cluster_id = self.lock_state().replacement_cluster_id.unwrap_or(self.map.cluster_id);
         let identity = ServerIdentity { cluster_id, node, credentials: None };
-        let Accepted::Frames(_, mut reader, mut writer) = accept(socket, &identity).await? else { return Ok(()) };
+        let Accepted::Frames(_, mut reader, mut writer, _) = accept(socket, &identity).await? else { return Ok(()) };
         let (sender, mut responses) = mpsc::unbounded_channel();
         loop {
             tokio::select! {

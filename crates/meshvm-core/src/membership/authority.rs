@@ -5,7 +5,7 @@ use std::mem;
 
 use meshvm_protocol::{
     ClusterMap, Configuration, Epoch, MembershipChange, NAME_BYTES_MAX, NodeId, NodeState, REPLICA_COUNT, RequestError,
-    Response, ShardId,
+    Response, ShardId, TokenRequest,
 };
 
 use super::outages::OutageDetector;
@@ -53,6 +53,10 @@ impl Authority {
             self.planned_version = map.version;
             return;
         }
+        self.propose_successor(map, replica, context);
+    }
+
+    fn propose_successor(&mut self, mut map: ClusterMap, replica: &mut Replica, context: &mut Context) {
         map.version += 1;
         tracing::info!(version = map.version, move_count = map.count_moves(), "proposing a cluster map");
         context.counters.maps_proposed += 1;
@@ -67,7 +71,8 @@ impl Authority {
             self.configurations.clear();
             return self.liveness.clear();
         };
-        let is_plan_current = self.planned_version == context.map.version;
+        let has_first_placement = context.map.version == context.map.tokens.change_count;
+        let is_plan_current = self.planned_version == context.map.version || has_first_placement;
         if (is_plan_current && self.liveness.is_empty()) || !self.can_propose(replica, context) {
             return;
         }
@@ -109,8 +114,30 @@ impl Authority {
                 Ok(()) => self.propose_map(map, replica, context),
             }
         }
-        Response::Error(create_busy_error(format!("version {} of the cluster map is changing", context.map.version)))
+        create_busy_response(context)
     }
+
+    /// `replica` must lead the metadata shard.
+    pub(crate) fn handle_token_request(
+        &mut self,
+        request: TokenRequest,
+        replica: &mut Replica,
+        context: &mut Context,
+    ) -> Response {
+        if self.can_propose(replica, context) {
+            let mut map = context.map.clone();
+            match map.tokens.apply_request(request, map.version + 1) {
+                Err(message) => return Response::Error(RequestError::Invalid(message)),
+                Ok(false) => return Response::Tokens(map.tokens),
+                Ok(true) => self.propose_successor(map, replica, context),
+            }
+        }
+        create_busy_response(context)
+    }
+}
+
+fn create_busy_response(context: &Context) -> Response {
+    Response::Error(create_busy_error(format!("version {} of the cluster map is changing", context.map.version)))
 }
 
 fn apply_change(change: MembershipChange, map: &mut ClusterMap) -> Result<(), String> {

@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{ClusterMap, NodeId, ShardId};
 
 use self::authority::Authority;
-use crate::codec::{decode, encode};
+use crate::codec::{decode, decode_next, encode};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::Timestamp;
@@ -26,6 +27,8 @@ use crate::wire::{Body, MembershipMessage, Report};
 
 /// The least time between two copies of one map to one node.
 const MAP_RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// For how long a node asks for an announced map at every heartbeat interval.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a node asks a random member for a later map.
 const MAP_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// How often per rebuild timeout a node reports its silent peers.
@@ -52,6 +55,8 @@ pub(crate) struct Membership {
     next_poll: Option<Timestamp>,
     /// A message has named a node that joined after the current map.
     is_outdated: bool,
+    /// The last announced version, and until when the node asks for it.
+    announcement: (u64, Timestamp),
     /// The highest id that any message has named.
     pub last_observed_node: NodeId,
 }
@@ -68,6 +73,9 @@ impl Membership {
         match message {
             MembershipMessage::Map(map) => self.adopt_map(map, replicas, raft_services, context)?,
             MembershipMessage::MapRequest(version) => self.compare_versions(sender, version, context),
+            MembershipMessage::MapAnnouncement(version) => {
+                self.announcement = self.announcement.max((version, context.now + ANNOUNCEMENT_TIMEOUT))
+            }
             MembershipMessage::Report(report) => {
                 self.compare_versions(sender, report.map_version, context);
                 match replicas.get(&ShardId::METADATA) {
@@ -119,7 +127,7 @@ impl Membership {
         if encoded.version <= context.map.version {
             return Ok(());
         }
-        let old = mem::replace(&mut context.map, decode(&encoded.data)?);
+        let old = mem::replace(&mut context.map, decode_map(&encoded.data)?);
         LogRecord::Map.append_to(&context.disk.log, encoded.data.clone());
         if !context.map.members.contains_key(&context.node) && old.members.contains_key(&context.node) {
             tracing::warn!("node {} was removed from the cluster; stop it and delete its data directory", context.node);
@@ -129,6 +137,11 @@ impl Membership {
         reconcile_replicas(replicas, raft_services, context);
         // Heartbeats spread the map to all nodes. Those that must act on it get it directly from its author.
         if replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) {
+            if old.tokens != context.map.tokens {
+                for node in Vec::from_iter(context.map.members.keys().copied()) {
+                    context.send(node, Body::Membership(MembershipMessage::MapAnnouncement(context.map.version)));
+                }
+            }
             for node in list_affected_nodes(&old, &context.map) {
                 self.send_map(node, context);
             }
@@ -152,6 +165,7 @@ impl Membership {
         self.authority.tick(replicas.get_mut(&ShardId::METADATA), context);
         self.watch_peers(replicas, raft_services, context);
         self.send_report(replicas, context);
+        self.is_outdated |= self.announcement.0 > context.map.version && now < self.announcement.1;
         if self.is_outdated || now >= *self.next_poll.get_or_insert(now + MAP_POLL_INTERVAL) {
             self.next_poll = None;
             // Heartbeats do not connect all nodes: some may share their shards only with one another.
@@ -220,6 +234,14 @@ pub(crate) fn encode_map(map: &ClusterMap) -> EncodedMap {
     EncodedMap { version: map.version, data: encode(map).into() }
 }
 
+/// An encoded map does not name its format version. One of version 1 ends before the tokens.
+pub(crate) fn decode_map(data: &[u8]) -> Result<ClusterMap> {
+    decode(data).or_else(|error| {
+        let mut rest = data;
+        decode_as_version(1, || decode_next(&mut rest)).ok().filter(|_| rest.is_empty()).ok_or(error)
+    })
+}
+
 fn list_affected_nodes(old: &ClusterMap, new: &ClusterMap) -> BTreeSet<NodeId> {
     let pairs = new.all_shards().map(|shard| (old.get_replica_set(shard), new.get_replica_set(shard)));
     let nodes = pairs.filter(|(old, new)| old != new).flat_map(|(old, new)| old.iter_nodes().chain(new.iter_nodes()));
@@ -254,4 +276,14 @@ pub(crate) fn reconcile_replicas(replicas: &mut Replicas, raft_services: &mut Ra
             Replica::new(Group::new(shard, RaftLog::new(state.applied), None, context), state)
         });
     }
+}
+
+#[test]
+fn map_of_format_version_1_is_decoded() {
+    let members =
+        ["a", "b", "c"].map(|name| meshvm_protocol::Member { address: name.into(), failure_domain: name.into() });
+    let map = ClusterMap::new(Default::default(), members.into(), None).unwrap();
+    let data = encode(&map);
+    assert_eq!(decode_map(data.strip_suffix(&encode(&map.tokens)[..]).unwrap()).unwrap(), map);
+    assert!(decode_map(&data[..data.len() - 1]).is_err());
 }

@@ -31,11 +31,17 @@ impl Node {
     pub(super) fn handle_gateway_message(&mut self, sender: NodeId, message: GatewayMessage) -> Result<()> {
         let context = &mut self.context;
         match message {
-            GatewayMessage::Request(key, shard, request) => {
-                if let Some(id) = self.gateway.admit_request((sender, key), &request, &context.map, context.now) {
+            GatewayMessage::Request(key, shard, request, map_version) => {
+                let reason = if map_version < context.map.tokens.map_version {
+                    self.membership.send_map(sender, context);
+                    format!("gateway {sender} lacks the latest change of the tokens")
+                } else if let Some(id) = self.gateway.admit_request((sender, key), &request, &context.map, context.now)
+                {
                     return self.handle_request(id, Request::Shard(shard, *request));
-                }
-                let error = create_busy_error(format!("node {} has too many forwarded requests", context.node));
+                } else {
+                    format!("node {} has too many forwarded requests", context.node)
+                };
+                let error = create_busy_error(reason);
                 context.send(sender, Body::Gateway(GatewayMessage::Response(key, Box::new(Response::Error(error)))));
             }
             GatewayMessage::Response(key, response) => {

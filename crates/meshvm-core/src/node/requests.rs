@@ -59,6 +59,12 @@ impl Node {
                 let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
                 self.membership.authority.handle_request(change, replica, &mut self.context)
             }
+            Request::Shard(ShardId::METADATA, ShardRequest::Tokens(request))
+                if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) =>
+            {
+                let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
+                self.membership.authority.handle_token_request(request, replica, &mut self.context)
+            }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
                 Some(replica) => match request {
                     ShardRequest::Recover { incarnation, step }

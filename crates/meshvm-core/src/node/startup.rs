@@ -94,7 +94,7 @@ impl Startup {
             |problem: &str| FatalError::ViolatedInvariant(format!("log record {header:?} at {position} {problem}"));
         match header {
             LogRecord::Map => {
-                let map: ClusterMap = decode(data)?;
+                let map: ClusterMap = crate::membership::decode_map(data)?;
                 if map.version > self.identity.map.version {
                     self.identity.map = map;
                 }

@@ -8,11 +8,10 @@ use meshvm_protocol::{
     Response, ShardId, ShardOverride,
 };
 
-use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::leader::read_last_job;
-use crate::membership::encode_map;
+use crate::membership::{decode_map, encode_map};
 use crate::raft::RaftServices;
 use crate::replica::{Durability, Replica};
 use crate::state::{ControlEntry, EntryId, has_program_effects};
@@ -79,7 +78,10 @@ impl Replica {
         let configuration =
             Configuration { version: number, entry: (Epoch(number), number), plan_version, voters, joiner: None };
         if shard == ShardId::METADATA {
-            let mut map = applied_map.map_or_else(|| Ok(context.map.clone()), |map| decode(&map.data))?;
+            let mut map = applied_map.map_or_else(|| Ok(context.map.clone()), |map| decode_map(&map.data))?;
+            if context.map.tokens.map_version > map.tokens.map_version {
+                map.tokens = context.map.tokens.clone();
+            }
             map.version = number;
             self.shard.ledger.map = Some(encode_map(&map));
         }

@@ -74,7 +74,12 @@ impl Gateway {
     ) -> GatewayMessage {
         let report_deadline = now + get_hold_time(&request, map) + REPORT_TIMEOUT;
         self.forwarded.insert(id, ForwardedCall { node, report_deadline });
-        GatewayMessage::Request(CallKey { boot_id: self.boot_id, request_id: id.0 }, shard, Box::new(request))
+        GatewayMessage::Request(
+            CallKey { boot_id: self.boot_id, request_id: id.0 },
+            shard,
+            Box::new(request),
+            map.version,
+        )
     }
 
     /// Returns the client's request that a response with `key` answers, unless it is answered already.

@@ -12,7 +12,8 @@ pub(crate) struct CallKey {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GatewayMessage {
-    Request(CallKey, ShardId, Box<ShardRequest>),
+    /// Ends with the version of the map against whose tokens the gateway has checked the request.
+    Request(CallKey, ShardId, Box<ShardRequest>, u64),
     Response(CallKey, Box<Response>),
     /// The sender has these requests, and will answer them.
     Pending(Vec<CallKey>),
@@ -21,7 +22,7 @@ pub(crate) enum GatewayMessage {
 impl GatewayMessage {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Request(_, _, request) => size_of::<ShardRequest>() + request.estimate_batch_bytes(),
+            Self::Request(_, _, request, _) => size_of::<ShardRequest>() + request.estimate_batch_bytes(),
             Self::Response(_, response) => size_of::<Response>() + response.estimate_page_bytes(),
             Self::Pending(keys) => size_of_val(&keys[..]),
         }

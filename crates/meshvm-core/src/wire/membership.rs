@@ -11,6 +11,8 @@ pub(crate) enum MembershipMessage {
     /// Asks for a map that is later than this version.
     MapRequest(u64),
     Report(Report),
+    /// The tokens have changed in this version, so every node should get it soon.
+    MapAnnouncement(u64),
 }
 
 /// For the leader of the metadata shard. It also shows that its sender is alive.

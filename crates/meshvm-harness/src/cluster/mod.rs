@@ -225,7 +225,7 @@ impl LocalCluster {
     /// Returns a command that ignores any other cluster that the environment names.
     fn build_command(&self) -> Command {
         let mut command = Command::new(&self.executable);
-        command.env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS");
+        command.env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS").env_remove("MESHVM_TOKEN");
         command.envs(self.options().credentials.iter().map(|directory| ("MESHVM_CREDENTIALS", directory)));
         command
     }

@@ -129,7 +129,7 @@ impl LocalNode {
     }
 
     /// Returns whether the node was running.
-    pub(super) fn send_signal(&self, signal: Signal) -> Result<bool> {
+    pub fn send_signal(&self, signal: Signal) -> Result<bool> {
         let Some(pid) = self.get_pid()?.and_then(|pid| Pid::from_raw(i32::try_from(pid).ok()?)) else {
             return Ok(false);
         };

@@ -18,6 +18,7 @@ mod program;
 
 mod run;
 mod scan;
+mod token;
 
 use std::process::ExitCode;
 
@@ -43,6 +44,7 @@ pub(crate) enum Command {
     Cluster(cluster::Arguments),
     Node(node::Arguments),
     Credentials(credentials::Arguments),
+    Token(token::Arguments),
     Bench(bench::Arguments),
     Chaos(chaos::Arguments),
     Completions(completions::Arguments),
@@ -66,6 +68,7 @@ impl Command {
             Self::Cluster(arguments) => cluster::execute(arguments, options),
             Self::Node(arguments) => node::execute(arguments, options),
             Self::Credentials(arguments) => credentials::execute(arguments, options),
+            Self::Token(arguments) => token::execute(arguments, options),
             Self::Bench(arguments) => bench::execute(arguments, options),
             Self::Chaos(arguments) => chaos::execute(arguments, options),
             Self::Completions(arguments) => completions::execute(arguments),

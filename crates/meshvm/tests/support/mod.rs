@@ -21,7 +21,7 @@ pub(crate) fn get_executable() -> &'static Path {
 /// Returns a `meshvm` command that ignores any cluster that the environment names.
 pub(crate) fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(get_executable());
-    command.args(arguments).env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS");
+    command.args(arguments).env_remove("MESHVM_ADDRESS").env_remove("MESHVM_CREDENTIALS").env_remove("MESHVM_TOKEN");
     command
 }
 

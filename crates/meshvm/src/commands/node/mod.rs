@@ -1,6 +1,7 @@
 //! `meshvm node`.
 
 mod changes;
+mod hangup;
 mod host;
 mod membership;
 mod ok_to_stop;
@@ -17,6 +18,7 @@ use meshvm_node::{NodeOptions, describe_metric, run_node};
 use meshvm_protocol::{ClusterMap, NodeId, NodeState};
 
 use self::changes::{ChangeArguments, JoinArguments, change_state};
+use self::hangup::{HangupListener, reload_credentials};
 use self::membership::MembershipArguments;
 use self::settings::Settings;
 use crate::options::GlobalOptions;
@@ -95,10 +97,13 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
 }
 
 fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<ExitCode> {
+    let hangup_listener = HangupListener::new()?;
     arguments.settings.credentials_directory = options.credentials.as_ref().map(std::path::absolute).transpose()?;
     let given_map = arguments.membership.build_map()?;
     if let (Some(host), Some(map)) = (&arguments.host, &given_map) {
-        let Some(node_id) = arguments.node_id else { return host::run_nodes(host, map, &arguments.data_directory) };
+        let Some(node_id) = arguments.node_id else {
+            return host::run_nodes(host, map, &arguments.data_directory, hangup_listener);
+        };
         arguments.data_directory = host::locate_data_directory(&arguments.data_directory, NodeId(node_id));
     }
     let directory = &arguments.data_directory;
@@ -155,6 +160,8 @@ fn start_node(mut arguments: StartArguments, options: &GlobalOptions) -> Result<
     let metric_sources = MetricSources { data_directory: directory.clone(), describe_metric };
     node_options.http_router =
         Some(meshvm_http::create_router(own_address, node_options.credentials.clone(), metric_sources));
+    let credentials = node_options.credentials.clone();
+    hangup_listener.spawn_handler(move || reload_credentials(credentials.as_ref()))?;
     settings.store(directory)?;
     run_node(node_options)?;
     Ok(ExitCode::SUCCESS)

@@ -1,0 +1,35 @@
+//! Applies a client's token to each of its requests and responses. A node without credentials has no sessions.
+
+use meshvm_protocol::{
+    AccessRole, CLUSTER_TOKEN_NAME, Request, RequestError, Response, ShardRequest, SubmissionRequest, TokenRequest,
+    TokenTable,
+};
+use meshvm_transport::Session;
+
+/// Also sets the submitter of a new job.
+pub(crate) fn authorize_request(request: &mut Request, session: Option<&Session>) -> Result<(), RequestError> {
+    if let Some(session) = session {
+        session.check_role(request.get_required_role()).map_err(RequestError::Forbidden)?;
+    }
+    let (Request::Shard(_, request) | Request::Forward(.., request)) = request else { return Ok(()) };
+    match (request, session) {
+        (ShardRequest::Submission { request: SubmissionRequest::Open(opening), .. }, Some(session)) => {
+            // The HTTP API has the cluster's token, and names its own caller.
+            let caller = opening.submitter.take().filter(|_| session.name == CLUSTER_TOKEN_NAME);
+            opening.submitter = Some(caller.unwrap_or_else(|| session.name.clone()));
+            Ok(())
+        }
+        (ShardRequest::Tokens(TokenRequest::Create(_)), None) => Err(RequestError::Invalid(
+            "this cluster checks no tokens, because its nodes were started without --credentials".to_owned(),
+        )),
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn redact_response(response: &mut Response, session: Option<&Session>) {
+    if let Response::ClusterMap(map) = response
+        && session.is_some_and(|session| session.role < AccessRole::Admin)
+    {
+        map.tokens = TokenTable::default();
+    }
+}

@@ -1,0 +1,96 @@
+//! The tokens that a node accepts, and what the client that has presented one may do.
+
+use std::collections::HashMap;
+
+use meshvm_protocol::{AccessRole, CLUSTER_TOKEN_NAME, NamedToken, TokenHash, TokenTable};
+use tokio::sync::watch;
+
+/// Final, whereas an unknown token may be one that has not reached the node yet.
+pub const REVOKED_TOKEN_REFUSAL: &str = "the token is revoked";
+
+pub fn generate_token() -> String {
+    // The thread's generator is cryptographically secure and seeded by the operating system.
+    hex::encode(rand::random::<[u8; 32]>())
+}
+
+pub fn hash_token(token: &str) -> TokenHash {
+    TokenHash(blake3::hash(token.as_bytes()).into())
+}
+
+/// Only hashes are compared, so the time of a comparison reveals nothing about a token.
+#[derive(Default)]
+struct AcceptedTokens {
+    cluster_hashes: Vec<TokenHash>,
+    named_tokens: HashMap<TokenHash, NamedToken>,
+    revoked_hashes: Vec<TokenHash>,
+    map_version: u64,
+}
+
+impl AcceptedTokens {
+    fn find_token(&self, hash: TokenHash) -> Option<(&str, AccessRole)> {
+        if self.cluster_hashes.contains(&hash) {
+            return Some((CLUSTER_TOKEN_NAME, AccessRole::Admin));
+        }
+        self.named_tokens.get(&hash).map(|token| (token.name.as_str(), token.role))
+    }
+}
+
+#[derive(Default)]
+pub struct Authenticator(watch::Sender<AcceptedTokens>);
+
+impl Authenticator {
+    pub fn open_session(&self, token: &str) -> Option<Session> {
+        let (hash, tokens) = (hash_token(token), self.0.subscribe());
+        let (name, role) = tokens.borrow().find_token(hash).map(|(name, role)| (name.to_owned(), role))?;
+        Some(Session { name, role, hash, tokens })
+    }
+
+    pub(crate) fn describe_refusal(&self, token: &str) -> &'static str {
+        let is_revoked = self.0.borrow().revoked_hashes.contains(&hash_token(token));
+        if is_revoked { REVOKED_TOKEN_REFUSAL } else { "the token is not this cluster's token" }
+    }
+
+    /// Takes a read lock only, unless `table` has changed.
+    pub fn update_named_tokens(&self, table: &TokenTable) {
+        if self.0.borrow().map_version < table.map_version {
+            self.0.send_modify(|tokens| {
+                tokens.named_tokens = table.valid.iter().map(|token| (token.hash, token.clone())).collect();
+                tokens.revoked_hashes = table.revoked.iter().map(|token| token.hash).collect();
+                tokens.map_version = table.map_version;
+            });
+        }
+    }
+
+    pub(crate) fn set_cluster_tokens(&self, cluster_tokens: &[String]) {
+        self.0.send_modify(|tokens| {
+            tokens.cluster_hashes = cluster_tokens.iter().map(|token| hash_token(token)).collect()
+        });
+    }
+}
+
+/// A token that was valid when a client presented it.
+#[derive(Clone)]
+pub struct Session {
+    pub name: String,
+    pub role: AccessRole,
+    hash: TokenHash,
+    tokens: watch::Receiver<AcceptedTokens>,
+}
+
+impl Session {
+    pub fn check_role(&self, required_role: AccessRole) -> Result<(), String> {
+        let Self { name, role, .. } = self;
+        if self.tokens.borrow().find_token(self.hash).is_none() {
+            Err(format!("token {name:?} is revoked"))
+        } else if *role < required_role {
+            Err(format!("token {name:?} has the role {role}, but this request needs the role {required_role}"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub async fn wait_for_revocation(&mut self) {
+        // An error means that the node's credentials are dropped, which ends the session too.
+        let _ = self.tokens.wait_for(|tokens| tokens.find_token(self.hash).is_none()).await;
+    }
+}

@@ -1,0 +1,96 @@
+"""Named tokens through the Python client and HTTPS."""
+
+import subprocess
+from contextlib import closing
+from http.client import IncompleteRead
+from pathlib import Path
+
+import pytest
+from conftest import StartCluster, find_executable, wait_until
+from test_http_schema import Api
+
+from meshvm import Client, MeshvmError
+
+SOURCE = "from meshvm import hop\ndef main(request):\n    while request == 'endless':\n        hop('p')\n"
+RECORD_LINE = '{"partition": "p", "key": "k", "value": 1}\n'
+
+
+@pytest.fixture(scope="module")
+def credentials(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("credentials")
+    subprocess.check_output([find_executable(), "credentials", "create", directory])
+    return directory
+
+
+@pytest.fixture(scope="module")
+def address(start_cluster: StartCluster, credentials: Path) -> str:
+    return str(start_cluster(f"--credentials={credentials}")[0]["address"])
+
+
+@pytest.fixture
+def admin(address: str, credentials: Path) -> Client:
+    return Client(address, credentials=credentials)
+
+
+def test_python_client_has_its_role_until_revocation(admin: Client, address: str, credentials: Path) -> None:
+    reader = Client(address, credentials=credentials, token=admin.create_token("notebook", role="reader"))
+    assert ("notebook", "reader") in [(token["name"], token["role"]) for token in admin.list_tokens()]
+    with pytest.raises(MeshvmError, match="needs the role writer"):
+        reader.import_records([{"partition": "refused", "key": "k", "value": 1}])
+    assert reader.get("refused", "k") is None
+    assert admin.revoke_token("notebook") == []
+    with pytest.raises(MeshvmError, match="revoked"):
+        reader.get("refused", "k")
+    assert "notebook" not in [token["name"] for token in admin.list_tokens()]
+
+
+def test_each_http_operation_needs_its_role(admin: Client, address: str, credentials: Path) -> None:
+    root = Api(address, credentials, admin.create_token("root", role="admin"))
+    reader, writer = (
+        Api(address, credentials, root.send_request("POST /v1/tokens", {"name": role, "role": role})["token"])
+        for role in ("reader", "writer")
+    )
+    anonymous = Api(address, credentials)
+    launch = {"job_id": "launch", "source": SOURCE, "inputs": [{"id": "a", "input": 1}]}
+    for refused_api, api, request_line, body in [
+        (anonymous, reader, "GET /metrics", None),
+        (anonymous, reader, "POST /v1/check", {"source": SOURCE}),
+        (reader, writer, "POST /v1/records", RECORD_LINE),
+        (reader, writer, "POST /v1/jobs", launch),
+        (anonymous, reader, "GET /v1/jobs/launch/results", None),
+        (reader, writer, "POST /v1/jobs/launch/retry", {}),
+        (anonymous, reader, "POST /v1/jobs/launch/undo?dry_run=true", None),
+        (reader, writer, "POST /v1/jobs/launch/undo?dry_run=false", None),
+        (reader, writer, "POST /v1/call", {"job_id": "call", "source": SOURCE, "id": "a", "input": 1}),
+        (reader, writer, "POST /v1/jobs/call/cancel", None),
+        (writer, root, "PUT /v1/retention", {"retention_seconds": None}),
+        (writer, root, "DELETE /v1/jobs?older_than=30d", None),
+        (writer, root, "GET /v1/tokens", None),
+        (writer, root, "POST /v1/tokens", {"name": "other", "role": "admin"}),
+        (writer, root, "DELETE /v1/tokens/root", None),
+    ]:
+        refused_api.send_request(request_line, expected_status=401 if refused_api is anonymous else 403)
+        api.send_request(request_line, body)
+    assert {job["id"] for job in admin.list_jobs(submitter="writer")} == {"launch", "call"}
+    root.send_request("GET /v1/jobs", expected_status=401)
+    assert anonymous.send_request("GET /healthz") == "ok\n"
+    with closing(anonymous.open_connection()) as connection:
+        connection.request("GET", "/readyz")
+        assert connection.getresponse().read() in (b"ok\n", b"not ready\n")
+
+
+def test_revocation_ends_an_upload_and_a_download(admin: Client, address: str, credentials: Path) -> None:
+    api = Api(address, credentials, admin.create_token("feed", role="writer"))
+    api.launch_job("endless", SOURCE, ["short", "endless"], gas=10**15, max_hops=4 * 10**9)
+    headers = {"Authorization": f"Bearer {api.token}"}
+    with closing(api.open_connection()) as upload, closing(api.open_connection()) as download:
+        download.request("GET", "/v1/jobs/endless/results", headers=headers)
+        results = download.getresponse()
+        upload.request("POST", "/v1/records", RECORD_LINE.replace('"k"', '"fed"'), headers | {"Content-Length": "9999"})
+        wait_until(lambda: admin.get("p", "fed"))
+        admin.revoke_token("feed")
+        assert upload.getresponse().status == 401
+        admin.get_job("endless").cancel()
+        with pytest.raises(IncompleteRead) as error:
+            results.read()
+        assert b"cancelled" not in error.value.partial
