@@ -124,6 +124,8 @@ define_counters! {
     ghosts_evicted,
     /// Parts of inputs that stops requested from the home shard.
     input_parts_requested,
+    /// Parts that were requested for a preview of a stop.
+    input_parts_prefetched,
     /// Inputs that were left at the home shard and then requested whole.
     inputs_requested,
     /// Stops whose state this node has kept as a delegate.

@@ -112,6 +112,7 @@ impl Scenario {
         }
         if seed % 3 == 1 {
             scenario.config.relay_threshold = 3;
+            scenario.config.spans_hosts |= seed % 9 != 1;
         }
         scenario.uses_gateways = seed % 7 >= 5;
         if seed % 11 < 5 {

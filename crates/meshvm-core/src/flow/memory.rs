@@ -94,6 +94,8 @@ pub(crate) struct Memory {
     /// The leaders' lists of the keys that have changed since a delegate's copy.
     pub copy_versions: Pool,
     pub rebuilds: Pool,
+    /// Copies of uncommitted states, and the parts of inputs that were requested for them.
+    pub previews: Pool,
     /// The unpacked inputs that programs have left at their home.
     pub resident_inputs: Pool,
     /// The leaders' copies of scanned partitions.
@@ -136,6 +138,7 @@ impl Memory {
             delegated_states: Pool::new(share(12)),
             diverted_states: Pool::new(share(8)),
             copy_versions: Pool::new(share(64)),
+            previews: Pool::new(share(128)),
             rebuilds: Pool::new(share(32)),
             partition_copies: Pool::new(share(16)),
             resident_inputs: Pool::new(share(4)),

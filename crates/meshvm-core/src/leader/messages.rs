@@ -29,6 +29,9 @@ impl Leader {
                     self.handle_offer(token, Some(state.unpack()), sender, shard, context);
                 }
             }
+            CustodyMessage::Preview { program, input_hash, state } => {
+                self.executor.previews.insert(program, input_hash, state.unpack(), context)
+            }
             CustodyMessage::Probe(mut tokens) => {
                 if check_epoch(&tokens, sender, context) {
                     tokens.retain(|token| !self.delegation.renewals.contains(token, context));

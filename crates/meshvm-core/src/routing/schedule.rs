@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::io::Timestamp;
 
 /// Long enough for a packet to be sent, delivered and handled on machines with one busy core.
-const PHASE_DURATION: Duration = Duration::from_millis(6);
+const PHASE_DURATION: Duration = Duration::from_millis(8);
 /// A driver may end its round this early.
 const WAKE_TOLERANCE: Duration = Duration::from_micros(300);
 

@@ -15,7 +15,7 @@ use super::offered_state::OfferedState;
 use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
 use crate::state::EntryId;
 use crate::store::LinkId;
-use crate::token::{AttemptId, FencingToken, InputHash, QueueKey, TransferId};
+use crate::token::{AttemptId, FencingToken, InputHash, ProgramKey, QueueKey, TransferId};
 
 /// A generous size for the fixed fields of one item of a message.
 pub(super) const ITEM_BYTES: usize = 64;
@@ -148,6 +148,12 @@ pub(crate) enum CustodyMessage {
         state: OfferedState,
         may_divert: bool,
     },
+    /// A state that is not committed yet, from which the receiver learns what to request of its input.
+    Preview {
+        program: ProgramKey,
+        input_hash: InputHash,
+        state: OfferedState,
+    },
     /// Offers without state, all from one source shard and epoch.
     Probe(Vec<FencingToken>),
     Delegation(Box<DelegateRequest>),
@@ -221,6 +227,7 @@ impl CustodyMessage {
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
             Self::Offer { state, .. } => state.count_bytes(),
+            Self::Preview { state, .. } => state.count_bytes(),
             Self::Probe(tokens) => tokens.len() * ITEM_BYTES,
             Self::PayloadResponse { data, .. } => data.len(),
             Self::Delegation(request) => request.estimate_bytes(),
@@ -312,6 +319,7 @@ impl PeerMessage {
             Body::Consensus { .. } => "consensus",
             Body::Ping(_) | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
+            Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",
             Body::Custody(_, CustodyMessage::Probe(_)) => "probe",
             Body::StateRequest { .. } => "state_request",
             Body::Custody(_, CustodyMessage::Delegation(request)) => request.get_kind(),

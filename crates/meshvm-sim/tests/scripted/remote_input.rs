@@ -64,3 +64,18 @@ fn states_are_compressed_between_hosts() {
     // A state that stays on its node is not compressed.
     assert!(3 * packed_bytes < 2 * plain_bytes, "{packed_bytes} and {plain_bytes} bytes per state");
 }
+
+#[test]
+fn previews_request_most_parts_and_survive_the_failure_of_their_sender() {
+    let faults = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound]
+        .map(|kind| build_fault(30, Target::TransferSender { skipped_count: 9 }, kind, 700));
+    let scenarios = faults.map(|fault| {
+        let mut scenario = build_scenario(0, [fault]);
+        let template = ProgramInput { stop_count: 40, padding: "0123456".repeat(30_000), ..Default::default() };
+        scenario.jobs[0].batches[0].1 = build_programs(2, template);
+        scenario.config.relay_threshold = 3;
+        scenario
+    });
+    let counters = check_scenarios(scenarios, &["elected"]);
+    assert!(counters["input_parts_prefetched"] > counters["input_parts_requested"], "{counters:?}");
+}

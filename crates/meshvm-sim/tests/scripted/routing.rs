@@ -10,6 +10,7 @@ const PROGRAM_COUNT: u32 = 100;
 fn build_large_scenario(node_count: u32, faults: impl IntoIterator<Item = Fault>) -> Scenario {
     let (mut scenario, partition_count) = (build_scenario(PROGRAM_COUNT, faults), 50);
     scenario.jobs[0].batches[0].1.iter_mut().for_each(|program| program.partition_count = partition_count);
+    scenario.config.spans_hosts = node_count > 100;
     Scenario { node_count, data_shard_count: node_count, partition_count, ..scenario }
 }
 

@@ -1,7 +1,8 @@
-//! Runs a leader's stops (`runner`, `long_stops`), and requests what they lack: `module_waits`, `remote_input`.
+//! Runs a leader's stops (`runner`, `long_stops`), and requests what they lack: `module_waits`, `remote_input`, `previews`.
 
 mod long_stops;
 mod module_waits;
+mod previews;
 mod remote_input;
 mod runner;
 
@@ -9,6 +10,7 @@ use meshvm_protocol::StopWait;
 
 use self::long_stops::LongStops;
 use self::module_waits::ModuleWaits;
+use self::previews::Previews;
 pub(crate) use self::remote_input::{RemoteInputs, read_input_part};
 pub(crate) use self::runner::StopRunner;
 use super::custody::{Arrival, Inbox};
@@ -26,6 +28,7 @@ pub(crate) struct Executor {
     pub module_waits: ModuleWaits,
     /// The stops whose records are being read from the disk.
     pub disk_waits: LoadQueue<Arrival>,
+    pub previews: Previews,
     remote_inputs: RemoteInputs,
 }
 
@@ -39,7 +42,7 @@ impl Executor {
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        find_earliest([self.long_stops.get_deadline(), self.remote_inputs.get_deadline()])
+        find_earliest([self.long_stops.get_deadline(), self.remote_inputs.get_deadline(), self.previews.get_deadline()])
     }
 
     pub(crate) fn handle_timeouts(
@@ -51,6 +54,7 @@ impl Executor {
         context: &Context,
     ) {
         self.long_stops.handle_timeouts(tail, &mut services.quotas, inbox, context);
+        self.previews.remove_expired(context.now);
         self.remote_inputs.sweep_cache(shard, context.now);
     }
 }

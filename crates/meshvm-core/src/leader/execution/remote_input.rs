@@ -59,6 +59,17 @@ impl RemoteInputs {
         }
     }
 
+    pub(super) fn wait_for_part(
+        &mut self,
+        payload: PayloadId,
+        arrival: Arrival,
+        payloads: &mut PayloadRequests,
+        context: &mut Context,
+    ) {
+        payloads.request_payload(arrival.get_program().home, payload, context);
+        self.waits.insert(payload, arrival);
+    }
+
     pub(crate) fn handle_failed_request(&mut self, payload: PayloadId, inbox: &mut Inbox) {
         if let Some(arrival) = self.waits.remove(&payload) {
             inbox.evict_arrival(arrival);
@@ -182,8 +193,7 @@ impl Executor {
         context.counters.input_parts_requested += u64::from(range.is_some());
         let ProgramKey { home, serial, .. } = arrival.get_program();
         let payload = PayloadId::InputPart { home, serial, range, input_hash: arrival.input.get_hash() };
-        payloads.request_payload(home, payload, context);
-        self.remote_inputs.waits.insert(payload, arrival);
+        self.remote_inputs.wait_for_part(payload, arrival, payloads, context);
     }
 
     pub(crate) fn handle_input_part(
@@ -195,6 +205,7 @@ impl Executor {
     ) {
         let PayloadId::InputPart { range, .. } = payload else { return };
         payloads.end_request(payload);
+        self.previews.store_part(payload, &bytes);
         if let Some(mut arrival) = self.remote_inputs.waits.remove(&payload) {
             match range {
                 Some((start, _)) => arrival.add_input_part(InputPart::new(start as usize, bytes)),

@@ -10,6 +10,7 @@ use meshvm_protocol::{Outcome, Placement, ProgramError, Status};
 use meshvm_vm::{State, read_output, read_summary};
 
 use super::Executor;
+use super::previews::send_preview;
 use crate::context::Context;
 use crate::error::Result;
 use crate::leader::atomic::{AttemptResult, Coordinator, Participant, create_size_error};
@@ -70,10 +71,8 @@ pub(crate) struct StopRunner<'a> {
 impl StopRunner<'_> {
     /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let Some(arrival) = self.inbox.take_next() else {
-            return Ok(0);
-        };
-
+        let Some(arrival) = self.inbox.take_next() else { return self.run_next_preview(shard, context) };
+        let Some(arrival) = self.apply_preview(arrival, context) else { return Ok(STOP_OVERHEAD_GAS) };
         let job = arrival.get_program().job;
         let gas = STOP_OVERHEAD_GAS + self.run_stop(arrival, shard, context)?;
         self.inbox.charge_gas(job, gas);
@@ -332,6 +331,7 @@ impl StopRunner<'_> {
         };
         let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context, running_us };
         let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
+        send_preview(&arrival, stop.destination, &stop.outbound, &state, context);
         let image_bytes = state.image.len();
         propose_stop(
             FinishedStop { inbound, stop, writes, footprint, successor: Successor::Local(state) },
