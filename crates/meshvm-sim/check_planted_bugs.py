@@ -357,6 +357,11 @@ BUGS = {
         (
             Edit(
                 "leader/execution/remote_input.rs",
+                "InputPart { range, .. } = payload",
+                "InputPart { home, serial, range, .. } = payload",
+            ),
+            Edit(
+                "leader/execution/remote_input.rs",
                 "remote_inputs.waits.insert(payload,",
                 "remote_inputs.waits.insert(PayloadId::LaunchInput { home, serial },",
             ),
@@ -369,6 +374,11 @@ BUGS = {
     ),
     "input-part-of-another-home": Bug(
         (
+            Edit(
+                "leader/execution/remote_input.rs",
+                "InputPart { range, .. } = payload",
+                "InputPart { home, serial, range, .. } = payload",
+            ),
             Edit(
                 "leader/execution/remote_input.rs",
                 "remote_inputs.waits.insert(payload,",

@@ -9,6 +9,8 @@ use crate::io::{Timestamp, find_earliest};
 use crate::wire::{Body, PayloadId};
 
 const REQUEST_COUNT_MAX: usize = 12;
+/// A stop that waits for its input holds its state in the inbox.
+const INPUT_REQUEST_COUNT_MAX: usize = 6;
 const SOURCE_COUNT_MAX: usize = 4;
 
 #[derive(Default)]
@@ -86,7 +88,8 @@ impl PayloadRequests {
                 if request.deadline > context.now {
                     return true;
                 }
-                if request.request_count == REQUEST_COUNT_MAX {
+                let is_input = matches!(payload, PayloadId::InputPart { .. });
+                if request.request_count == if is_input { INPUT_REQUEST_COUNT_MAX } else { REQUEST_COUNT_MAX } {
                     failed_payloads.push(payload);
                     return false;
                 }
