@@ -95,7 +95,8 @@ BUGS = {
                 let id = crate::token::TransferId { source: shard.id, sequence: key.1 };
                 let (source_epoch, custodian) = (self.tail.epoch, context.node);
                 let token = crate::token::FencingToken { id, source_epoch, custodian, transfer: stop.outbound };
-                let offer = crate::wire::CustodyMessage::Offer { token, state: state.clone(), may_divert: false };
+                let offered = crate::wire::OfferedState::new(state.clone(), false);
+                let offer = crate::wire::CustodyMessage::Offer { token, state: offered, may_divert: false };
                 context.send_to_leader(key.0, offer);
                 queue.next_sequence += 1;""",
             ),
