@@ -77,7 +77,7 @@ impl Default for Config {
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(60),
             hot_stop_rate: 5000,
-            delegate_core_share: 0.1,
+            delegate_core_share: 0.4,
             relay_threshold: 128,
             spans_hosts: false,
             compresses_transfers: true,

@@ -25,7 +25,7 @@ use crate::io::Timestamp;
 use crate::state::split_trace;
 use crate::stop::Runtime;
 use crate::token::{FencingToken, QueueKey, TransferId, hash_state, measure_state};
-use crate::wire::{CommittedStop, DelegateMessage, DelegateRequest, PayloadId, Rejection, Renewal, UpdateCause};
+use crate::wire::{Body, CommittedStop, DelegateMessage, DelegateRequest, PayloadId, Rejection, Renewal, UpdateCause};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 const RENEWAL_INTERVAL_MAX: Duration = Duration::from_secs(2);
@@ -161,9 +161,17 @@ impl Delegate {
     ) {
         match message {
             _ if !context.has_shard(shard) => {}
-            DelegateMessage::Assignment { epoch, queue, assignment } => {
-                context.routes.learn_leader(shard, epoch, sender, &context.map);
-                if context.get_presumed_leader(shard) == sender {
+            DelegateMessage::Assignment { leader, epoch, queue, assignment, dimension_count } => {
+                let create_body = |dimension_count| {
+                    let assignment = assignment.clone();
+                    Body::Delegate(
+                        shard,
+                        DelegateMessage::Assignment { leader, epoch, queue, assignment, dimension_count },
+                    )
+                };
+                context.router.broadcast(dimension_count, create_body, context.now);
+                context.routes.learn_leader(shard, epoch, leader, &context.map);
+                if context.get_presumed_leader(shard) == leader {
                     context.assignments.insert(shard, queue, assignment, context.now);
                 }
             }

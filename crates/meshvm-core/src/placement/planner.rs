@@ -146,9 +146,7 @@ pub(super) fn get_range_bytes_max(miss_count: u32, context: &Context) -> usize {
 const STOP_MICROSECONDS_MAX: usize = 1000;
 /// Each delegate adds a round trip to the time that a stop waits for its turn.
 const DELEGATE_COUNT_MAX: usize = 20;
-/// A partition becomes hot at this multiple of `Config::delegate_core_share`.
-const HOT_SHARE_FACTOR: f64 = 1.5;
-/// Its node must also lead this share more stops than a typical one, or delegates would only add work.
+/// The node of a hot partition leads this share more stops than a typical one, or delegates would only add work.
 const HOT_NODE_EXCESS: f64 = 0.5;
 /// A write outdates the stops of about one round trip, so this leaves most of them valid.
 const READ_MOSTLY_WRITE_RATE_MAX: f64 = 40.0;
@@ -160,12 +158,13 @@ const LOAD_SMOOTHING: f64 = 0.25;
 /// Copies on all nodes must pay for themselves within this many seconds.
 const BROADCAST_SECONDS_MAX: f64 = 2.0;
 
-/// Returns the microseconds that the stop after `transfer` takes at the leader, if each of its runs uses `gas`.
-pub(crate) fn estimate_stop_cost(transfer: &Transfer, gas: u64, input_request_count: usize, context: &Context) -> u32 {
+/// Returns the microseconds that the stop after `transfer` takes on one node, if it makes `request_count` requests for input or
+/// records and each of its runs uses `gas`.
+pub(crate) fn estimate_stop_cost(transfer: &Transfer, gas: u64, request_count: usize, context: &Context) -> u32 {
     let byte_cost = if context.config.spans_hosts { HOST_CROSSING_FACTOR } else { 1 };
     // The two offers have acknowledgements, and a request's answer leads to another run.
-    let request_cost = (2 + input_request_count) * (BATCHED_REQUEST_COST + size_of::<Transfer>() * byte_cost);
-    let run_cost = (1 + input_request_count) * (STOP_OVERHEAD_GAS + gas) as usize * GAS_COST;
+    let request_cost = (2 + request_count) * (BATCHED_REQUEST_COST + size_of::<Transfer>() * byte_cost);
+    let run_cost = (1 + request_count) * (STOP_OVERHEAD_GAS + gas) as usize * GAS_COST;
     let cost = transfer.state_bytes as usize * byte_cost + request_cost + run_cost;
     (cost / COST_PER_MICROSECOND).min(STOP_MICROSECONDS_MAX) as u32
 }
@@ -193,12 +192,13 @@ impl PartitionLoad {
 
     pub(crate) fn is_hot(&self, was_hot: bool, node_load: &NodeLoad, context: &Context) -> bool {
         let tolerance = get_tolerance(was_hot);
-        self.core_share * tolerance >= HOT_SHARE_FACTOR * context.config.delegate_core_share
+        self.core_share * tolerance >= context.config.delegate_core_share
             && node_load.own_stop_count >= (1.0 + HOT_NODE_EXCESS / tolerance) * node_load.typical_stop_count
     }
 
+    /// One is spare, because the load shows only the stops that the present delegates can run.
     pub(crate) fn count_delegates(&self, context: &Context) -> usize {
-        ((self.core_share / context.config.delegate_core_share).ceil() as usize).min(DELEGATE_COUNT_MAX)
+        ((self.core_share / context.config.delegate_core_share).ceil() as usize + 1).min(DELEGATE_COUNT_MAX)
     }
 
     pub(crate) fn is_read_mostly(&self, was_read_mostly: bool) -> bool {

@@ -239,7 +239,8 @@ impl PartitionRunner<'_> {
         }
         let mut encoded_writes = Vec::with_capacity(writes.memory_bytes());
         encode_writes(writes, &mut encoded_writes);
-        let cost_microseconds = estimate_stop_cost(&token.transfer, gas, holding.input_request_count, context);
+        let request_count = holding.input_request_count + holding.miss_count as usize;
+        let cost_microseconds = estimate_stop_cost(&token.transfer, gas, request_count, context);
         let stop = DelegatedStop { token, stop, writes: encoded_writes.into(), cost_microseconds };
         let bytes = stop.estimate_bytes();
         *self.gas += next_state.image.len() as u64 / 8;

@@ -195,11 +195,9 @@ impl Router {
         Some(detour.inspect(|&node| _ = self.probe_link(node, now)).unwrap_or(next_node))
     }
 
-    /// Returns the neighbours that answer pings, by dimension. Most messages for this node arrive through the last one.
-    pub(crate) fn list_neighbours(&self, now: Timestamp) -> Vec<Vec<NodeId>> {
-        let mut lines = self.grid.list_lines(self.node);
-        lines.iter_mut().for_each(|line| line.retain(|&node| !self.is_silent(node, now)));
-        lines
+    /// Returns the neighbours that answer pings.
+    pub(crate) fn list_neighbours(&self, now: Timestamp) -> Vec<NodeId> {
+        self.grid.list_lines(self.node).into_iter().flatten().filter(|&node| !self.is_silent(node, now)).collect()
     }
 
     pub(crate) fn is_silent(&self, peer: NodeId, now: Timestamp) -> bool {

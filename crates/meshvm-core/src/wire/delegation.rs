@@ -99,7 +99,7 @@ pub(crate) struct DelegatedStop {
     pub token: FencingToken,
     pub stop: PreparedStop,
     pub writes: Bytes,
-    /// What the stop would have cost the leader.
+    /// The stop's share of its partition's load.
     pub cost_microseconds: u32,
 }
 
@@ -145,10 +145,13 @@ pub(crate) enum DelegateRequest {
 /// For the delegate on a node, about one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DelegateMessage {
+    /// A broadcast, which the receiver spreads over `dimension_count` dimensions of the grid.
     Assignment {
+        leader: NodeId,
         epoch: Epoch,
         queue: QueueKey,
         assignment: Assignment,
+        dimension_count: u8,
     },
     /// An offer to the shard, which its sender or a relay has diverted.
     Offer(FencingToken, OfferedState),

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{Epoch, NodeId, ShardId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use meshvm_protocol::NodeId;
+use rustc_hash::FxHashMap;
+use twox_hash::XxHash3_64;
 
 use crate::context::Context;
 use crate::error::Result;
@@ -36,10 +37,6 @@ struct HotPartition {
     load: PartitionLoad,
     last_hot_time: Timestamp,
     assignment: Assignment,
-    /// The relays next to the leader cannot divert the states by themselves, so every sender gets the assignment.
-    needs_senders: bool,
-    /// The nodes that have been sent the assignment since it was last renewed.
-    informed_nodes: FxHashSet<NodeId>,
     next_renewal: Timestamp,
 }
 
@@ -48,7 +45,6 @@ pub(crate) struct HotPartitions {
     samples: FxHashMap<QueueKey, Sample>,
     interval_start: Timestamp,
     partitions: BTreeMap<QueueKey, HotPartition>,
-    epoch: Epoch,
 }
 
 impl HotPartitions {
@@ -73,26 +69,6 @@ impl HotPartitions {
         sample.writing_stop_count += u32::from(has_writes);
     }
 
-    /// Sends the assignment of `queue`, if it has one, unless `node` has it.
-    pub(crate) fn inform_node(&mut self, shard: ShardId, queue: QueueKey, node: NodeId, context: &mut Context) {
-        if let Some(partition) = self.partitions.get_mut(&queue)
-            && partition.informed_nodes.insert(node)
-        {
-            let assignment = partition.assignment.clone();
-            context.send(
-                node,
-                Body::Delegate(shard, DelegateMessage::Assignment { epoch: self.epoch, queue, assignment }),
-            );
-        }
-    }
-
-    /// Keeps the assignment alive at the nodes that the state of a delegated stop has passed.
-    pub(super) fn renew_senders(&mut self, shard: ShardId, queue: QueueKey, nodes: [NodeId; 2], context: &mut Context) {
-        if self.partitions.get(&queue).is_some_and(|partition| partition.needs_senders) {
-            nodes.into_iter().for_each(|node| self.inform_node(shard, queue, node, context));
-        }
-    }
-
     /// Ends the interval.
     pub(super) fn update_assignments(
         &mut self,
@@ -108,7 +84,6 @@ impl HotPartitions {
             stop_rate: f64::from(sample.stop_count) / seconds,
             write_rate: f64::from(sample.writing_stop_count) / seconds,
         };
-        self.epoch = tail.epoch;
         self.partitions.retain(|&queue, partition| {
             partition.load.add_sample(measure(&self.samples.remove(&queue).unwrap_or_default()));
             if partition.load.is_hot(true, node_load, context) {
@@ -132,7 +107,7 @@ impl HotPartitions {
         Ok(())
     }
 
-    /// Renews the assignment if that is due, or if the partition needs more delegates or the other mode.
+    /// Renews the assignment if that is due, or if the partition needs another delegate or the other mode.
     fn assign_delegates(
         &mut self,
         queue: QueueKey,
@@ -141,8 +116,7 @@ impl HotPartitions {
         context: &mut Context,
     ) -> Result<()> {
         let partition = self.partitions.get_mut(&queue).expect("the queue is hot");
-        let lines = context.router.list_neighbours(context.now);
-        let (mut delegates, relay_count) = rank_candidates(&lines, context.map.get_replicas(shard.id), queue);
+        let mut delegates = rank_candidates(queue, context.map.get_replicas(shard.id), context);
         delegates.truncate(partition.load.count_delegates(context));
         if delegates.is_empty() {
             self.partitions.remove(&queue);
@@ -150,8 +124,8 @@ impl HotPartitions {
         }
         let previous = &partition.assignment;
         let is_read_mostly = partition.load.is_read_mostly(previous.is_read_mostly);
-        let has_grown = (1..delegates.len()).contains(&previous.delegates.len());
-        if context.now < partition.next_renewal && !has_grown && is_read_mostly == previous.is_read_mostly {
+        let has_new_delegate = !previous.delegates.is_empty() && !previous.delegates.starts_with(&delegates);
+        if context.now < partition.next_renewal && !has_new_delegate && is_read_mostly == previous.is_read_mostly {
             return Ok(());
         }
         if is_read_mostly {
@@ -161,25 +135,25 @@ impl HotPartitions {
                 delegates.clear();
             }
         }
-        partition.needs_senders = !(1..=relay_count).contains(&delegates.len());
         partition.assignment = Assignment { delegates, is_read_mostly };
         partition.next_renewal = context.now + ASSIGNMENT_INTERVAL;
-        partition.informed_nodes.clear();
-        for node in lines.into_iter().flatten().chain([context.node]) {
-            self.inform_node(shard.id, queue, node, context);
+        let (leader, epoch) = (context.node, tail.epoch);
+        // The direct messages overtake the first diverted states, and their pings expose a failed delegate.
+        let recipients = partition.assignment.delegates.iter().map(|&delegate| (delegate, 0));
+        for (node, dimension_count) in recipients.chain([(leader, u8::MAX)]) {
+            let assignment = partition.assignment.clone();
+            let message = DelegateMessage::Assignment { leader, epoch, queue, assignment, dimension_count };
+            context.send(node, Body::Delegate(shard.id, message));
         }
         Ok(())
     }
 }
 
-/// Orders the neighbours in `lines` by preference, and also returns how many of the first are in the last line, which
-/// most states pass anyway. `replicas` come last, because they apply the stops. Each queue starts at another node.
-fn rank_candidates(lines: &[Vec<NodeId>], replicas: &[NodeId], queue: QueueKey) -> (Vec<NodeId>, usize) {
-    let rotated_lines = lines
-        .iter()
-        .rev()
-        .map(|line| line.iter().cycle().skip(queue.get_hash() as usize % line.len().max(1)).take(line.len()));
-    let mut candidates: Vec<_> = rotated_lines.flatten().copied().collect();
-    candidates.sort_by_key(|node| replicas.contains(node));
-    (candidates, lines.last().map_or(0, |line| line.iter().filter(|node| !replicas.contains(node)).count()))
+/// Returns the leader's neighbours, which a grant reaches in one leg, in an order of their own for each queue. `replicas`
+/// come last, because they apply the stops.
+fn rank_candidates(queue: QueueKey, replicas: &[NodeId], context: &Context) -> Vec<NodeId> {
+    let mut candidates = context.router.list_neighbours(context.now);
+    let hash_node = |node: &NodeId| XxHash3_64::oneshot_with_seed(queue.get_hash().into(), &node.0.to_le_bytes());
+    candidates.sort_by_cached_key(|node| (replicas.contains(node), hash_node(node)));
+    candidates
 }

@@ -286,14 +286,13 @@ impl StopRunner<'_> {
     }
 
     /// Counts a finished plain stop toward the load of its partition.
-    fn record_delegable_stop(&mut self, arrival: &Arrival, stop: &RunningStop, context: &mut Context) {
+    fn record_delegable_stop(&mut self, arrival: &Arrival, stop: &RunningStop, context: &Context) {
         let gas = stop.slice_gas_used;
-        if let Origin::Transfer { token: FencingToken { ref transfer, .. }, holder } = arrival.origin
+        if let Origin::Transfer { token: FencingToken { ref transfer, .. }, .. } = arrival.origin
             && gas <= DELEGATED_GAS_MAX
         {
             let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
             self.hot_partitions.record_stop(transfer.queue, &stop.partition_prefix, cost, stop.has_writes());
-            self.hot_partitions.inform_node(self.tail.shard, transfer.queue, holder, context);
         }
     }
 

@@ -39,7 +39,7 @@ pub(super) struct Settings {
     /// The stops per second from which a shard's leader may hand its other shards to peers [default: 5000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) hot_stop_rate: Option<u32>,
-    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 10]
+    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 40]
     #[arg(long = "delegate-load", value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) delegate_load_percent: Option<u32>,
     /// The bytes per second at which this node copies shards from other nodes [default: 64MiB]
