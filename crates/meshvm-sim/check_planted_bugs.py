@@ -183,10 +183,16 @@ BUGS = {
     ),
     "delegate-grant-omits-absences": plant("placement/record_cache.rs", "self.remove_records(range);", ""),
     "delegate-cache-keeps-other-keys": plant("placement/record_cache.rs", "sequence != self.version.sequence", "false"),
-    "delegate-cache-keeps-own-writes": plant(
-        "placement/runs.rs",
-        "turn.cache.apply_unconfirmed_writes(&writes);",
-        "turn.cache.apply_unconfirmed_writes(&writes); self.partition.cache.apply_unconfirmed_writes(&writes);",
+    "delegate-cache-keeps-own-writes": Bug(
+        (
+            Edit("placement/record_cache.rs", "records: PartitionCopy,", "pub records: PartitionCopy,"),
+            Edit(
+                "placement/runs.rs",
+                "self.partition.send_batch(turn.batch, context);",
+                """self.partition.send_batch(turn.batch, context);
+                if let UnconfirmedWrites::Copy(copy) = turn.writes { self.partition.cache.records = copy; }""",
+            ),
+        )
     ),
     "delegate-miss-reads-absent": plant(
         "placement/record_cache.rs",

@@ -9,7 +9,7 @@ use meshvm_protocol::ShardId;
 
 use super::holdings::{Holding, Holdings, Phase};
 use super::planner::{get_copy_bytes_max, get_range_bytes_max};
-use super::record_cache::RecordCache;
+use super::record_cache::{RecordCache, UnconfirmedWrites};
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
@@ -19,8 +19,9 @@ use crate::wire::{Batch, BatchBase, CopyRequest, CopyUpdate, CustodyMessage, Del
 
 /// The time during which the delegate has the grant.
 pub(super) struct Turn {
-    /// The granted contents, with the writes of this turn.
-    pub cache: RecordCache,
+    pub writes: UnconfirmedWrites,
+    /// The cache must keep the granted contents until the turn ends.
+    pub deferred_updates: Vec<(UpdateCause, CopyUpdate)>,
     pub stops: VecDeque<TransferId>,
     pub batch: Batch,
     pub batch_bytes: usize,
@@ -92,6 +93,9 @@ impl Partition {
         holdings: &mut Holdings,
         context: &mut Context,
     ) {
+        if let Some(turn) = &mut self.turn {
+            return turn.deferred_updates.push((cause, update.clone()));
+        }
         self.cache.apply_update(update);
         match cause {
             UpdateCause::Read(number) => {
@@ -100,22 +104,19 @@ impl Partition {
                     self.resume_stops(read.stops, holdings);
                 }
             }
-            // A duplicate, or the successor of a grant that has expired during this turn.
-            UpdateCause::Grant(number) if let Some(turn) = &mut self.turn => {
-                turn.batch.grant = turn.batch.grant.max(Some(number))
-            }
             UpdateCause::Grant(number) => {
                 let is_latest = update.version == self.cache.get_version();
                 let stops = if is_latest { mem::take(&mut self.awaiting_grant) } else { Vec::new() };
                 self.grant_request = None;
                 self.charge_stops(&stops, update, holdings, context);
                 let batch = self.create_batch(BatchBase::Version(self.cache.get_version()), Some(number), context);
-                let cache = self.cache.clone();
-                self.turn = Some(Turn { cache, stops: stops.into(), batch, batch_bytes: 0, total_bytes: 0 });
+                let (writes, deferred_updates) = (self.cache.begin_writes(), Vec::new());
+                self.turn =
+                    Some(Turn { writes, deferred_updates, stops: stops.into(), batch, batch_bytes: 0, total_bytes: 0 });
             }
             UpdateCause::OutdatedBatch => {}
         }
-        self.reservation.resize(size_of::<Self>() + 2 * self.cache.memory_bytes());
+        self.reservation.resize(size_of::<Self>() + self.cache.memory_bytes());
     }
 
     /// Divides the size of `update` among the stops that needed it. The whole copy of a hot partition serves later stops too.
@@ -230,6 +231,6 @@ impl Partition {
     pub(super) fn evict_records(&mut self, stops: &[TransferId], holdings: &Holdings, context: &Context) {
         let reads = self.iter_holdings(stops, holdings).flat_map(|holding| holding.reads.iter().cloned());
         self.cache.evict_ranges(get_copy_bytes_max(context), || reads.collect());
-        self.reservation.resize(size_of::<Self>() + 2 * self.cache.memory_bytes());
+        self.reservation.resize(size_of::<Self>() + self.cache.memory_bytes());
     }
 }

@@ -1,12 +1,16 @@
 //! A delegate's copy of a partition, or of some of its keys and ranges.
 
+use std::ops::ControlFlow;
+
 use rangemap::{RangeMap, RangeSet};
 
 use crate::store::{Key, KeyRange, Memtable, PartitionCopy, TableReader, ValueRef};
-use crate::store::{get_key_range, get_whole_range, keys, visit_writes};
+use crate::store::{get_whole_range, keys, visit_writes};
 use crate::wire::{CopyRequest, CopyUpdate, CopyVersion};
 
 const RANGE_BYTES: usize = 128;
+/// A write may move the rest of a copy, so a larger one gets a layer.
+const CLONED_BYTES_MAX: usize = 64 << 10;
 
 /// What the cache knows about the ranges that a stop has read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,11 +21,31 @@ pub(super) enum Coverage {
     Current,
 }
 
-#[derive(Clone, Default)]
+/// The writes of one turn, which its later stops see. They never enter the cache, because the leader may reject them.
+pub(super) enum UnconfirmedWrites {
+    /// With all other records, which makes scans faster.
+    Copy(PartitionCopy),
+    Layer(Memtable),
+}
+
+impl UnconfirmedWrites {
+    pub(super) fn add_writes(&mut self, writes: Memtable) {
+        match self {
+            Self::Copy(copy) => {
+                writes.iter_from(&[]).for_each(|(key, value)| copy.write(key, value.map(ValueRef::expect_inline)))
+            }
+            Self::Layer(layer) => layer.absorb(writes),
+        }
+    }
+}
+
+#[derive(Default)]
 pub(super) struct RecordCache {
     prefix: Key,
     records: PartitionCopy,
-    /// The ranges of which `records` has the full contents, and the sequence as of which it does.
+    /// A layer over `records`, with the updates of a partial copy since the last eviction.
+    recent_records: Memtable,
+    /// The ranges of which the cache has the full contents, and the sequence as of which it does.
     sequences: RangeMap<Key, u64>,
     /// The latest version that the delegate has heard of.
     version: CopyVersion,
@@ -45,12 +69,18 @@ impl RecordCache {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.records.memory_bytes() + RANGE_BYTES * self.sequences.len()
+        self.records.memory_bytes() + self.recent_records.memory_bytes() + RANGE_BYTES * self.sequences.len()
     }
 
     /// Shows a key outside the cached ranges as absent, so the caller must check `get_coverage`.
-    pub(super) fn read_records(&self) -> TableReader<'_> {
-        TableReader::from_copy(&self.records)
+    pub(super) fn read_records<'a>(&'a self, writes: Option<&'a UnconfirmedWrites>) -> TableReader<'a> {
+        match writes {
+            Some(UnconfirmedWrites::Copy(copy)) => TableReader::from_copy(copy),
+            Some(UnconfirmedWrites::Layer(layer)) => {
+                TableReader::from_copy(&self.records).overlay([&self.recent_records, layer])
+            }
+            None => TableReader::from_copy(&self.records).overlay([&self.recent_records]),
+        }
     }
 
     /// A whole copy ignores `reads`.
@@ -108,7 +138,7 @@ impl RecordCache {
     }
 
     fn clear_records(&mut self) {
-        (self.records, self.sequences, self.retained_bytes) = Default::default();
+        (self.records, self.recent_records, self.sequences, self.retained_bytes) = Default::default();
     }
 
     pub(super) fn apply_update(&mut self, update: &CopyUpdate) {
@@ -127,26 +157,29 @@ impl RecordCache {
             current_ranges.push(range.clone());
         }
         self.sequences.extend(current_ranges.into_iter().map(|range| (range, update.version.sequence)));
-        if visit_writes(&update.writes, |key, value| self.records.write(&keys::extend(&self.prefix, key), value))
-            .is_err()
-        {
+        let write_record = |key: &[u8], value: Option<&[u8]>| {
+            let key = keys::extend(&self.prefix, key);
+            if self.is_partial { self.recent_records.write(&key, value) } else { self.records.write(&key, value) }
+        };
+        if visit_writes(&update.writes, write_record).is_err() {
             self.clear_records();
         }
     }
 
     fn remove_records(&mut self, range: &KeyRange) {
-        self.records.remove_range(&keys::extend(&self.prefix, &range.start), &keys::extend(&self.prefix, &range.end));
+        let (start, end) = (keys::extend(&self.prefix, &range.start), keys::extend(&self.prefix, &range.end));
+        self.records.remove_range(&start, &end);
+        let recent_keys = self.recent_records.iter_from(&start).map(|(key, _)| Key::from_slice(key));
+        Vec::from_iter(recent_keys.take_while(|key| *key < end))
+            .into_iter()
+            .for_each(|key| self.recent_records.delete(key));
     }
 
-    /// Shows a stop's writes to the next stops of its batch. The cache then matches no version, and must be dropped
-    /// when the grant ends.
-    pub(super) fn apply_unconfirmed_writes(&mut self, writes: &Memtable) {
-        for (key, value) in writes.iter_from(&[]) {
-            self.records.write(key, value.map(ValueRef::expect_inline));
-            let key = &key[self.prefix.len()..];
-            if self.is_partial && self.sequences.get(&Key::from_slice(key)) != Some(&self.version.sequence) {
-                self.sequences.insert(get_key_range(key), self.version.sequence);
-            }
+    pub(super) fn begin_writes(&self) -> UnconfirmedWrites {
+        if self.is_partial || self.records.len() > CLONED_BYTES_MAX {
+            UnconfirmedWrites::Layer(Memtable::default())
+        } else {
+            UnconfirmedWrites::Copy(self.records.clone())
         }
     }
 
@@ -157,8 +190,15 @@ impl RecordCache {
         }
         let needed_ranges = list_needed_ranges();
         needed_ranges.gaps(&get_whole_range()).for_each(|gap| self.sequences.remove(gap));
-        let prefix_length = self.prefix.len();
-        self.records = self.records.filter_keys(|key| needed_ranges.contains(&Key::from_slice(&key[prefix_length..])));
+        let mut records = PartitionCopy::default();
+        let scan = self.read_records(None).scan(&self.prefix, &self.prefix, |key, value| {
+            if needed_ranges.contains(&Key::from_slice(&key[self.prefix.len()..])) {
+                records.write(key, Some(value.expect_inline()));
+            }
+            Ok(ControlFlow::Continue(()))
+        });
+        scan.expect("a scan of memory does not fail");
+        (self.records, self.recent_records) = (records, Memtable::default());
         (self.is_partial, self.retained_bytes) = (true, self.memory_bytes());
     }
 }
@@ -172,7 +212,7 @@ mod tests {
     use meshvm_protocol::Epoch;
 
     use super::*;
-    use crate::store::{encode_write, get_prefix_range};
+    use crate::store::{encode_write, get_key_range, get_prefix_range};
 
     fn build_update(epoch: u64, sequence: u64, writes: &[(&str, Option<&str>)]) -> CopyUpdate {
         let mut buffer = Vec::new();
@@ -182,7 +222,7 @@ mod tests {
     }
 
     fn read_key<'a>(cache: &'a RecordCache, key: &str) -> (Coverage, Option<&'a [u8]>) {
-        let value = cache.read_records().get_inline(&keys::encode_record("p", key)).unwrap();
+        let value = cache.read_records(None).get_inline(&keys::encode_record("p", key)).unwrap();
         (cache.get_coverage(&[get_key_range(key.as_bytes())]), value)
     }
 

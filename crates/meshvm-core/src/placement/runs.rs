@@ -10,7 +10,7 @@ use meshvm_vm::{MissingInput, State};
 use super::holdings::{Holding, HoldingKey, Holdings, Phase, is_fenced};
 use super::partition::{Partition, Turn};
 use super::planner::{choose_input_range, estimate_stop_cost};
-use super::record_cache::{Coverage, RecordCache};
+use super::record_cache::{Coverage, RecordCache, UnconfirmedWrites};
 use crate::context::Context;
 use crate::error::Result;
 use crate::state::strip_trace;
@@ -51,6 +51,7 @@ pub(super) struct PartitionRunner<'a> {
 fn run_stop(
     holding: &mut Holding,
     cache: &RecordCache,
+    earlier_writes: Option<&UnconfirmedWrites>,
     runtime: &mut Runtime,
     context: &Context,
 ) -> Result<(RunOutcome, u64)> {
@@ -60,7 +61,7 @@ fn run_stop(
         return Ok((RunOutcome::Unsuitable, 0));
     };
     stop.reads = cache.is_partial().then(Vec::new);
-    let ending = stop.run_slice(cache.read_records(), None, context)?;
+    let ending = stop.run_slice(cache.read_records(earlier_writes), None, context)?;
     let (missing_input, gas) = (stop.get_missing_input(), stop.slice_gas_used);
     let reads = stop.reads.take().unwrap_or_default();
     holding.reservation.grow(size_of_val(&reads[..]).saturating_sub(size_of_val(&holding.reads[..])));
@@ -100,6 +101,9 @@ impl PartitionRunner<'_> {
         if turn.stops.is_empty() || turn.total_bytes >= turn_bytes_max {
             self.partition.awaiting_grant.splice(..0, turn.stops);
             self.partition.send_batch(turn.batch, context);
+            for (cause, update) in turn.deferred_updates {
+                self.partition.handle_update(cause, &update, self.holdings, context);
+            }
         } else {
             self.partition.turn = Some(turn);
         }
@@ -116,16 +120,16 @@ impl PartitionRunner<'_> {
             return Ok(());
         }
         // The grant has left the leader before the request of this stop arrived.
-        if turn.cache.get_coverage(&holding.reads) != Coverage::Current {
+        if self.partition.cache.get_coverage(&holding.reads) != Coverage::Current {
             holding.failure_count += 1;
             self.enqueue_stop(key, Phase::AwaitingGrant, context);
             return Ok(());
         }
-        let (outcome, gas) = run_stop(holding, &turn.cache, self.runtime, context)?;
+        let (outcome, gas) = run_stop(holding, &self.partition.cache, Some(&turn.writes), self.runtime, context)?;
         *self.gas += STOP_OVERHEAD_GAS + gas;
         if let RunOutcome::Finished { ending, writes, is_current: true } = outcome {
-            turn.cache.apply_unconfirmed_writes(&writes);
             let bytes = self.add_to_batch(key, ending, &writes, gas, &mut turn.batch, context);
+            turn.writes.add_writes(writes);
             (turn.batch_bytes, turn.total_bytes) = (turn.batch_bytes + bytes, turn.total_bytes + bytes);
         } else {
             context.counters.granted_stops_missed += 1;
@@ -158,7 +162,7 @@ impl PartitionRunner<'_> {
                 self.enqueue_stop(key, Phase::AwaitingGrant, context);
                 continue;
             }
-            let (outcome, gas) = run_stop(holding, cache, self.runtime, context)?;
+            let (outcome, gas) = run_stop(holding, cache, None, self.runtime, context)?;
             *self.gas += STOP_OVERHEAD_GAS + gas;
             context.counters.trial_runs += u64::from(!is_read_mostly);
             match outcome {

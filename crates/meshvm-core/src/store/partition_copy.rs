@@ -73,16 +73,6 @@ impl PartitionCopy {
         size_of::<Self>() + self.records.capacity() + size_of_val(&self.ends[..])
     }
 
-    /// Returns a copy of the records whose key satisfies `is_kept`.
-    pub(crate) fn filter_keys(&self, is_kept: impl Fn(&[u8]) -> bool) -> Self {
-        let mut copy = Self::default();
-        for index in (0..self.ends.len()).filter(|&index| is_kept(self.get_record(index).0)) {
-            copy.records.extend_from_slice(&self.records[self.get_range(index)]);
-            copy.ends.push(copy.records.len() as u32);
-        }
-        copy
-    }
-
     /// Deletes the keys from `start` up to, but without, `end`.
     pub(crate) fn remove_range(&mut self, start: &[u8], end: &[u8]) {
         let first_index = self.search(0, |key| key < start);
