@@ -45,8 +45,6 @@ pub struct Config {
     pub clock_origin: Duration,
     /// The silence after which a node's replicas are rebuilt on other nodes.
     pub rebuild_timeout: Duration,
-    /// The stops per second from which a shard may make its leader shed its other shards.
-    pub hot_stop_rate: u32,
     /// The share of a core that a hot partition should take on each of its delegates (journal/delegates.md).
     pub delegate_core_share: f64,
     /// In a cluster of more nodes than this, hops always go through relays (journal/routing.md).
@@ -76,7 +74,6 @@ impl Default for Config {
             snapshot_bytes_per_second: const { NonZeroU64::new(64 << 20).unwrap() },
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(60),
-            hot_stop_rate: 5000,
             delegate_core_share: 0.4,
             relay_threshold: 128,
             spans_hosts: false,

@@ -31,7 +31,7 @@ pub(super) struct Outgoing {
     /// Messages from this node to itself.
     local_messages: VecDeque<Body>,
     /// See `Body::Consensus`.
-    is_shedding: bool,
+    is_stopping: bool,
     is_idle: bool,
 }
 
@@ -96,18 +96,18 @@ impl Context {
     }
 
     fn build_consensus_batch(&self, messages: Vec<(ShardId, GroupMessage)>) -> Body {
-        let is_shedding = self.outgoing.is_shedding;
+        let is_stopping = self.outgoing.is_stopping;
         Body::Consensus {
             boot_id: self.boot_id,
             map_version: self.map.version,
-            is_shedding,
+            is_stopping,
             is_idle: self.outgoing.is_idle,
             messages,
         }
     }
 
-    pub(crate) fn announce_shedding(&mut self, is_shedding: bool) {
-        self.outgoing.is_shedding = is_shedding;
+    pub(crate) fn announce_shutdown(&mut self) {
+        self.outgoing.is_stopping = true;
     }
 
     pub(crate) fn announce_idleness(&mut self, is_idle: bool) {

@@ -226,6 +226,10 @@ impl Leader {
         self.borrow_delegation_server(shard).issue_grants(context)
     }
 
+    pub(crate) fn has_hot_partition(&self) -> bool {
+        self.delegation.hot_partitions.iter_queues().next().is_some()
+    }
+
     pub(crate) fn awaits_batch(&self) -> bool {
         self.delegation.awaits_batch()
     }

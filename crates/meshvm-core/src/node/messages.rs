@@ -71,8 +71,8 @@ impl Node {
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
-            Body::Consensus { boot_id, map_version, is_shedding, is_idle, messages } => {
-                self.raft_services.balancer.record_peer(sender, is_shedding);
+            Body::Consensus { boot_id, map_version, is_stopping, is_idle, messages } => {
+                self.raft_services.record_peer(sender, is_stopping);
                 self.membership.compare_versions(sender, map_version, context);
                 if self.raft_services.liveness.record_message(sender, boot_id, is_idle, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));

@@ -176,9 +176,9 @@ impl Node {
         leaders.map(Leader::count_transfers).sum::<usize>() + self.services.delegate.count_stops()
     }
 
-    /// Whether the node has recently led a shard with many times the stops of its others.
+    /// Whether the node leads a partition that has delegates.
     pub fn leads_hot_shard(&self) -> bool {
-        self.raft_services.balancer.is_shedding()
+        self.replicas.values().filter_map(|replica| replica.leader.as_ref()).any(Leader::has_hot_partition)
     }
 
     /// The latest version that the node knows. The driver finds the addresses of peers in it.

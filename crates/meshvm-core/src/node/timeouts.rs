@@ -8,7 +8,7 @@ use super::Node;
 use super::timers::Timer;
 use crate::error::Result;
 use crate::io::NEXT_TICK;
-use crate::raft::ShardLoad;
+use crate::placement::ShardLoad;
 use crate::replica::Replica;
 use crate::wire::Body;
 
@@ -79,8 +79,6 @@ impl Node {
         if self.idle_detector.is_heartbeat_due(&self.replicas, &self.raft_services, context) {
             self.replicas.values_mut().for_each(|replica| replica.send_heartbeats(&self.raft_services, context));
         }
-        self.raft_services.balancer.update(iter_loads(&self.replicas), context.config.hot_stop_rate, now);
-        context.announce_shedding(self.raft_services.balancer.is_shedding());
         self.membership.tick(&mut self.replicas, &mut self.raft_services, context)?;
         context.routes.age_hop_latency();
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();

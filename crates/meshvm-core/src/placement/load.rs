@@ -6,12 +6,18 @@ use std::time::Duration;
 use meshvm_protocol::{ClusterMap, ShardId};
 
 use crate::io::Timestamp;
-use crate::raft::ShardLoad;
 
 /// The interval over which loads are measured.
 pub(crate) const LOAD_INTERVAL: Duration = Duration::from_millis(50);
 /// The weight of the earlier intervals.
 const DECAY: f64 = 0.5;
+
+pub(crate) struct ShardLoad {
+    pub shard: ShardId,
+    /// Since the process started.
+    pub stop_count: u64,
+    pub is_led: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct NodeLoad {

@@ -189,7 +189,7 @@ impl Group {
         if self.get_leader_silence(context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)
-            && !raft_services.balancer.is_stopping
+            && !raft_services.is_stopping
         {
             self.election.next_campaign = context.now + PRE_VOTE_INTERVAL + context.draw_jitter(PRE_VOTE_INTERVAL);
             tracing::debug!(shard = %self.shard, ?timeout, "requesting pre-votes");
@@ -254,11 +254,11 @@ impl Group {
     /// The preferred replica or, if this one is next to be removed, any voter that stays. A node that is stopping
     /// chooses the voter with the longest log.
     pub(crate) fn choose_successor(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
-        if raft_services.balancer.is_stopping {
+        if raft_services.is_stopping {
             let voters = self.configurations.get_effective().iter_voters().filter(|&node| {
                 node != context.node
                     && raft_services.liveness.is_alive(node, context.now)
-                    && !raft_services.balancer.is_peer_shedding(node)
+                    && !raft_services.stopping_peers.contains(&node)
             });
             return voters.min_by_key(|&node| (Reverse(self.get_match_index(node)), self.get_rank(node, context)));
         }
@@ -270,16 +270,8 @@ impl Group {
                 .find(|&node| self.is_voter(node) && raft_services.liveness.is_alive(node, context.now));
         }
         let is_eligible = |&node: &NodeId| {
-            node != context.node && self.is_voter(node) && !raft_services.balancer.is_peer_shedding(node)
+            node != context.node && self.is_voter(node) && !raft_services.stopping_peers.contains(&node)
         };
-        if target[0] == context.node && raft_services.balancer.should_shed(self.shard) {
-            let followers = if self.shard.0.count_ones().is_multiple_of(2) {
-                [target[1], target[2]]
-            } else {
-                [target[2], target[1]]
-            };
-            return followers.into_iter().find(is_eligible);
-        }
         Some(target[0]).filter(is_eligible)
     }
 
@@ -305,9 +297,7 @@ impl Group {
                 self.raw.transfer_leader(preferred.0.into());
             }
             Some(_) => {}
-            None if raft_services.balancer.is_stopping => {
-                self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT)
-            }
+            None if raft_services.is_stopping => self.election.handover_deadline = Some(now + HANDOVER_TIMEOUT),
             None => {
                 let matched = raft.prs().get(preferred.0.into()).map_or(0, |progress| progress.matched);
                 if now >= self.election.next_handover

@@ -4,7 +4,6 @@
 //! all their shards, and `election` decides when to campaign. An idle group therefore does no Raft work, and a run
 //! is reproducible from a seed.
 
-mod balancer;
 mod ballot;
 mod configuration;
 mod conversion;
@@ -19,8 +18,10 @@ mod raft_log;
 mod rejoin;
 mod snapshot;
 
-use self::balancer::Balancer;
-pub(crate) use self::balancer::ShardLoad;
+use std::collections::BTreeSet;
+
+use meshvm_protocol::NodeId;
+
 use self::failover_priority::FailoverPriority;
 pub(crate) use self::group::Group;
 pub(crate) use self::liveness::IDLE_HEARTBEAT_PERIOD;
@@ -34,7 +35,9 @@ use crate::flow::Throttle;
 /// What the Raft groups of one node share.
 pub(crate) struct RaftServices {
     pub liveness: Liveness,
-    pub balancer: Balancer,
+    /// A node that is stopping hands its leaderships over, and takes none.
+    pub is_stopping: bool,
+    stopping_peers: BTreeSet<NodeId>,
     pub failover_priority: FailoverPriority,
     snapshot_download_count: usize,
     snapshot_throttle: Throttle,
@@ -44,10 +47,19 @@ impl RaftServices {
     pub(crate) fn new(context: &Context) -> Self {
         Self {
             liveness: Liveness::new(context.node, &context.config, context.now),
-            balancer: Balancer::default(),
+            is_stopping: false,
+            stopping_peers: BTreeSet::new(),
             failover_priority: FailoverPriority::default(),
             snapshot_download_count: 0,
             snapshot_throttle: Throttle::new(context.config.snapshot_bytes_per_second),
+        }
+    }
+
+    pub(crate) fn record_peer(&mut self, node: NodeId, is_stopping: bool) {
+        if is_stopping {
+            self.stopping_peers.insert(node);
+        } else {
+            self.stopping_peers.remove(&node);
         }
     }
 }

@@ -55,8 +55,8 @@ pub(crate) enum Body {
     Consensus {
         boot_id: u64,
         map_version: u64,
-        /// The sender leads a very hot shard, and takes no other leadership back.
-        is_shedding: bool,
+        /// The sender is shutting down, and takes no leadership.
+        is_stopping: bool,
         /// The sender may skip its next heartbeats.
         is_idle: bool,
         messages: Vec<(ShardId, GroupMessage)>,

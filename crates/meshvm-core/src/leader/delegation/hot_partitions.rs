@@ -56,7 +56,7 @@ impl HotPartitions {
         self.partitions.contains_key(&queue)
     }
 
-    pub(super) fn iter_queues(&self) -> impl Iterator<Item = QueueKey> {
+    pub(crate) fn iter_queues(&self) -> impl Iterator<Item = QueueKey> {
         self.partitions.keys().copied()
     }
 

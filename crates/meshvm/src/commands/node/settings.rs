@@ -36,8 +36,8 @@ pub(super) struct Settings {
     /// How long a peer may be silent before its replicas are rebuilt on other nodes [default: 60]
     #[arg(long = "rebuild-timeout", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) rebuild_timeout_seconds: Option<u32>,
-    /// The stops per second from which a shard's leader may hand its other shards to peers [default: 5000]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    /// Has no effect. Start scripts of release 0.1.0 may pass it.
+    #[arg(long, hide = true)]
     pub(super) hot_stop_rate: Option<u32>,
     /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 40]
     #[arg(long = "delegate-load", value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..))]
@@ -108,7 +108,6 @@ impl Settings {
             check_size("--memory-budget", byte_count, MEMORY_BUDGET_MIN)?;
             config.memory_budget_bytes = byte_count.try_into()?;
         }
-        config.hot_stop_rate = self.hot_stop_rate.unwrap_or(config.hot_stop_rate);
         if let Some(percent) = self.delegate_load_percent {
             config.delegate_core_share = f64::from(percent) / 100.0;
         }
