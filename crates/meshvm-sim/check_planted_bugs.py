@@ -34,7 +34,7 @@ class Bug:
     simulator_arguments: tuple[str, ...] = ()
     # Also passed to the run without the bug.
     mode_arguments: tuple[str, ...] = ()
-    # A test of the simulator's library that must fail, for a bug that needs an order which no seed reaches.
+    # A unit test of the simulator or the core that must fail, for a bug that needs an order which no seed reaches.
     test_name: str | None = None
 
 
@@ -132,8 +132,9 @@ BUGS = {
     ),
     "uncommitted-tail-not-read": plant("leader/tail/mod.rs", "self.proposals.expose_writes(writes, context);", ""),
     "delegate-version-not-checked": plant("leader/tail/versions.rs", "version == self.version,", "true,"),
-    "delegate-version-ignores-epoch": plant(
-        "leader/tail/versions.rs", "version == self.version,", "version.sequence == self.version.sequence,"
+    "delegate-version-ignores-epoch": Bug(
+        (Edit("leader/tail/versions.rs", "version == self.version,", "version.sequence == self.version.sequence,"),),
+        test_name="equal_sequence_of_another_epoch_is_another_version",
     ),
     "delegate-predecessor-not-checked": plant("leader/tail/versions.rs", "self.last_batch_id == Some(id),", "true,"),
     "delegate-version-reused": plant(
@@ -145,10 +146,12 @@ BUGS = {
             Edit("leader/mod.rs", "context.counters.leaderships_gained += 1;", "context.last_sequence = 0;"),
         )
     ),
-    "delegate-version-ignores-atomic-commits": plant(
+    "delegate-version-ignores-local-writes": plant(
         "leader/tail/mod.rs",
         "self.versions.record_writes(&proposal.writes, context);",
-        "if proposal.decision_clock.is_none() { self.versions.record_writes(&proposal.writes, context); }",
+        """if let Completion::Stop(StopCompletion { successor: Successor::Delegate(_), .. }) = proposal.completion {
+            self.versions.record_writes(&proposal.writes, context);
+        }""",
     ),
     "delegate-read-only-stop-not-checked": plant(
         "leader/delegation/batches.rs", "if !is_current", "if !is_current && !writes.is_empty()"
@@ -464,7 +467,7 @@ def check_bug(workspace: Path, bug: Bug, control: Path, simulator_arguments: lis
     """Returns the verdict. `control` is the simulator without a planted bug."""
     simulator = build_simulator(workspace, bug)
     if bug.test_name:
-        output = run_cargo(workspace, "test", "--lib", bug.test_name).stdout
+        output = run_cargo(workspace, "test", "--package", "meshvm-core", "--lib", bug.test_name).stdout
         panic = re.search(r"panicked at .*\n(.*)", output)
         return f"caught by {bug.test_name}: {panic[1]}" if panic else "MISSED"
     failure = find_failure(simulator, [*simulator_arguments, *bug.mode_arguments, *bug.simulator_arguments])

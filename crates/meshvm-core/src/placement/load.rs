@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, ShardId};
+use meshvm_protocol::{ClusterMap, REPLICA_COUNT, ShardId};
 
 use crate::io::Timestamp;
 
 /// The interval over which loads are measured.
 pub(crate) const LOAD_INTERVAL: Duration = Duration::from_millis(50);
 /// The weight of the earlier intervals.
-const DECAY: f64 = 0.5;
+const DECAY: f64 = 0.75;
 
 pub(crate) struct ShardLoad {
     pub shard: ShardId,
@@ -25,7 +25,7 @@ pub(crate) struct NodeLoad {
     next_update: Timestamp,
     /// The recent stops of the shards that this node leads.
     pub(super) own_stop_count: f64,
-    /// The same for a node that leads an average number of median shards.
+    /// The same for a node that leads an average number of typical shards.
     pub(super) typical_stop_count: f64,
 }
 
@@ -41,9 +41,11 @@ impl NodeLoad {
             if is_led { led_count += count } else { followed_counts.push(count) }
         }
         followed_counts.sort_unstable();
-        let median = followed_counts.get(followed_counts.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        // One other hot shard says nothing about the delegates, if there are other nodes to choose from.
+        followed_counts.pop_if(|_| map.members.len() > REPLICA_COUNT);
+        let mean = followed_counts.iter().sum::<u64>() as f64 / followed_counts.len().max(1) as f64;
         let shards_per_node = f64::from(map.data_shard_count()) / map.members.len() as f64;
         self.own_stop_count = DECAY * self.own_stop_count + led_count as f64;
-        self.typical_stop_count = DECAY * self.typical_stop_count + median as f64 * shards_per_node;
+        self.typical_stop_count = DECAY * self.typical_stop_count + mean * shards_per_node;
     }
 }

@@ -76,7 +76,8 @@ pub(crate) fn send_state(
 
 /// Prefers this node, and skips silent ones.
 fn choose_delegate(shard: ShardId, token: &FencingToken, context: &Context) -> Option<NodeId> {
-    let delegates = &context.assignments.get(shard, token.transfer.queue)?.delegates;
+    let assignment = context.assignments.get(shard, token.transfer.queue);
+    let delegates = &assignment.filter(|assignment| assignment.jobs.contains(&token.transfer.program.job))?.delegates;
     if delegates.is_empty() || delegates.contains(&context.node) {
         return Some(context.node).filter(|&node| node != context.get_presumed_leader(shard));
     }

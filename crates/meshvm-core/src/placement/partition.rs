@@ -26,6 +26,7 @@ pub(super) struct Turn {
     pub batch: Batch,
     pub batch_bytes: usize,
     pub total_bytes: usize,
+    pub total_gas: u64,
 }
 
 struct PendingRead {
@@ -111,8 +112,15 @@ impl Partition {
                 self.charge_stops(&stops, update, holdings, context);
                 let batch = self.create_batch(BatchBase::Version(self.cache.get_version()), Some(number), context);
                 let (writes, deferred_updates) = (self.cache.begin_writes(), Vec::new());
-                self.turn =
-                    Some(Turn { writes, deferred_updates, stops: stops.into(), batch, batch_bytes: 0, total_bytes: 0 });
+                self.turn = Some(Turn {
+                    writes,
+                    deferred_updates,
+                    stops: stops.into(),
+                    batch,
+                    batch_bytes: 0,
+                    total_bytes: 0,
+                    total_gas: 0,
+                });
             }
             UpdateCause::OutdatedBatch => {}
         }

@@ -21,6 +21,8 @@ use crate::wire::{Batch, BatchBase, DelegatedStop, PayloadId, PreparedStop};
 
 /// A turn sends a batch of this size ahead, so that the leader works while the delegate does.
 const BATCH_BYTES: usize = 32 << 10;
+/// About 50 ms, for which the leader's own stops may wait.
+const TURN_GAS_MAX: u64 = 16_000_000;
 const MISS_COUNT_MAX: u32 = 8;
 pub(super) const FAILURE_COUNT_MAX: u32 = 6;
 /// After this many failures a stop requests its whole input, because each run may need another part.
@@ -85,8 +87,9 @@ impl PartitionRunner<'_> {
         let Some(mut turn) = self.partition.turn.take() else { return Ok(()) };
         // The leader holds the batches in memory until they are committed.
         let turn_bytes_max = context.memory.partition_limit;
+        let is_exhausted = |turn: &Turn| turn.total_bytes >= turn_bytes_max || turn.total_gas >= TURN_GAS_MAX;
         while *self.gas < gas_max
-            && turn.total_bytes < turn_bytes_max
+            && !is_exhausted(&turn)
             && let Some(id) = turn.stops.pop_front()
         {
             if turn.batch_bytes >= BATCH_BYTES.min(turn_bytes_max / 8).max(1) {
@@ -96,9 +99,11 @@ impl PartitionRunner<'_> {
                 self.partition.send_batch(batch, context);
                 turn.batch_bytes = 0;
             }
+            let earlier_gas = *self.gas;
             self.run_granted_stop(id, &mut turn, context)?;
+            turn.total_gas += *self.gas - earlier_gas;
         }
-        if turn.stops.is_empty() || turn.total_bytes >= turn_bytes_max {
+        if turn.stops.is_empty() || is_exhausted(&turn) {
             self.partition.awaiting_grant.splice(..0, turn.stops);
             self.partition.send_batch(turn.batch, context);
             for (cause, update) in turn.deferred_updates {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, NodeId, ShardId};
+use meshvm_protocol::{Epoch, JobNumber, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::message::{ITEM_BYTES, PayloadId};
@@ -24,6 +24,8 @@ pub(crate) struct CopyVersion {
 pub(crate) struct Assignment {
     /// If it is empty, each node keeps the states that it has.
     pub delegates: Vec<NodeId>,
+    /// The jobs that make the partition hot. The stops of others run at the leader, between two grants.
+    pub jobs: Vec<JobNumber>,
     /// Stops that write nothing run without a grant, and the others move to the leader.
     pub is_read_mostly: bool,
 }

@@ -105,7 +105,7 @@ impl DelegationServer<'_> {
         {
             return Ok(Verdict::Rejected(Rejection::Outdated));
         }
-        self.delegation.hot_partitions.record_stop(transfer.queue, prefix, cost_microseconds, !writes.is_empty());
+        self.delegation.hot_partitions.record_stop(transfer, prefix, cost_microseconds, !writes.is_empty());
         self.delegation.renewals.remove_transfer(token.id, delegate);
         self.custody.inbox.admit_without_state(token, delegate);
         let read_name = || String::from_utf8(crate::store::keys::get_partition_name(prefix)?.to_vec()).ok();

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{JobNumber, NodeId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use crate::context::Context;
@@ -16,11 +17,40 @@ use crate::placement::{NodeLoad, PartitionLoad};
 use crate::routing::ASSIGNMENT_INTERVAL;
 use crate::state::Shard;
 use crate::store::{Key, PartitionCopy};
-use crate::token::QueueKey;
+use crate::token::{QueueKey, Transfer};
 use crate::wire::{Assignment, Body, DelegateMessage};
 
 /// Batches arrive in bursts, so a partition stays assigned for this long after it was last hot.
 const COOLING_TIME: Duration = Duration::from_millis(400);
+const ASSIGNED_JOB_COUNT_MAX: usize = 64;
+/// A job is assigned if its cost is at least that of the costliest job divided by this.
+const ASSIGNED_JOB_COST_DIVISOR: u64 = 8;
+
+#[derive(Default)]
+struct JobCosts(SmallVec<[(JobNumber, u64); 1]>);
+
+impl JobCosts {
+    fn add_cost(&mut self, job: JobNumber, cost: u64) {
+        if let Some((_, total)) = self.0.iter_mut().find(|(other, _)| *other == job) {
+            *total += cost;
+        } else if self.0.len() < ASSIGNED_JOB_COUNT_MAX {
+            self.0.push((job, cost));
+        }
+    }
+
+    /// The earlier intervals lose a quarter of their weight, unless `sample` is empty.
+    fn add_sample(&mut self, sample: Self) {
+        if !sample.0.is_empty() {
+            std::mem::replace(self, sample).0.into_iter().for_each(|(job, cost)| self.add_cost(job, cost * 3 / 4));
+            self.0.retain(|(_, cost)| *cost > 0);
+        }
+    }
+
+    fn list_assigned_jobs(&self) -> Vec<JobNumber> {
+        let cost_min = self.0.iter().map(|(_, cost)| cost / ASSIGNED_JOB_COST_DIVISOR).max().unwrap_or(0);
+        self.0.iter().filter(|(_, cost)| *cost >= cost_min).map(|(job, _)| *job).collect()
+    }
+}
 
 /// The stops of one partition in the current interval, wherever they ran.
 #[derive(Default)]
@@ -29,12 +59,14 @@ struct Sample {
     cost_microseconds: u64,
     stop_count: u32,
     writing_stop_count: u32,
+    job_costs: JobCosts,
 }
 
 #[derive(Default)]
 struct HotPartition {
     prefix: Key,
     load: PartitionLoad,
+    job_costs: JobCosts,
     last_hot_time: Timestamp,
     assignment: Assignment,
     next_renewal: Timestamp,
@@ -61,10 +93,13 @@ impl HotPartitions {
     }
 
     /// Counts a stop that a delegate has run, or could have run.
-    pub(crate) fn record_stop(&mut self, queue: QueueKey, prefix: &Key, cost_microseconds: u32, has_writes: bool) {
-        let sample =
-            self.samples.entry(queue).or_insert_with(|| Sample { prefix: prefix.clone(), ..Sample::default() });
+    pub(crate) fn record_stop(&mut self, transfer: &Transfer, prefix: &Key, cost_microseconds: u32, has_writes: bool) {
+        let sample = self
+            .samples
+            .entry(transfer.queue)
+            .or_insert_with(|| Sample { prefix: prefix.clone(), ..Sample::default() });
         sample.cost_microseconds += u64::from(cost_microseconds);
+        sample.job_costs.add_cost(transfer.program.job, cost_microseconds.into());
         sample.stop_count += 1;
         sample.writing_stop_count += u32::from(has_writes);
     }
@@ -85,7 +120,9 @@ impl HotPartitions {
             write_rate: f64::from(sample.writing_stop_count) / seconds,
         };
         self.partitions.retain(|&queue, partition| {
-            partition.load.add_sample(measure(&self.samples.remove(&queue).unwrap_or_default()));
+            let sample = self.samples.remove(&queue).unwrap_or_default();
+            partition.load.add_sample(measure(&sample));
+            partition.job_costs.add_sample(sample.job_costs);
             if partition.load.is_hot(true, node_load, context) {
                 partition.last_hot_time = context.now;
             }
@@ -97,7 +134,13 @@ impl HotPartitions {
                 context.counters.hot_partitions_detected += 1;
                 self.partitions.insert(
                     queue,
-                    HotPartition { prefix: sample.prefix, load, last_hot_time: context.now, ..HotPartition::default() },
+                    HotPartition {
+                        prefix: sample.prefix,
+                        job_costs: sample.job_costs,
+                        load,
+                        last_hot_time: context.now,
+                        ..HotPartition::default()
+                    },
                 );
             }
         }
@@ -107,7 +150,7 @@ impl HotPartitions {
         Ok(())
     }
 
-    /// Renews the assignment if that is due, or if the partition needs another delegate or the other mode.
+    /// Renews the assignment if that is due, or if the partition needs another delegate, another job or the other mode.
     fn assign_delegates(
         &mut self,
         queue: QueueKey,
@@ -125,7 +168,13 @@ impl HotPartitions {
         let previous = &partition.assignment;
         let is_read_mostly = partition.load.is_read_mostly(previous.is_read_mostly);
         let has_new_delegate = !previous.delegates.is_empty() && !previous.delegates.starts_with(&delegates);
-        if context.now < partition.next_renewal && !has_new_delegate && is_read_mostly == previous.is_read_mostly {
+        let jobs = partition.job_costs.list_assigned_jobs();
+        let has_new_job = jobs.iter().any(|job| !previous.jobs.contains(job));
+        if context.now < partition.next_renewal
+            && !has_new_job
+            && !has_new_delegate
+            && is_read_mostly == previous.is_read_mostly
+        {
             return Ok(());
         }
         if is_read_mostly {
@@ -135,7 +184,7 @@ impl HotPartitions {
                 delegates.clear();
             }
         }
-        partition.assignment = Assignment { delegates, is_read_mostly };
+        partition.assignment = Assignment { delegates, jobs, is_read_mostly };
         partition.next_renewal = context.now + ASSIGNMENT_INTERVAL;
         let (leader, epoch) = (context.node, tail.epoch);
         // The direct messages overtake the first diverted states, and their pings expose a failed delegate.

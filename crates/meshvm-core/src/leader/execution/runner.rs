@@ -292,7 +292,7 @@ impl StopRunner<'_> {
             && gas <= DELEGATED_GAS_MAX
         {
             let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
-            self.hot_partitions.record_stop(transfer.queue, &stop.partition_prefix, cost, stop.has_writes());
+            self.hot_partitions.record_stop(transfer, &stop.partition_prefix, cost, stop.has_writes());
         }
     }
 

@@ -118,3 +118,19 @@ impl Versions {
         self.partitions.retain(|_, partition| partition.expiry > now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two processes count their sequences independently.
+    #[test]
+    fn equal_sequence_of_another_epoch_is_another_version() {
+        let [earlier, version] = [1, 2].map(|epoch| CopyVersion { epoch: Epoch(epoch), sequence: 7 });
+        let (last_batch_id, changes, first_sequence, expiry) = Default::default();
+        let reservation = Pool::default().reserve(0);
+        let partition = TrackedPartition { version, last_batch_id, changes, first_sequence, expiry, reservation };
+        assert!(partition.is_current(BatchBase::Version(version)) && partition.has_changes_since(version));
+        assert!(!partition.is_current(BatchBase::Version(earlier)) && !partition.has_changes_since(earlier));
+    }
+}
