@@ -74,7 +74,7 @@ impl Default for Config {
             snapshot_bytes_per_second: const { NonZeroU64::new(64 << 20).unwrap() },
             clock_origin: Duration::ZERO,
             rebuild_timeout: Duration::from_secs(60),
-            delegate_core_share: 0.4,
+            delegate_core_share: 0.3,
             relay_threshold: 128,
             spans_hosts: false,
             compresses_transfers: true,

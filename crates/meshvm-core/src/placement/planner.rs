@@ -23,8 +23,8 @@ const BATCHED_COST_DIVISOR: usize = 16;
 /// A request and its answer, each with many others in one system call.
 const BATCHED_REQUEST_COST: usize = 2 * MESSAGE_COST as usize / BATCHED_COST_DIVISOR;
 const GAS_COST: usize = 3;
-/// A byte costs this many times as much between hosts as within one, given that it is compressed.
-const HOST_CROSSING_FACTOR: usize = 8;
+/// A byte costs this many times as much between hosts as within one.
+const HOST_CROSSING_FACTOR: usize = 24;
 /// What one core can spend in a microsecond, within one host.
 const COST_PER_MICROSECOND: usize = 1000;
 

@@ -39,7 +39,7 @@ pub(super) struct Settings {
     /// Has no effect. Start scripts of release 0.1.0 may pass it.
     #[arg(long, hide = true)]
     pub(super) hot_stop_rate: Option<u32>,
-    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 40]
+    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 30]
     #[arg(long = "delegate-load", value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) delegate_load_percent: Option<u32>,
     /// The bytes per second at which this node copies shards from other nodes [default: 64MiB]
