@@ -30,7 +30,7 @@ the machine, and each cell is one run, so only large ratios count. `O_DIRECT` wr
   launch inputs back, so it is not used. The log's thread is 4% of the job's CPU time.
 
 Chosen: buffered writes after `fallocate`, in steps that grow from 1 to 16 MiB with the bytes written. A whole
-64 MiB segment at once would reserve 25 GB for 400 idle nodes.
+64 MiB segment at once would reserve 25 GB for 400 idle nodes. [Zeros ahead and direct writes](log-writes.md) came later.
 
 ## Which thread syncs
 
@@ -68,6 +68,7 @@ is appended. `tests/log.rs` checks this at every byte offset.
   VM, 50,000 scattered overwrites took 0.8 s, and 400,000 took 23.9, 26.5 and 23.7 s. With 2,048 entries they took 0.4 s,
   and 6.4, 7.9 and 8.2 s, but such a list can hold 128 MiB. 1,024 entries are the compromise: with 7.5 million values on a disk, 50,000, 200,000 and
   400,000 overwrites took 0.5, 3.5 and 9.8 s. The memtables' limit bounds the writes of one checkpoint, so the time of a job stays linear in its writes.
+  Checkpoints now [commit in parts](large-stores.md#checkpoints).
 
 - **Emptied pages.** A page that a transaction changes and then empties stays in the list and cannot be spilled. A checkpoint
   wrote a former leader's puts and then its deletes as a follower, so 120,000 records of 384 bytes ended in `MDB_TXN_FULL`.

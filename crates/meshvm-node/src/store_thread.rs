@@ -210,3 +210,23 @@ impl Worker {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_store_with_many_unreserved_free_pages_needs_compaction() {
+        for (file_mebibytes, used_mebibytes, reserved_mebibytes, expected) in [
+            (586, 88, 0, true),
+            (586, 88, 480, false),
+            (30, 1, 0, false),
+            (8000, 6000, 0, false),
+            (9000, 6000, 0, true),
+        ] {
+            let size =
+                StoreSize { file_bytes: file_mebibytes << 20, used_bytes: used_mebibytes << 20, written_bytes: 0 };
+            assert_eq!(needs_compaction(size, reserved_mebibytes << 20), expected, "{size:?}");
+        }
+    }
+}

@@ -33,9 +33,13 @@ const PARTIAL_PREFIX: &[u8] = b"partial";
 const MANIFEST_PART_BYTES: usize = 4000;
 /// Bounds the memory of the entry indexes, and the replay time, when entries are small.
 const NEW_ENTRY_COUNT_MAX: usize = 200_000;
-/// A node whose log has stopped growing for this long frees its memtables and log, if they are worth it.
+/// A node whose log has grown by less than `IDLE_GROWTH_BYTES_MAX` in this time frees its memtables and log, if they
+/// are worth it. Periodic requests append a few entries also to an idle log.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_GROWTH_BYTES_MAX: u64 = 64 << 10;
 const IDLE_LOG_BYTES_MIN: u64 = 4 << 20;
+/// A deletion takes little log, but may free a large value in the store.
+const IDLE_TOMBSTONE_COUNT_MIN: usize = 32;
 /// About twice the memory of one, so that the values that a checkpoint leaves in the log fill half the memtables.
 const MEMTABLE_BYTES_PER_KEPT_VALUE: usize = 240;
 /// A client's request for a checkpoint is ignored while the memtables are below this part of their limit.
@@ -206,12 +210,14 @@ impl Checkpointer {
 
     fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
         let end = context.disk.log.end();
-        if end != self.last_growth.0 {
+        let has_grown = end - self.last_growth.0 >= IDLE_GROWTH_BYTES_MAX;
+        let has_timed_out = !has_grown && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
+        if has_grown || has_timed_out {
             self.last_growth = (end, context.now);
         }
         let has_garbage =
             end - self.referenced_position >= IDLE_LOG_BYTES_MIN || !context.disk.tables.dropped.is_empty();
-        let is_idle = has_garbage && context.now - self.last_growth.1 >= IDLE_TIMEOUT;
+        let is_idle = has_timed_out && (has_garbage || has_many_tombstones(replicas));
         let is_due = is_idle
             || !self.next_requests.is_empty()
             || end - self.log_position >= context.config.checkpoint_log_bytes
@@ -272,6 +278,10 @@ pub(crate) fn replace_store(
 ) {
     replicas.values_mut().flat_map(Replica::iter_tables).for_each(|table| table.replace_store(store.clone()));
     context.disk.tables.store = store;
+}
+
+fn has_many_tombstones(replicas: &BTreeMap<ShardId, Replica>) -> bool {
+    replicas.values().map(|replica| replica.shard.table.count_tombstones()).sum::<usize>() >= IDLE_TOMBSTONE_COUNT_MIN
 }
 
 fn count_entries(replicas: &BTreeMap<ShardId, Replica>) -> usize {

@@ -140,6 +140,16 @@ impl Table {
         self.active.memory_bytes() + footprint_bytes + self.deferred_writes.as_ref().map_or(0, Vec::len)
     }
 
+    /// About the number of deletions that the next checkpoint would write. It takes linear time.
+    pub(crate) fn count_tombstones(&self) -> usize {
+        let mut count = self.active.iter_from(&[]).filter(|(_, value)| value.is_none()).count();
+        // A checkpoint reports malformed writes.
+        let _ = visit_writes(self.deferred_writes.as_deref().unwrap_or_default(), |_, value| {
+            count += usize::from(value.is_none())
+        });
+        count
+    }
+
     /// Freezes the writes so far, except for `kept`, which was split from `active` and stays in the log.
     pub(crate) fn begin_checkpoint(&mut self, kept: Memtable) -> Arc<FrozenTable> {
         assert!(self.frozen.is_none(), "a checkpoint of {:?} is already in progress", self.id);

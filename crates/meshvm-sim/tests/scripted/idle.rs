@@ -27,3 +27,23 @@ fn a_leader_without_stops_is_replaced_when_it_is_paused() {
     let counters = check_scenarios([build_scenario(1, [pause])], &[]);
     assert!(counters["leaderships_gained"] > 5, "{counters:?}");
 }
+
+#[test]
+fn idle_nodes_store_their_deletions_however_little_log_those_take() {
+    let count_checkpoints = |later_count: usize| {
+        let mut scenario = build_scenario(1, []);
+        // Links and inputs reach the store before their programs finish.
+        scenario.config.checkpoint_log_bytes = 50_000;
+        let mut programs = vec![scenario.jobs[0].batches[0].1[0].clone(); 300 + later_count];
+        programs.iter_mut().enumerate().for_each(|(index, program)| program.id = format!("copy{index}"));
+        let last_programs = programs.split_off(300);
+        scenario.jobs[0].batches[0].1 = programs;
+        // One program per 20 s leaves a node idle.
+        let batches = (1..).zip(last_programs).map(|(index, program)| (get_time(20_000 * index), vec![program]));
+        scenario.jobs[0].batches.extend(batches);
+        check_scenarios([scenario], &[])["checkpoints_written"]
+    };
+    let [before_timeout, after_timeout, later] = [1, 2, 4].map(count_checkpoints);
+    assert!((before_timeout + 2..=before_timeout + 4).contains(&after_timeout), "{before_timeout}, {after_timeout}");
+    assert_eq!(later, after_timeout);
+}

@@ -1,0 +1,45 @@
+# The log: zeros ahead, and direct writes
+
+## Problem
+
+Two loads stress the log differently.
+
+- On 400 one-core machines a node syncs 450 times and logs 12 MB per main job. There, 28 KB plus `fdatasync` cost 273 to
+  286 µs of machine CPU and 513 to 644 µs of wall time into `fallocate`d blocks, and 53 to 86 and 146 to 153 µs into blocks
+  that were written before. `O_DIRECT` changed little (233 to 240 µs, and 73 µs). The difference is the conversion of
+  unwritten extents.
+- On one machine, 32 nodes log 4.6 GB in 2 s. The first touch of new page cache was 17% of all CPU time.
+
+## Small syncs
+
+| Option | Outcome |
+|---|---|
+| Recycle discarded segments | Not built. A node discards its first segment after more than 256 MiB, which is 20 jobs. It would also keep up to 1 GiB of spare files per idle node, and a checkpoint could still be reading one. |
+| A thread that zeroes ahead | Not built. It needs a lock against the writer, and syncs of its own. |
+| **The sync that crosses the zeroed end writes the next zeros** | That sync converts an extent anyway. Zeroing cost 4 to 14 µs of CPU per 28 KB. A step covers 32 average group commits, from 128 KiB to 1 MiB, and none is taken above an average of 96 KiB, so a disk at its bandwidth limit writes nothing twice. Zeros already meant the end of the log, so replay is unchanged. |
+
+`lone --nodes 6 --programs 100`, alternating, on a 32-core VM at a load average of 55 to 85, where only CPU time means much:
+
+| | Nodes' CPU, s | Wall time, s |
+|---|---|---|
+| `fallocate` only | 3.55, 3.70, 4.13 | 6.8, 7.8, 8.3 |
+| Zeros ahead | 3.37, 2.75, 3.50 | 6.6, 5.3, 7.0 |
+
+## Bulk
+
+`main --nodes 12 --programs 18000`, which logs 1.7 GB, alternating, at a load average of 70 to 110. The last two rows are a second series.
+
+| Option | CPU of the log threads, s | Wall time, s | Read from the disk by the cores' threads, MB |
+|---|---|---|---|
+| Buffered | 3.26, 3.41, 2.92 | 6.6, 8.6, 7.6 | 0 |
+| Buffered, and evicted after the sync | 2.93, 3.05, 2.57 | 7.5, 9.6, 7.9 | 45, 126, 50 |
+| Every large group direct | 2.64, 2.54, 2.43 | 6.5, 7.0, 6.2 | 74, 72, 84 |
+| Buffered | 5.88, 3.50, 6.56 | 10.0, 6.7, 12.0 | 0 |
+| **Followers' runs of at least 64 KiB direct** | 3.32, 2.35, 2.18 | 13.5, 5.8, 4.9 | 0 |
+
+Only a leader reads its entries back, so only its third stays cached. The last row's build also had unrelated changes outside
+the log, so its wall time is not comparable. The price: after a failover during a bulk load, the new leader reads inputs and links
+from the disk, and so do a follower's checkpoint and replay.
+
+No page is written both ways: the partial pages at the ends of a run are buffered. The kernel's read-ahead is off, because it
+could cache the zeros beyond the log's end during a direct write. The reader requests its own, up to the synced end.
