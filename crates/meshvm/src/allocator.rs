@@ -7,7 +7,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::ptr::NonNull;
+use std::ptr;
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
 use mimalloc::MiMalloc;
@@ -16,18 +16,15 @@ use mimalloc::MiMalloc;
 const BLOCK_ALIGNMENT: usize = 16;
 const BLOCK_BYTES_MAX: usize = 16 << 10;
 const CLASS_COUNT: usize = SizeClass::from_size(BLOCK_BYTES_MAX).index + 1;
-/// What a thread caches per size class.
+/// What a thread caches per size class. Each cached block keeps its page in use.
 const CACHED_BYTES_MAX: usize = 32 << 10;
-/// A cached block keeps its page in use, so a smaller block counts as this size.
-const COUNTED_BYTES_MIN: usize = 256;
+const CACHED_COUNT_MAX: usize = 63;
 
 #[global_allocator]
 static ALLOCATOR: CachingAllocator = CachingAllocator;
 
 thread_local! {
-    static CACHE: BlockCache = const {
-        BlockCache([const { FreeList { first: Cell::new(None), length: Cell::new(0) } }; CLASS_COUNT])
-    };
+    static CACHE: BlockCache = const { BlockCache([const { BlockStack::new() }; CLASS_COUNT]) };
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,46 +47,45 @@ impl SizeClass {
     }
 }
 
-type NextBlock = Option<NonNull<u8>>;
-
-/// Owns blocks of one class from `mi_malloc`. Each starts with a `NextBlock`.
-struct FreeList {
-    first: Cell<NextBlock>,
+/// Owns blocks of one class from `mi_malloc`. Unlike a linked list, it never waits for a read of a cold block.
+struct BlockStack {
     length: Cell<usize>,
+    blocks: [Cell<*mut u8>; CACHED_COUNT_MAX],
 }
 
-impl FreeList {
-    fn pop_block(&self) -> Option<*mut u8> {
-        let block = self.first.get()?;
-        // SAFETY: the list owns `block`, and `push_block` has written its successor.
-        self.first.set(unsafe { block.cast::<NextBlock>().read() });
-        self.length.update(|length| length - 1);
-        Some(block.as_ptr())
+impl BlockStack {
+    const fn new() -> Self {
+        Self { length: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; CACHED_COUNT_MAX] }
     }
 
-    /// Takes ownership of `block`, or returns `false` if the list is full.
+    fn pop_block(&self) -> Option<*mut u8> {
+        self.length.set(self.length.get().checked_sub(1)?);
+        Some(self.blocks[self.length.get()].get())
+    }
+
+    /// Takes ownership of `block`, or returns `false` if the stack is full.
     ///
     /// # Safety
     ///
-    /// `block` must be an unused block of `class`, which must be the list's class.
+    /// `block` must be an unused block of `class`, which must be the stack's class.
     unsafe fn push_block(&self, block: *mut u8, class: SizeClass) -> bool {
-        let has_capacity = self.length.get() * class.block_bytes.max(COUNTED_BYTES_MIN) < CACHED_BYTES_MAX;
+        let length = self.length.get();
+        let has_capacity = length < CACHED_COUNT_MAX && length * class.block_bytes < CACHED_BYTES_MAX;
         if has_capacity {
-            // SAFETY: every class has the size and the alignment of a `NextBlock`.
-            unsafe { block.cast::<NextBlock>().write(self.first.replace(NonNull::new(block))) };
-            self.length.update(|length| length + 1);
+            self.blocks[length].set(block);
+            self.length.set(length + 1);
         }
         has_capacity
     }
 }
 
-struct BlockCache([FreeList; CLASS_COUNT]);
+struct BlockCache([BlockStack; CLASS_COUNT]);
 
 impl BlockCache {
     fn free_blocks(&self) {
-        for list in &self.0 {
-            while let Some(block) = list.pop_block() {
-                // SAFETY: the list has given up a block from `mi_malloc`.
+        for stack in &self.0 {
+            while let Some(block) = stack.pop_block() {
+                // SAFETY: the stack has given up a block from `mi_malloc`.
                 unsafe { mi_free(block.cast()) }
             }
         }
