@@ -92,3 +92,67 @@ alone takes 73 µs per stop for 256 records, more than Valkey's total of 62 µs.
 | Erasure coding of inputs | It would halve the first limit, not the second. Replicas would no longer have identical entries, and a home could not serve a part alone. |
 | `O_DIRECT` for the log, or dropping its pages | It would save up to the first row. But links and inputs are read back from the log after a failover, and would then come from the disk. |
 | Vectored frames without copies | Estimated at 5%, mostly for launches. |
+
+## Second pass: allocation, input parts and bytes per leg
+
+The goal was half the CPU per stop. **It was missed.** Three runs on one machine took 73, 75 and 80 µs, against 89, 89 and 77 µs before.
+With TLS and relays they took 134 and 129 µs, against 124 and 165 µs. The later build also has the workers for long stops.
+A state that crosses hosts has 40% fewer bytes.
+
+All runs are `bench main --programs 6000 --zipf-exponent 0` with one seed and the log on tmpfs. "Batched" is 6 nodes. "Relayed" is
+`--nodes 9 --tls --rate 400 -- --relay-threshold 3`. The machine had a load of 55 to 170 on 32 vCPUs and no hardware counters. So
+the builds ran simultaneously, and most gains are a function's samples in `perf`, in µs per stop. Relayed totals ranged from 124 to 574 µs,
+because a starved node batches more.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The first hop copies up to 256 bytes of short strs out of a large input | Parts requested per stop; 0.94 of the programs leave their input at home | 0.963 | 0.933 |
+| | Programs that request their whole input | 16% | Below 1% |
+| A part travels on only while parts are reused, and after every seventh stop | Bytes per state, together with the row above | 3,367 | 3,198 |
+| The source compresses a state that crosses hosts, and relays pass the bytes on | Bytes per state | 3,198 | 2,019 |
+| | Compression and decompression | 3.1 | 9.5 |
+| A stack of freed blocks per thread and size, in front of mimalloc | Allocator, batched | 10.3 to 11.9 | 4.3 to 5.1 |
+| | Allocator, relayed | 14.2 to 20.0 | 5.8 to 5.9 |
+| A stop loads its partition copy into the CPU cache before it runs | The VM and the lookup of the copy, batched; one pair | 15.3 | 13.4 |
+| A 32 KiB buffer below rustls, which reads 4 KiB per system call | `recv`, relayed; one pair | 14.1 | 12.3 |
+| The ledger frees an empty outbox tree | Applying entries, relayed, together with the allocator; one pair | 28.2 | 25.6 |
+| Messages share a frame | Header bytes of each further message; the CRC's time fell within the noise | 9 | 0 |
+
+**Input requests.** The guess was 1.25 requests per stop, because a quarter of the programs were thought to carry their input. Only 6% do.
+The excess was one request per program: its result contains `first_manifest`, which was a span of the input. That was the last stop's second
+part, so inputs below about 17 KB then travelled whole. Only the first hop copies, because a later one may lack the bytes, and gas must not
+depend on that.
+
+**Compression.** At 14 µs per KB and leg on the one-core machines, 1.2 KB are worth 16 µs per leg, for 6.4 µs per hop. That is an estimate; it was
+not timed there. On 771 captured images with their traces, of 2,588 bytes on average:
+
+| Encoding | Bytes |
+|---|---|
+| A bitmap instead of zero bytes | 1,537 |
+| The eight byte planes, then LZ4 | 1,466 |
+| LZ4 (chosen) | 1,227 |
+| zstd, levels -1 and 1; not timed, because it was twice as slow for commands | 940, 841 |
+
+**The allocator.** mimalloc reuses a freed block only after the rest of its page's free list, so nearly every allocation missed the cache.
+One binary with a switch, batched, in total µs per stop:
+
+| Allocator | Without I/O threads | With them |
+|---|---|---|
+| mimalloc | 82.8, 73.8, 74.1 | 78.7, 72.8, 75.1 |
+| glibc | | 72.1, 80.1, 88.7 |
+| jemalloc, preloaded | 80.7, 75.2, 68.5 | 65.7, 70.5, 82.2 |
+| mimalloc behind a linked list of freed blocks | 74.6, 70.1, 63.3 | 68.7, 78.5, 77.7 |
+
+With I/O threads, one thread frees what another has allocated, and no gain shows. The linked list still waited for the next pointer of a
+cold block: 5.9 to 6.6 µs batched and 8.2 to 8.5 µs relayed, against the array's figures above. About 2 µs of the relayed gain reappear in `memmove`.
+
+| Not built | Its whole cost, batched (of 68 µs) and relayed (of 290 µs) | Reason |
+|---|---|---|
+| Followers apply entries in larger groups | Applying: 10.4 and 25.6 | A recovery salvages and compares logs by their applied index, so it would lose more. |
+| Links in an array instead of the memtable | All memtable inserts: 3.9 and 9.7 | Links are a third of the inserts. |
+| No CRC under TLS | 0.6 and 2.4, with the log's | Too small for a second frame format. |
+| Opaque bodies for all relayed messages | Encoding and decoding: 4.1 and 9.7 | A relay must read an offer's token to divert it, and the other messages are small. |
+| Resuming a stop that missed its input | Both runs: 12.4 and 26.4 | The miss is inside a builtin, and the stop's reads would need validation. |
+| Skipping idle replicas in a step | Raft's flush, with its real work: 0.9 and 10.6 | Every change of a group would have to set a flag. |
+
+In the relayed profile, system calls take 79 µs and the socket tasks, with theirs, 92 µs. Only fewer packets reduce those.
