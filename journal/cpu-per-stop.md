@@ -107,7 +107,7 @@ because a starved node batches more.
 | Change | Measure | Before | After |
 |---|---|---|---|
 | The first hop copies up to 256 bytes of short strs out of a large input | Parts requested per stop; 0.94 of the programs leave their input at home | 0.963 | 0.933 |
-| | Programs that request their whole input | 16% | Below 1% |
+| | Programs that request their whole input | 16% | At most 1% |
 | A part travels on only while parts are reused, and after every seventh stop | Bytes per state, together with the row above | 3,367 | 3,198 |
 | The source compresses a state that crosses hosts, and relays pass the bytes on | Bytes per state | 3,198 | 2,019 |
 | | Compression and decompression | 3.1 | 9.5 |
