@@ -42,7 +42,8 @@ def main(request):
     hop("locked")
     put("key", get("key"))
     while request == "holder":
-        hop("elsewhere")
+        for index in range(50):
+            hop(str(index))
 """
 
 
@@ -197,7 +198,8 @@ def test_errors_match_the_schema(api: Api) -> None:
 
 def test_unfinished_atomic_programs_match_the_schema(api: Api) -> None:
     api.launch_job("holder", LOCK_HOLDER_SOURCE, ["holder"], gas=10**15, max_hops=4 * 10**9)
-    api.wait_for_member("GET /v1/jobs/holder/trace?program=holder", "stops", 3)
+    # Priorities are logical clocks, so the waiter is younger only once the holder has visited every node.
+    api.wait_for_member("GET /v1/jobs/holder/trace?program=holder", "stops", 52)
     api.launch_job("waiter", LOCK_HOLDER_SOURCE, ["waiter"], max_attempts=1000)
     api.wait_for_member("GET /v1/jobs/waiter", "lock_waits", 1)
     assert api.send_request("GET /v1/jobs/waiter/trace?program=waiter")["position"]
