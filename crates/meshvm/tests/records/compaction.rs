@@ -48,7 +48,10 @@ fn assert_record_counts(test: &TestCluster, expected_count: usize) {
 #[test]
 fn compaction_returns_the_space_of_deleted_records_while_jobs_run() {
     let test = start_loaded_cluster();
-    test.run_client(&["run", "delete.py", "--inputs=inputs.jsonl"]).assert_success();
+    test.run_client(&["run", "delete.py", "--inputs=inputs.jsonl", "--job-id=deletion"]).assert_success();
+    // The job's history has the deleted values.
+    test.run_client(&["job", "delete", "deletion"]).assert_success();
+    test.run_client(&["cluster", "wait"]).assert_success();
     let compaction = test.spawn_client(&["cluster", "compact", "--json"]);
     assert_record_counts(&test, 5);
     let report = wait_for_exit(compaction).assert_success().parse_json();
