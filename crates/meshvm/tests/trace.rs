@@ -85,7 +85,7 @@ fn running_programs_say_what_they_wait_for() {
 
     launch_program(&cluster, "atomic.py", "holder", &["a", "locked", "endless"], &[]);
     wait_for_trace(&cluster, "holder", "/position/partition", "endless");
-    wait_for_trace(&cluster, "holder", "/position/waits_for", "partition");
+    wait_for_trace(&cluster, "holder", "/position/waits_for", "execution");
     launch_program(&cluster, "plain.py", "blocked", &["b", "locked"], &[]);
     let trace = wait_for_trace(&cluster, "blocked", "/position/waits_for", "lock");
     assert_eq!(trace["position"]["description"], r#"it waits for job "holder" to release the key "0""#);

@@ -242,7 +242,12 @@ impl Inbox {
         match self.admissions.get(&id) {
             None => StopWait::Delivery,
             Some(Admission { progress: Progress::Admitted, queue, .. }) => {
-                let mut ready = self.queues.get(queue).into_iter().flat_map(|queue| &queue.ready);
+                let mut ready = self
+                    .queues
+                    .get(queue)
+                    .into_iter()
+                    .flat_map(|queue| &queue.ready)
+                    .chain(self.parked.get(&queue.1).into_iter().flat_map(|parked| &parked.arrivals));
                 let position = ready.position(|arrival| arrival.is_transfer(id));
                 position.map_or(StopWait::Commit, |position| StopWait::Partition(position as u64))
             }
