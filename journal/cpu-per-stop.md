@@ -156,3 +156,11 @@ cold block: 5.9 to 6.6 µs batched and 8.2 to 8.5 µs relayed, against the array
 | Skipping idle replicas in a step | Raft's flush, with its real work: 0.9 and 10.6 | Every change of a group would have to set a flag. |
 
 In the relayed profile, system calls take 79 µs and the socket tasks, with theirs, 92 µs. Only fewer packets reduce those.
+
+**The release profile** keeps thin LTO. Fat LTO gains about 3%, but every build would take several times as long. For a published binary, set
+`CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1`.
+
+| Profile | Batched, µs per stop | Relayed | Binary | Clean build, under different loads |
+|---|---|---|---|---|
+| Thin LTO | 71.4, 64.5, 59.7, 67.3, 67.7 | 284, 315 | 55 MB | About 4 min |
+| Fat LTO, one codegen unit | 61.3, 70.5, 56.4, 68.4, 65.0 | 271, 302 | 41 MB | 16 min |
