@@ -32,10 +32,10 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 @pytest.fixture(scope="module")
 def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
-    """Yield a function that starts 3 nodes with further options of `cluster up`, and returns their descriptions."""
+    """Yield a function that starts nodes with further options of `cluster up`, and returns their descriptions."""
     with ExitStack() as cleanup:
 
-        def start(*options: str) -> list[dict[str, Any]]:
+        def start(*options: str, node_count: int = 3) -> list[dict[str, Any]]:
             data_directory = tmp_path_factory.mktemp("cluster")
 
             def run_cluster_command(*arguments: str) -> bytes:
@@ -43,7 +43,7 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartClu
                 return subprocess.check_output(command)
 
             cleanup.callback(run_cluster_command, "down")
-            run_cluster_command("up", "--nodes=3")
+            run_cluster_command("up", f"--nodes={node_count}")
             nodes: list[dict[str, Any]] = json.loads(run_cluster_command("status", "--json"))["nodes"]
             return nodes
 

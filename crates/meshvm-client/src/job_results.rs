@@ -65,6 +65,20 @@ impl Client {
         Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
     }
 
+    /// Reads the latest result of each id among those that the homes have stored now.
+    pub(crate) async fn stream_stored_results(&self, job_id: &str) -> Result<TaskStream<ResultBatch>> {
+        let job = refuse_deleted(self.get_job(job_id).await?)?;
+        let mut snapshots = Vec::new();
+        for job in self.get_retries(&job).await?.into_iter().rev().chain([job]) {
+            let mut snapshot = self.read_job_snapshot(&job).await?;
+            for (_, progress) in &mut snapshot.shards {
+                progress.launched_count = progress.finished_count();
+            }
+            snapshots.push((job, snapshot));
+        }
+        Ok(self.stream_latest_results(snapshots))
+    }
+
     /// Takes the retries of a job, newest first, and then the job.
     fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
         let (client, (sender, mut latest_batches)) = (self.clone(), TaskStream::with_capacity(self.page_count_max));

@@ -21,7 +21,7 @@
 //! | Reaching a shard's leader | `routing` |
 //! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `result_cursor`, `results`; `dry_run` runs it in this process |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
-//! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `retention`, `trace`, `profile`, `changes`, `undo` |
+//! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `result_groups`, `retention`, `trace`, `profile`, `changes`, `undo` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `tokens`, `recovery`, `backup`, `restore` |
 //! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
@@ -55,6 +55,7 @@ mod records;
 mod recovery;
 mod restore;
 mod result_cursor;
+mod result_groups;
 mod results;
 mod retention;
 mod retry;
@@ -92,6 +93,7 @@ pub use program_file::{DEFAULT_FILE_NAME, compile_file};
 pub use records::write_record_line;
 pub use recovery::RecoveryClient;
 pub use restore::StoredBackup;
+pub use result_groups::{ResultExample, ResultGroup, ResultGroups};
 pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use retention::{Retention, enforce_retention, parse_duration};
 pub use retry::{JobRetry, RetryOptions};

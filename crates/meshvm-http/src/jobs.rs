@@ -7,7 +7,8 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use meshvm_client::{
-    JobFilter, JobList, JobProfile, JobStatus, OutputFormat, ProgramTrace, Retention, TableKind, parse_variant,
+    JobFilter, JobList, JobProfile, JobStatus, OutputFormat, ProgramTrace, ResultGroups, Retention, TableKind,
+    parse_variant,
 };
 use meshvm_protocol::JobSource;
 use serde::Deserialize;
@@ -82,6 +83,11 @@ pub(crate) async fn get_job_source(State(api): ApiState, id: JobId) -> Result<Js
 
 pub(crate) async fn profile_job(State(api): ApiState, id: JobId) -> Result<Json<JobProfile>, ApiError> {
     Ok(Json(api.get_client().await?.profile_job(&id?).await?))
+}
+
+pub(crate) async fn group_results(State(api): ApiState, id: JobId) -> Result<Json<ResultGroups>, ApiError> {
+    let download = api.begin_download().await?;
+    Ok(Json(download.client.group_results(&id?).await?))
 }
 
 pub(crate) async fn get_job_status(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {

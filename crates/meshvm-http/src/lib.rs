@@ -9,6 +9,7 @@ mod json_body;
 mod launches;
 mod metrics;
 mod non_finite;
+mod overview;
 mod probes;
 mod records;
 mod tokens;
@@ -113,6 +114,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/node", get(get_node))
         .route("/v1/nodes", get(get_nodes))
+        .route("/v1/overview", get(overview::get_overview))
         .route("/v1/cluster", get(get_cluster))
         .route("/v1/record", get(records::get_record))
         .route("/v1/records", get(records::read_records).post(records::import_records))
@@ -128,6 +130,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/jobs/{id}/source", get(jobs::get_job_source))
         .route("/v1/jobs/{id}/changes", get(jobs::read_changes))
         .route("/v1/jobs/{id}/undo", post(jobs::undo_job))
+        .route("/v1/jobs/{id}/result-groups", get(jobs::group_results))
         .route("/v1/jobs/{id}/profile", get(jobs::profile_job))
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
         .route("/v1/jobs/{id}/trace", get(jobs::trace_program))

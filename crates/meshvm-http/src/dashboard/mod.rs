@@ -1,19 +1,48 @@
-//! The dashboard: three static files, which read everything else from the API.
+//! The dashboard: static files, which read everything else from the API.
 
 use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::routing::get;
 
 const SECURITY_POLICY: &str = "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
-const FILES: [(&str, &str, &str); 3] = [
+const FILES: [(&str, &str, &str); 2] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard.css")),
-    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("dashboard.js")),
+];
+
+macro_rules! include_scripts {
+    ($($name:literal),*) => {
+        &[$((
+            concat!("/scripts/", $name, ".js"),
+            "text/javascript; charset=utf-8",
+            include_str!(concat!("scripts/", $name, ".js")),
+        )),*]
+    };
+}
+
+const SCRIPTS: &[(&str, &str, &str)] = include_scripts![
+    "api",
+    "chart",
+    "cluster",
+    "dom",
+    "format",
+    "job-counts",
+    "job-details",
+    "job-list",
+    "main",
+    "nodes",
+    "poller",
+    "rates",
+    "result-groups",
+    "route",
+    "shards",
+    "trace",
+    "widgets"
 ];
 
 /// The files need no token: they hold no data, and a browser cannot send one when it opens a page.
 pub(crate) fn add_routes(router: Router) -> Router {
-    FILES.into_iter().fold(router, |router, (path, content_type, content)| {
+    FILES.iter().chain(SCRIPTS).fold(router, |router, &(path, content_type, content)| {
         let headers = [
             (CONTENT_TYPE, content_type),
             (CONTENT_SECURITY_POLICY, SECURITY_POLICY),

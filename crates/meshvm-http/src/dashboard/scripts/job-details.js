@@ -1,0 +1,110 @@
+// The status and the results of the selected job.
+
+import { fetchJson, fetchResponse, getJobPath } from "./api.js";
+import { createElement, getElement, renderChildren } from "./dom.js";
+import { formatCount, formatQuantity, formatTime } from "./format.js";
+import { createLockWait, createStatusLinks, formatProgress } from "./job-counts.js";
+import { Poller } from "./poller.js";
+import { createResultGroups } from "./result-groups.js";
+import { createLink, watchRoute } from "./route.js";
+import { createLabel, renderMessage } from "./widgets.js";
+
+/** Grouping reads every result, so it is followed by a pause of this many times its duration. */
+const GROUPING_BACKOFF_FACTOR = 10;
+
+/** The `jobId` and `expandedStatus` of the route, and what has been fetched for that job. */
+let selection = {};
+
+function renderStatus(job) {
+  const fields = {
+    Phase: job.phase,
+    History: job.history,
+    Created: formatTime(job.created_at_ms),
+    Launched: formatCount(job.launched_count) + (job.is_launch_complete ? "" : " (launching is not complete)"),
+    Queued: formatCount(job.queued_count),
+    Running: formatCount(job.running_count),
+    Finished: formatProgress(job),
+    "Repeated attempts": job.retry_count > 0 && formatCount(job.retry_count),
+    "Retried as": job.retries.length > 0 && job.retries.map((id, index) => [index > 0 && ", ", createLink({ job: id }, id)]),
+    Results: job.finished_count + job.unknown_count > 0 && createStatusLinks(job),
+  };
+  const createField = ([key, value]) =>
+    value && createElement("div", { key }, createElement("dt", {}, key), createElement("dd", {}, value));
+  const abandonment = `${formatQuantity(job.unknown_count, "program")} abandoned by meshvm cluster recover or meshvm restore`;
+  renderChildren(
+    getElement("job-status"),
+    createElement("dl", {}, Object.entries(fields).map(createField)),
+    job.unknown_count > 0 && createElement("p", { class: "warning" }, abandonment),
+    job.lock_waits.map(createLockWait),
+  );
+  // The download would wait for unfinished programs.
+  getElement("download").hidden = job.finished_count === 0 || job.queued_count + job.running_count > 0;
+}
+
+function renderResults() {
+  const { results } = selection;
+  const content = results ? createResultGroups(results, selection) : createLabel("muted", "Reading the results…");
+  renderChildren(getElement("job-results"), content);
+  if (selection.needsScroll) getElement("job").scrollIntoView({ block: "nearest" });
+  selection.needsScroll &&= !results;
+}
+
+async function refreshJob(signal) {
+  if (selection.jobId == null) return true;
+  const path = getJobPath(selection.jobId);
+  const job = await fetchJson(path, signal);
+  renderStatus(job);
+  renderStaleness(null);
+  const version = JSON.stringify([job.status_counts, job.last_result_at_ms]);
+  if (version === selection.version || performance.now() < selection.nextGroupingTime) return false;
+  // A retry may have run another program, and a job of release 0.1.0 has no source.
+  const source = job.retries.length
+    ? null
+    : (selection.source ?? (await fetchJson(`${path}/source`, signal).catch(() => null)));
+  const startTime = performance.now();
+  const results = await fetchJson(`${path}/result-groups`, signal);
+  const nextGroupingTime = performance.now() + GROUPING_BACKOFF_FACTOR * (performance.now() - startTime);
+  Object.assign(selection, { version, source, results, nextGroupingTime });
+  renderResults();
+  renderStaleness(null);
+  return false;
+}
+
+function renderStaleness(reason) {
+  getElement("job-status").classList.toggle("muted", reason != null);
+  renderMessage("job-note", "bad", reason && `Not updated: ${reason}`);
+}
+
+/** A link could not send the token. */
+async function downloadResults({ target: button }) {
+  const { jobId } = selection;
+  button.disabled = true;
+  renderMessage("download-note", "", "");
+  try {
+    const href = URL.createObjectURL(await (await fetchResponse(`${getJobPath(jobId)}/results`)).blob());
+    Object.assign(document.createElement("a"), { href, download: `${jobId}.jsonl` }).click();
+    URL.revokeObjectURL(href);
+  } catch (error) {
+    renderMessage("download-note", "bad", `The download of ${jobId} failed: ${error.message}`);
+  }
+  button.disabled = false;
+}
+
+export function startJobDetails() {
+  const poller = new Poller({ refresh: refreshJob, markStale: renderStaleness, isAdaptive: true });
+  getElement("download").addEventListener("click", downloadResults);
+  watchRoute(({ job: jobId, status, program }) => {
+    if (jobId !== selection.jobId) {
+      selection = { jobId, nextGroupingTime: 0 };
+      getElement("job").hidden = jobId == null;
+      getElement("download").hidden = true;
+      renderChildren(getElement("job-id"), jobId);
+      renderChildren(getElement("job-status"));
+      renderStaleness(null);
+      poller.restart();
+    }
+    if (program == null) selection.expandedStatus = status;
+    selection.needsScroll = program == null;
+    renderResults();
+  });
+}

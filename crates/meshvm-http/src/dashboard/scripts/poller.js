@@ -1,0 +1,61 @@
+// A browser opens at most 6 connections to a node. There are 5 pollers with one request each, so requests that wait
+// for an unavailable shard never delay the others.
+
+const POLL_INTERVAL_MS = 1000;
+/** Longer than the 15 s for which the job list waits for a shard. */
+const REFRESH_TIMEOUT_MS = 60_000;
+/** Longer than the 2 s for which the overview waits for a node. */
+const STALE_AFTER_MS = 2700;
+const BACKOFF_MAX_MS = 10_000;
+
+export class Poller {
+  #options;
+  #controller;
+  #pollTimer;
+  #staleTimer;
+
+  /**
+   * `refresh(signal)` fetches and renders, and returns true if the data is final. `markStale(reason)` is called when it
+   * fails or is overdue. With `isAdaptive`, a slow refresh delays the next one and extends its deadline.
+   */
+  constructor(options) {
+    this.#options = options;
+    document.addEventListener("visibilitychange", () => this.restart());
+  }
+
+  /** Aborts the current refresh and, if the page is visible, begins another. */
+  restart() {
+    this.#controller?.abort();
+    this.#controller = new AbortController();
+    clearTimeout(this.#pollTimer);
+    clearTimeout(this.#staleTimer);
+    if (document.hidden) return this.#options.markStale("the page was hidden");
+    this.#setDeadline(STALE_AFTER_MS);
+    this.#runRefresh(this.#controller.signal);
+  }
+
+  #setDeadline(timeoutMs) {
+    const reason = `no response since ${new Date().toLocaleTimeString("en-GB")}`;
+    this.#staleTimer = setTimeout(() => this.#options.markStale(reason), timeoutMs);
+  }
+
+  async #runRefresh(signal) {
+    const { refresh, markStale, isAdaptive } = this.#options;
+    const startTime = performance.now();
+    let delayMs = POLL_INTERVAL_MS;
+    try {
+      const isFinal = await refresh(AbortSignal.any([signal, AbortSignal.timeout(REFRESH_TIMEOUT_MS)]));
+      if (signal.aborted) return;
+      clearTimeout(this.#staleTimer);
+      if (isFinal) return;
+      const durationMs = performance.now() - startTime;
+      delayMs = Math.max(POLL_INTERVAL_MS - durationMs, isAdaptive ? Math.min(durationMs, BACKOFF_MAX_MS) : 0);
+      this.#setDeadline(STALE_AFTER_MS + (isAdaptive ? delayMs + 2 * durationMs : 0));
+    } catch (error) {
+      if (signal.aborted) return;
+      clearTimeout(this.#staleTimer);
+      markStale(error.message);
+    }
+    this.#pollTimer = setTimeout(() => this.#runRefresh(signal), delayMs);
+  }
+}

@@ -1,0 +1,11 @@
+// Rates from successive samples of counters.
+
+const lastSamples = new Map();
+
+/** Returns the growth per second of the counter `name`; null at its first sample and after a reset. */
+export function measureRate(name, count, generation) {
+  const [last, time] = [lastSamples.get(name), performance.now()];
+  lastSamples.set(name, { count, time, generation });
+  if (!last || last.generation !== generation || count < last.count) return null;
+  return (1000 * (count - last.count)) / Math.max(time - last.time, 1);
+}

@@ -1,0 +1,42 @@
+// A job's results, grouped by error.
+
+import { createElement } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { createLink } from "./route.js";
+import { createLabel, createTable, getStatusClass } from "./widgets.js";
+
+/** Formats `error` as Python does. Without `source`, the frames lack their lines of code. */
+function formatTraceback({ type, message, traceback }, source) {
+  const frames = traceback.flatMap((frame) => {
+    const text = frame.file ? source?.modules[frame.file] : source?.source;
+    const code = text?.split(/\r\n?|\n/)[frame.line - 1]?.trim();
+    const location = `  File "${frame.file ?? source?.file_name ?? "<program>"}", line ${frame.line}, in ${frame.function}`;
+    return code ? [location, `    ${code}`] : [location];
+  });
+  return [...(frames.length ? ["Traceback (most recent call last):"] : []), ...frames, `${type}: ${message}`].join("\n");
+}
+
+function createGroup({ status, error, program_count, examples }, { jobId, expandedStatus, source }) {
+  const frame = error?.traceback.at(-1);
+  const cause = [error?.type, frame && `in ${frame.function}, line ${frame.line}`].filter(Boolean).join(" ");
+  const count = createLabel(getStatusClass(status), `${formatCount(program_count)} ${status}`);
+  const columns = [
+    { heading: "Program", className: "text", createCell: ({ id }) => createLink({ job: jobId, program: id }, id) },
+    { heading: error ? "Message" : "Value", className: "text code", createCell: ({ preview }) => preview },
+  ];
+  const omittedCount = program_count - examples.length;
+  const key = JSON.stringify([jobId, expandedStatus, status, error?.type, error?.traceback]);
+  return createElement(
+    "details",
+    { key, open: expandedStatus == null || expandedStatus === status },
+    createElement("summary", {}, count, cause && `: ${cause}`),
+    error && createElement("pre", {}, formatTraceback(error, source)),
+    createElement("div", { class: "scroll" }, createTable(columns, examples, ({ id }) => id)),
+    omittedCount > 0 && createElement("p", { class: "muted" }, `The download has ${formatCount(omittedCount)} more.`),
+  );
+}
+
+export function createResultGroups({ groups, ungrouped_count }, selection) {
+  const note = `The download also has ${formatQuantity(ungrouped_count, "program")} with other errors.`;
+  return [groups.map((group) => createGroup(group, selection)), ungrouped_count > 0 && createElement("p", {}, note)];
+}

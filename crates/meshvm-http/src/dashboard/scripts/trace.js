@@ -1,0 +1,81 @@
+// The stops of the selected program.
+
+import { fetchJson, getJobPath } from "./api.js";
+import { getElement, renderChildren } from "./dom.js";
+import { formatCount } from "./format.js";
+import { Poller } from "./poller.js";
+import { formatRoute, readRoute, watchRoute } from "./route.js";
+import { addSubmitListener, createBar, createTable, getStatusClass, renderMessage } from "./widgets.js";
+
+function createStopTable(stops, startUs, durationUs) {
+  const getPrevious = (index) => stops[index - 1] ?? { index: -1, time_us: startUs };
+  const createInterval = (stop, index) =>
+    createBar(
+      ["spacer", (getPrevious(index).time_us - startUs) / durationUs],
+      ["active", Math.max(stop.time_us - getPrevious(index).time_us, 0) / durationUs],
+    );
+  const formatNote = (stop, index) => {
+    const omittedCount = stop.index - getPrevious(index).index - 1;
+    const revival = stop.revived_in_epoch && `revived in epoch ${stop.revived_in_epoch}`;
+    return [omittedCount && `after ${omittedCount} unrecorded stops`, revival].filter(Boolean).join("; ");
+  };
+  const columns = [
+    { heading: "Stop", className: "number", createCell: (stop) => stop.index },
+    { heading: "Partition", className: "text", createCell: (stop) => stop.partition ?? "(launch)" },
+    { heading: "Shard", className: "number", createCell: (stop) => stop.shard },
+    { heading: "Epoch", className: "number", createCell: (stop) => stop.epoch },
+    { heading: "Node", className: "number", createCell: (stop) => stop.node },
+    { heading: "Gas", className: "number", createCell: (stop) => formatCount(stop.gas_used) },
+    { heading: "Writes", className: "number", createCell: (stop) => formatCount(stop.write_count) },
+    { heading: "Time, ms", className: "number", createCell: (stop) => ((stop.time_us - startUs) / 1000).toFixed(1) },
+    { createCell: createInterval },
+    { className: "warning", createCell: formatNote },
+  ];
+  return createTable(columns, stops, () => null);
+}
+
+function renderTrace({ stops, status, error, position, finished_at_us }) {
+  const startUs = stops[0]?.time_us;
+  const durationUs = Math.max((finished_at_us ?? stops.at(-1)?.time_us) - startUs, 1);
+  renderChildren(getElement("trace"), createStopTable(stops, startUs, durationUs));
+  if (position) {
+    const location = `${position.partition == null ? "" : `partition ${position.partition} on `}shard ${position.shard}`;
+    renderMessage("trace-summary", "warning", `Not finished, at ${location}: ${position.description}`);
+  } else {
+    const duration = stops.length ? ` after ${(durationUs / 1000).toFixed(1)} ms` : "";
+    const cause = error ? `: ${error.type}: ${error.message}` : "";
+    renderMessage("trace-summary", getStatusClass(status), `${status}${duration}${cause}`);
+  }
+}
+
+let needsScroll = false;
+
+async function refreshTrace(signal) {
+  const { job, program } = readRoute();
+  if (job == null || program == null) {
+    renderMessage("trace-summary", "muted", "Select a program of a job, or enter its id, to see its stops.");
+    return true;
+  }
+  const trace = await fetchJson(`${getJobPath(job)}/trace?${new URLSearchParams({ program })}`, signal);
+  renderTrace(trace);
+  if (needsScroll) getElement("trace-panel").scrollIntoView({ block: "nearest" });
+  needsScroll = false;
+  return trace.status != null;
+}
+
+export function startTracePanel() {
+  const markStale = (reason) => renderMessage("trace-summary", "bad", `Not updated: ${reason}`);
+  const poller = new Poller({ refresh: refreshTrace, markStale, isAdaptive: true });
+  addSubmitListener("trace-form", (route) => {
+    // A retry can replace a final trace.
+    if (location.hash === formatRoute(route)) poller.restart();
+    location.hash = formatRoute(route);
+  });
+  watchRoute((route) => {
+    for (const name of ["job", "program"]) getElement("trace-form").elements[name].value = route[name] ?? "";
+    renderChildren(getElement("trace"));
+    renderMessage("trace-summary", "muted", "Searching…");
+    needsScroll = true;
+    poller.restart();
+  });
+}

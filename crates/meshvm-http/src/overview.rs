@@ -1,0 +1,99 @@
+//! `/v1/overview`: the part of `/v1/nodes` that is small enough to poll every second in a large cluster.
+
+use axum::Json;
+use axum::extract::State;
+use futures_util::future::join_all;
+use meshvm_protocol::{Epoch, HotPartition, NodeId, NodeStatus, ReplicaRole};
+use serde::Serialize;
+
+use crate::error::ApiError;
+use crate::{ApiState, NODE_STATUS_TIMEOUT};
+
+#[derive(Serialize)]
+pub(crate) struct Overview {
+    nodes: Vec<NodeOverview>,
+    /// Indexed by shard; `None` if no node that has answered leads it.
+    shards: Vec<Option<ShardOverview>>,
+    hot_partitions: Vec<HotPartition>,
+}
+
+#[derive(Serialize)]
+struct NodeOverview {
+    id: NodeId,
+    address: String,
+    /// Why the node has not answered, or why one of its replicas is not serving.
+    problem: Option<String>,
+    /// `None` if the node has not answered.
+    metrics: Option<NodeMetrics>,
+}
+
+#[derive(Serialize)]
+struct NodeMetrics {
+    stop_count: u64,
+    result_count: u64,
+    revived_count: u64,
+    fenced_count: u64,
+    ghost_bytes: u64,
+}
+
+#[derive(Clone, Serialize)]
+struct ShardOverview {
+    leader: NodeId,
+    epoch: Epoch,
+    stop_count: u64,
+    outbox_length: u64,
+}
+
+pub(crate) async fn get_overview(State(api): ApiState) -> Result<Json<Overview>, ApiError> {
+    let client = api.get_client().await?;
+    let map = client.fetch_map().await?;
+    let statuses = join_all(map.members.keys().map(|&id| client.query_member_status(id, NODE_STATUS_TIMEOUT))).await;
+    let nodes = map.members.iter().zip(&statuses).map(|((&id, member), status)| NodeOverview {
+        id,
+        address: member.address.clone(),
+        problem: status.as_ref().map_or_else(|error| Some(error.clone()), find_problem),
+        metrics: status.as_ref().ok().map(select_metrics),
+    });
+    Ok(Json(Overview {
+        nodes: nodes.collect(),
+        shards: collect_shards(statuses.iter().flatten(), map.data_shard_count() as usize + 1),
+        hot_partitions: HotPartition::merge_statuses(statuses.iter().flatten()),
+    }))
+}
+
+fn find_problem(status: &NodeStatus) -> Option<String> {
+    status.replicas.iter().find_map(|replica| {
+        let recovering = (replica.role == ReplicaRole::Recovering).then_some("recovering");
+        Some(format!("shard {}: {}", replica.shard.0, replica.problem.as_deref().or(recovering)?))
+    })
+}
+
+fn select_metrics(NodeStatus { counters, gauges, .. }: &NodeStatus) -> NodeMetrics {
+    let get_counter = |name| counters.get(name).copied().unwrap_or(0);
+    NodeMetrics {
+        stop_count: get_counter("stops_committed"),
+        result_count: get_counter("results_committed"),
+        revived_count: get_counter("transfers_revived"),
+        fenced_count: counters.iter().filter(|(name, _)| name.starts_with("fenced_")).map(|(_, count)| count).sum(),
+        ghost_bytes: gauges.get("ghost_bytes").copied().unwrap_or(0),
+    }
+}
+
+/// Describes each shard by the replica that leads it in the highest epoch.
+fn collect_shards<'a>(
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+    shard_count: usize,
+) -> Vec<Option<ShardOverview>> {
+    let mut shards = vec![None::<ShardOverview>; shard_count];
+    for status in statuses {
+        for replica in status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Leader) {
+            if let Some(shard) = shards.get_mut(replica.shard.0 as usize)
+                && shard.as_ref().is_none_or(|known| known.epoch < replica.epoch)
+            {
+                let (epoch, stop_count, outbox_length) = (replica.epoch, replica.stop_count, replica.outbox_length);
+                *shard = Some(ShardOverview { leader: status.node, epoch, stop_count, outbox_length });
+            }
+        }
+    }
+    shards
+}
