@@ -19,7 +19,8 @@ const PARTITION_COLUMNS = [
 ];
 
 const sumField = (items, field) => items.reduce((total, item) => total + (item?.[field] ?? 0), 0);
-const formatFraction = (items, predicate) => `${formatCount(items.filter(predicate).length)} of ${formatCount(items.length)}`;
+const formatFraction = (items, predicate) =>
+  `${formatCount(items.filter(predicate).length)} of ${formatCount(items.length)}`;
 
 function renderHealth(nodes, shards) {
   const nodeCounts = formatFraction(nodes, (node) => node.metrics);

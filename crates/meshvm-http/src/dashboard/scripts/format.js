@@ -15,6 +15,7 @@ export function formatBytes(byteCount) {
 }
 
 export function formatDuration(durationMs) {
-  const [unit, unitMs] = durationMs < 120_000 ? ["s", 1000] : durationMs < 7_200_000 ? ["min", 60_000] : ["h", 3_600_000];
+  const [unit, unitMs] =
+    durationMs < 120_000 ? ["s", 1000] : durationMs < 7_200_000 ? ["min", 60_000] : ["h", 3_600_000];
   return `${(durationMs / unitMs).toFixed(1)} ${unit}`;
 }

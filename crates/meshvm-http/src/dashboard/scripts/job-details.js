@@ -25,7 +25,8 @@ function renderStatus(job) {
     Running: formatCount(job.running_count),
     Finished: formatProgress(job),
     "Repeated attempts": job.retry_count > 0 && formatCount(job.retry_count),
-    "Retried as": job.retries.length > 0 && job.retries.map((id, index) => [index > 0 && ", ", createLink({ job: id }, id)]),
+    "Retried as":
+      job.retries.length > 0 && job.retries.map((id, index) => [index > 0 && ", ", createLink({ job: id }, id)]),
     Results: job.finished_count + job.unknown_count > 0 && createStatusLinks(job),
   };
   const createField = ([key, value]) =>

@@ -54,7 +54,10 @@ const readFilter = () => ({ prefix: getElement("job-prefix").value, outcome: get
 function renderJobs() {
   const pageIds = new Set(page.jobs.map((job) => job.id));
   const rows = [...listRows(running).filter((job) => !pageIds.has(job.id)), ...listRows(page)];
-  renderChildren(getElement("jobs"), createTable(COLUMNS, rows, (job) => job.id));
+  renderChildren(
+    getElement("jobs"),
+    createTable(COLUMNS, rows, (job) => job.id),
+  );
   getElement("newer-jobs").disabled = pageCursors.length === 0;
   getElement("older-jobs").disabled = page.nextCursor == null;
   if (page.staleReason) {

@@ -35,7 +35,10 @@ export function renderNodes(currentNodes) {
   ];
   const filter = getElement("node-filter").value.trim().toLowerCase();
   const matches = nodes.filter(({ id, address }) => String(id) === filter || address.toLowerCase().includes(filter));
-  renderChildren(getElement("nodes"), createTable(columns, matches.sort(compareNodes), (node) => node.id));
+  renderChildren(
+    getElement("nodes"),
+    createTable(columns, matches.sort(compareNodes), (node) => node.id),
+  );
 }
 
 getElement("node-filter").addEventListener("input", () => renderNodes(nodes));

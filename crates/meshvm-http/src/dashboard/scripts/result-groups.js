@@ -13,7 +13,9 @@ function formatTraceback({ type, message, traceback }, source) {
     const location = `  File "${frame.file ?? source?.file_name ?? "<program>"}", line ${frame.line}, in ${frame.function}`;
     return code ? [location, `    ${code}`] : [location];
   });
-  return [...(frames.length ? ["Traceback (most recent call last):"] : []), ...frames, `${type}: ${message}`].join("\n");
+  return [...(frames.length ? ["Traceback (most recent call last):"] : []), ...frames, `${type}: ${message}`].join(
+    "\n",
+  );
 }
 
 function createGroup({ status, error, program_count, examples }, { jobId, expandedStatus, source }) {
@@ -31,7 +33,11 @@ function createGroup({ status, error, program_count, examples }, { jobId, expand
     { key, open: expandedStatus == null || expandedStatus === status },
     createElement("summary", {}, count, cause && `: ${cause}`),
     error && createElement("pre", {}, formatTraceback(error, source)),
-    createElement("div", { class: "scroll" }, createTable(columns, examples, ({ id }) => id)),
+    createElement(
+      "div",
+      { class: "scroll" },
+      createTable(columns, examples, ({ id }) => id),
+    ),
     omittedCount > 0 && createElement("p", { class: "muted" }, `The download has ${formatCount(omittedCount)} more.`),
   );
 }
