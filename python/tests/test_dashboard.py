@@ -127,6 +127,7 @@ def test_dashboard_follows_jobs_traces_and_nodes(page: Page, start_cluster: Star
         os.kill(node["pid"], signal.SIGKILL)
         expect(page.locator("#health")).to_contain_text(state)
     expect(page.locator("#nodes .bad")).to_have_text(["unreachable"] * 2)
+    expect_job_row(page, MARKUP, "unavailable", "3 of 3", ["1 completed", "1 failed", "1 cancelled"])
     assert all(url.startswith(origin) for url in urls)
 
 
@@ -151,7 +152,7 @@ def test_failed_count_opens_errors_tracebacks_and_traces(page: Page, address: st
 
     page.locator("#job").get_by_role("link", name="120 completed").click()
     expect(groups.locator("td.code")).to_have_text([f'["{index}",{2**63 - 1}]' for index in range(100)])
-    expect(groups).to_contain_text("The download has 20 more.")
+    expect(groups).to_contain_text("20 more: see meshvm job results")
     with page.expect_download() as download:
         page.get_by_role("button", name="Download results").click()
     lines = download.value.path().read_text().splitlines()
@@ -160,6 +161,14 @@ def test_failed_count_opens_errors_tracebacks_and_traces(page: Page, address: st
     program.write_text(SOURCE.replace("{}[partition]", "0"))
     list(job.retry(program, repeat_writes=True))
     expect(page.locator("summary")).to_have_text(["3 failed: ValueError in main, line 12", "122 completed"])
+
+
+def test_errors_beyond_100_groups_are_counted(page: Page, address: str, program: Path) -> None:
+    program.write_text("def main(text):\n" + "".join(f"    assert text != '{index}'\n" for index in range(103)))
+    Client(address).launch(program, create_inputs(range(103)), job_id="diverse")
+    page.goto(f"http://{address}/#job=diverse")
+    expect(page.locator("#job-results > p")).to_contain_text("3 programs with other errors")
+    expect(page.locator("details")).to_have_count(100)
 
 
 def test_every_job_is_on_a_page_and_running_jobs_on_all(page: Page, start_cluster: StartCluster, program: Path) -> None:
@@ -215,7 +224,9 @@ def test_extended_and_blocked_jobs_match_their_status(page: Page, address: str, 
     program.write_text(LOCK_SOURCE)
     holder = client.launch(program, create_inputs(["holder"]), job_id="holder", **UNLIMITED_BUDGETS)
     wait_until(lambda: len(holder.trace_program("holder")["stops"]) >= 3)
-    client.launch(program, create_inputs(["waiter"]), job_id="waiter", max_attempts=1000)
+    # A plain program waits for any holder, whatever its priority.
+    program.write_text(LOCK_SOURCE.replace("@atomic", ""))
+    client.launch(program, create_inputs(["waiter"]), job_id="waiter")
     reason = '1 waiting for key "key" of partition "locked", locked by job holder'
     expect(find_job_row(page, "waiter")).to_contain_text(reason)
     page.get_by_role("link", name="waiter").click()
@@ -264,8 +275,11 @@ def test_rows_stay_through_an_outage_and_a_recovery(page: Page, start_cluster: S
 def test_figures_are_marked_stale_within_3_s_of_a_pause(page: Page, start_cluster: StartCluster) -> None:
     node = start_cluster()[0]
     page.clock.install(time=0)
-    page.clock.pause_at(3600)
     page.goto(f"http://{node['address']}/")
+    expect(page.locator("#health")).to_contain_text("Healthy")
+    # With its clock paused, the reloaded page sends one request, so none is in flight when the node is paused.
+    page.clock.pause_at(3600)
+    page.reload()
     expect(page.locator("#health")).to_contain_text("Healthy")
     os.kill(node["pid"], signal.SIGSTOP)
     try:

@@ -31,7 +31,8 @@ function renderStatus(job) {
   };
   const createField = ([key, value]) =>
     value && createElement("div", { key }, createElement("dt", {}, key), createElement("dd", {}, value));
-  const abandonment = `${formatQuantity(job.unknown_count, "program")} abandoned by meshvm cluster recover or meshvm restore`;
+  const unknownPrograms = formatQuantity(job.unknown_count, "program");
+  const abandonment = `${unknownPrograms} abandoned by meshvm cluster recover or meshvm restore`;
   renderChildren(
     getElement("job-status"),
     createElement("dl", {}, Object.entries(fields).map(createField)),
@@ -39,7 +40,8 @@ function renderStatus(job) {
     job.lock_waits.map(createLockWait),
   );
   // The download would wait for unfinished programs.
-  getElement("download").hidden = job.finished_count === 0 || job.queued_count + job.running_count > 0;
+  const isUnfinished = job.queued_count + job.running_count > 0 || (!job.is_launch_complete && job.phase === "open");
+  getElement("download").hidden = job.finished_count === 0 || isUnfinished;
 }
 
 function renderResults() {

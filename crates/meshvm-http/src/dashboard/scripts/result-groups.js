@@ -10,7 +10,8 @@ function formatTraceback({ type, message, traceback }, source) {
   const frames = traceback.flatMap((frame) => {
     const text = frame.file ? source?.modules[frame.file] : source?.source;
     const code = text?.split(/\r\n?|\n/)[frame.line - 1]?.trim();
-    const location = `  File "${frame.file ?? source?.file_name ?? "<program>"}", line ${frame.line}, in ${frame.function}`;
+    const fileName = frame.file ?? source?.file_name ?? "<program>";
+    const location = `  File "${fileName}", line ${frame.line}, in ${frame.function}`;
     return code ? [location, `    ${code}`] : [location];
   });
   return [...(frames.length ? ["Traceback (most recent call last):"] : []), ...frames, `${type}: ${message}`].join(
@@ -38,11 +39,12 @@ function createGroup({ status, error, program_count, examples }, { jobId, expand
       { class: "scroll" },
       createTable(columns, examples, ({ id }) => id),
     ),
-    omittedCount > 0 && createElement("p", { class: "muted" }, `The download has ${formatCount(omittedCount)} more.`),
+    omittedCount > 0 &&
+      createElement("p", { class: "muted" }, `${formatCount(omittedCount)} more: see meshvm job results`),
   );
 }
 
 export function createResultGroups({ groups, ungrouped_count }, selection) {
-  const note = `The download also has ${formatQuantity(ungrouped_count, "program")} with other errors.`;
+  const note = `${formatQuantity(ungrouped_count, "program")} with other errors: see meshvm job results`;
   return [groups.map((group) => createGroup(group, selection)), ungrouped_count > 0 && createElement("p", {}, note)];
 }

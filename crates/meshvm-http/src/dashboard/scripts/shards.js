@@ -1,7 +1,7 @@
 // One cell per shard, shaded by its load.
 
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatQuantity } from "./format.js";
 import { renderMessage } from "./widgets.js";
 
 /** With more shards, the cells are too small for their numbers. */
@@ -14,7 +14,7 @@ let selectedIndex;
 function describeShard(shard, index) {
   if (!shard) return `Shard ${index}: no leader`;
   const { rate, outbox_length, leader, epoch } = shard;
-  const load = `${formatCount(rate)} stops per second, ${formatCount(outbox_length)} open transfers`;
+  const load = `${formatCount(rate)} stops per second, ${formatQuantity(outbox_length, "open transfer")}`;
   return `Shard ${index}: ${load}, node ${leader}, epoch ${epoch}`;
 }
 

@@ -39,7 +39,8 @@ function renderTrace({ stops, status, error, position, finished_at_us }) {
   const durationUs = Math.max((finished_at_us ?? stops.at(-1)?.time_us) - startUs, 1);
   renderChildren(getElement("trace"), createStopTable(stops, startUs, durationUs));
   if (position) {
-    const location = `${position.partition == null ? "" : `partition ${position.partition} on `}shard ${position.shard}`;
+    const partition = position.partition == null ? "" : `partition ${position.partition} on `;
+    const location = `${partition}shard ${position.shard}`;
     renderMessage("trace-summary", "warning", `Not finished, at ${location}: ${position.description}`);
   } else {
     const duration = stops.length ? ` after ${(durationUs / 1000).toFixed(1)} ms` : "";
