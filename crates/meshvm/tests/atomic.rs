@@ -136,7 +136,7 @@ fn adds_share_a_lock_unless_they_could_overflow() {
         health.nodes.iter().any(|node| node.gauges.get("stored_footprints") > Some(&0))
     });
     write_inputs(&cluster, "adds.jsonl", (0..10).map(|_| json!(false)));
-    run_command(&cluster, "run adder.py --inputs adds.jsonl").assert_success();
+    run_command(&cluster, "run adder.py --inputs adds.jsonl --new-job").assert_success();
 
     // Whether the next add overflows depends on the holder's outcome.
     run_command(&cluster, "run adder.py --inputs adds.jsonl --job-id late --detach").assert_success();
