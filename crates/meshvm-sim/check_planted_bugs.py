@@ -212,7 +212,7 @@ BUGS = {
                 """let (inbound, destination) = (Inbound::new(&token, delegate), stop.destination);
                 let queue = self.tail.ledger.outbox.entry(destination).or_default();
                 let key = (destination, queue.next_sequence);
-                let token = self.custody.outbox.delegate(key, stop.outbound, delegate, context);
+                let token = self.custody.outbox.delegate(key, stop.outbound, None, context);
                 let stops = vec![CommittedStop { inbound: inbound.id, destination, token }];
                 context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops)));
                 queue.next_sequence += 1;""",

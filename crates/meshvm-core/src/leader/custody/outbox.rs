@@ -17,7 +17,7 @@ use crate::leader::services::LeaderServices;
 use crate::placement::{Destination, offer_state, send_state};
 use crate::state::Shard;
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
-use crate::wire::{Body, CustodyMessage};
+use crate::wire::{Body, CommittedStop, CustodyMessage, DelegateMessage};
 
 // Probes only repair losses: a change of leader is followed by a probe at once. Their delays are multiples of the
 // routing timeout.
@@ -62,7 +62,8 @@ fn awaits_turn(destination: ShardId, transfer: &Transfer, context: &Context) -> 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum DelegateStatus {
     Absent,
-    Holding(NodeId),
+    /// It has run the stop that consumed this transfer.
+    Holding(NodeId, TransferId),
     /// It was asked to send the state. If the transfer stays unacknowledged, it has failed.
     Requested,
 }
@@ -171,7 +172,7 @@ impl Outbox {
     ) {
         let (destination, token) = (key.0, self.create_token(key.1, transfer));
         if services.delegate.plan_fetch(destination, &token, &services.runtime, context) {
-            self.delegate(key, transfer, context.node, context);
+            self.delegate(key, transfer, None, context);
             return services.delegate.begin_fetch(destination, token, state, &mut services.runtime, context);
         }
         let has_sent_state = offer_state(Destination::new(destination), token, &state, &mut services.runtime, context);
@@ -198,16 +199,17 @@ impl Outbox {
         self.unacknowledged.insert(key, Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now));
     }
 
-    /// Takes custody of a transfer whose state is at a delegate, and returns the token for the delegate.
+    /// Takes custody of a transfer whose state is at a delegate, and returns the token for it. `delegate` is the node and
+    /// the inbound transfer of the stop, unless the stop ran here.
     pub(crate) fn delegate(
         &mut self,
         key: OutboxKey,
         transfer: Transfer,
-        delegate: NodeId,
+        delegate: Option<(NodeId, TransferId)>,
         context: &Context,
     ) -> FencingToken {
         let outbound = Outbound {
-            delegate: DelegateStatus::Holding(delegate),
+            delegate: delegate.map_or(DelegateStatus::Absent, |(node, inbound)| DelegateStatus::Holding(node, inbound)),
             timed_since: (!awaits_turn(key.0, &transfer, context)).then_some(context.now),
             ..Outbound::without_ghost(transfer, FIRST_PROBE_FACTOR, context.now)
         };
@@ -231,12 +233,13 @@ impl Outbox {
                 state
             }
             (None, None) => match outbound.delegate {
-                DelegateStatus::Holding(node)
-                    if node != context.node && !context.router.is_silent(node, context.now) =>
-                {
+                DelegateStatus::Holding(node, inbound) if !context.router.is_silent(node, context.now) => {
                     (outbound.delegate, outbound.last_offer, outbound.probe_factor) =
                         (DelegateStatus::Requested, context.now, 1);
-                    let id = TransferId { source: self.shard, sequence: key.1 };
+                    // The delegate may have missed the token.
+                    let (transfer, id) = (outbound.transfer, TransferId { source: self.shard, sequence: key.1 });
+                    let stop = CommittedStop { inbound, destination: key.0, token: self.create_token(key.1, transfer) };
+                    context.send(node, Body::Delegate(self.shard, DelegateMessage::Committed(vec![stop])));
                     context.send(node, Body::StateRequest { destination: key.0, id, is_forwarded: false });
                     return true;
                 }

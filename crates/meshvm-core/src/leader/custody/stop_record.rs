@@ -88,7 +88,7 @@ impl Custody {
             Successor::Local(state) => self.outbox.offer(key, stop.outbound, state, services, context),
             Successor::Delegate(Inbound { id, holder, .. }) => {
                 context.counters.fetched_stops_committed += 1;
-                let token = self.outbox.delegate(key, stop.outbound, holder, context);
+                let token = self.outbox.delegate(key, stop.outbound, Some((holder, id)), context);
                 let committed = CommittedStop { inbound: id, destination: stop.destination, token };
                 self.delegated_stops.entry(holder).or_default().push(committed);
             }
