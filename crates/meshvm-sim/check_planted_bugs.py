@@ -331,8 +331,11 @@ BUGS = {
     "atomic-plain-stops-ignore-locks": plant(
         "leader/execution/runner.rs", "(is_contended || attempt.is_some())", "attempt.is_some()"
     ),
-    "atomic-delegate-ignores-locks": plant(
-        "leader/delegation/batches.rs", "&& !self.locks.is_in_use(transfer.queue)", ""
+    "atomic-delegate-ignores-locks": Bug(
+        (
+            Edit("leader/delegation/batches.rs", "&& !self.locks.is_in_use(transfer.queue)", ""),
+            Edit("leader/delegation/grants.rs", "self.locks.is_in_use(queue)", "false"),
+        )
     ),
     "atomic-import-ignores-locks": plant(
         "leader/records/imports.rs", "|_| Some(batch.batch_index) == next_index", "|_| false"

@@ -155,6 +155,7 @@ impl Generator {
             input_request_cost_bytes: draw_limit(1..=4000, default.input_request_cost_bytes as u64) as usize,
             slice_gas: draw_limit(100..=20_000, default.slice_gas),
             backlog_max: draw_limit(1..=100, default.backlog_max),
+            delegates_writes_within_host: true,
             delegate_core_share: default.delegate_core_share / draw_limit(1..=200, 1) as f64,
             snapshot_bytes_per_second: draw_limit(200_000..=5_000_000, default.snapshot_bytes_per_second.get())
                 .try_into()

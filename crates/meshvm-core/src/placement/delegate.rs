@@ -28,6 +28,8 @@ use crate::token::{FencingToken, QueueKey, TransferId, hash_state, measure_state
 use crate::wire::{Body, CommittedStop, DelegateMessage, DelegateRequest, PayloadId, Rejection, Renewal, UpdateCause};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the share of the CPU time that sweeps take.
+const SWEEP_INTERVAL_PER_STOP: Duration = Duration::from_micros(10);
 const RENEWAL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 
 type PartitionKey = (ShardId, QueueKey);
@@ -368,7 +370,7 @@ impl Delegate {
         if now < self.next_sweep {
             return;
         }
-        self.next_sweep = now + SWEEP_INTERVAL;
+        self.next_sweep = now + SWEEP_INTERVAL + SWEEP_INTERVAL_PER_STOP * self.holdings.stops.len() as u32;
         self.requested_jobs.clear();
         context.assignments.expire_assignments(now);
         let is_overdue = |(shard, _), holding: &Holding, context: &Context| match holding.phase {

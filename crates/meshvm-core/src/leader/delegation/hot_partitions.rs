@@ -67,6 +67,8 @@ struct HotPartition {
     prefix: Key,
     load: PartitionLoad,
     job_costs: JobCosts,
+    /// The committed stops then understate the load, so the partition stays hot and keeps its delegates.
+    has_backlog: bool,
     last_hot_time: Timestamp,
     assignment: Assignment,
     next_renewal: Timestamp,
@@ -90,6 +92,15 @@ impl HotPartitions {
 
     pub(crate) fn iter_queues(&self) -> impl Iterator<Item = QueueKey> {
         self.partitions.keys().copied()
+    }
+
+    pub(super) fn iter_assigned_queues(&self) -> impl Iterator<Item = QueueKey> {
+        self.partitions.iter().filter(|(_, partition)| !partition.assignment.jobs.is_empty()).map(|(&queue, _)| queue)
+    }
+
+    /// Marks the partitions for which `has_backlog` says that states have long been waiting at delegates.
+    pub(super) fn record_backlogs(&mut self, has_backlog: impl Fn(QueueKey) -> bool) {
+        self.partitions.iter_mut().for_each(|(&queue, partition)| partition.has_backlog = has_backlog(queue));
     }
 
     /// Counts a stop that a delegate has run, or could have run.
@@ -123,7 +134,7 @@ impl HotPartitions {
             let sample = self.samples.remove(&queue).unwrap_or_default();
             partition.load.add_sample(measure(&sample));
             partition.job_costs.add_sample(sample.job_costs);
-            if partition.load.is_hot(true, node_load, context) {
+            if partition.has_backlog || partition.load.is_hot(true, node_load, context) {
                 partition.last_hot_time = context.now;
             }
             context.now - partition.last_hot_time < COOLING_TIME && !locks.is_in_use(queue)
@@ -160,13 +171,18 @@ impl HotPartitions {
     ) -> Result<()> {
         let partition = self.partitions.get_mut(&queue).expect("the queue is hot");
         let mut delegates = rank_candidates(queue, context.map.get_replicas(shard.id), context);
-        delegates.truncate(partition.load.count_delegates(context));
+        let count_min = if partition.has_backlog { partition.assignment.delegates.len() } else { 0 };
+        delegates.truncate(partition.load.count_delegates(context).max(count_min));
         if delegates.is_empty() {
             self.partitions.remove(&queue);
             return Ok(());
         }
         let previous = &partition.assignment;
         let is_read_mostly = partition.load.is_read_mostly(previous.is_read_mostly);
+        if !is_read_mostly && !context.config.spans_hosts && !context.config.delegates_writes_within_host {
+            partition.assignment = Assignment::default();
+            return Ok(());
+        }
         let has_new_delegate = !previous.delegates.is_empty() && !previous.delegates.starts_with(&delegates);
         let jobs = partition.job_costs.list_assigned_jobs();
         let has_new_job = jobs.iter().any(|job| !previous.jobs.contains(job));

@@ -88,9 +88,11 @@ impl DelegationServer<'_> {
         self.delegation.next_tick = now + LOAD_INTERVAL;
         self.delegation.renewals.expire_renewals(now);
         self.delegation.grants.expire_grants(&mut self.custody.inbox, context);
+        let Delegation { hot_partitions, grants, renewals, .. } = &mut *self.delegation;
+        hot_partitions.record_backlogs(|queue| !renewals.is_empty() && grants.has_requests(queue));
         self.tail.versions.expire_partitions(now);
         self.delegation.hot_partitions.update_assignments(node_load, self.tail, self.locks, self.shard, context)?;
-        self.custody.inbox.delegated_queues = self.delegation.hot_partitions.iter_queues().collect();
+        self.custody.inbox.delegated_queues = self.delegation.hot_partitions.iter_assigned_queues().collect();
         Ok(())
     }
 }

@@ -39,7 +39,8 @@ pub(super) struct Settings {
     /// Has no effect. Start scripts of release 0.1.0 may pass it.
     #[arg(long, hide = true)]
     pub(super) hot_stop_rate: Option<u32>,
-    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 30]
+    /// The percentage of a core that a hot partition takes on each of its delegates; 10000 turns them off [default: 30;
+    /// within one host, only for partitions that are rarely written]
     #[arg(long = "delegate-load", value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) delegate_load_percent: Option<u32>,
     /// The bytes per second at which this node copies shards from other nodes [default: 64MiB]
@@ -110,6 +111,7 @@ impl Settings {
         }
         if let Some(percent) = self.delegate_load_percent {
             config.delegate_core_share = f64::from(percent) / 100.0;
+            config.delegates_writes_within_host = true;
         }
         if let Some(seconds) = self.rebuild_timeout_seconds {
             config.rebuild_timeout = Duration::from_secs(seconds.into());
