@@ -32,3 +32,9 @@ show nothing.
 In the simulator (`cargo test -p meshvm-sim --test scripted balancing`), a hot node sheds three shards within a second. When the load flips
 between two nodes every 0.1, 0.4, 1.5 or 6 s for 25 s, each sheds once: six moves in all. A load that stays away for over 10 s costs three
 moves each way.
+
+## Deleted
+
+On 64 machines the handovers caused 3 to 12 elections per job, and [delegates](delegates.md) relieve the same node. Without either,
+skewed `main` took 8.3 s there; with only the balancer 4.7 to 6.6 s, and with only delegates 6.0 s, in separate series. Jobs that get
+no delegates (`--placement move`, atomic programs, writes within one host) lose the gain above. Release 0.1.0 has the code.

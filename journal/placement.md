@@ -8,6 +8,9 @@ without running it. The choice must also leave results, gas and the exactly-once
 
 ## Design
 
+A fetch has since become the one-stop case of [delegation](delegates.md): it waits for a grant, and reads a large partition by
+keys, instead of failing. The cost formula is unchanged. The rest of this page describes the first version.
+
 - **Delegate** (`delegate.rs`). In a fetch the state stays on its node, which gets a copy of the partition, runs the stop and sends the
   writes and the link to the data shard. That shard commits them like a stop of its own, so custody moves as in any hop. The delegate has
   no authority; if it fails, the custodian rebuilds the state from the chain.

@@ -18,7 +18,7 @@ round trip.
 | An input stays at home if it is larger than the cost of a request: 64 KiB, falling to 8 KiB as all jobs together reach 4 programs per pair of nodes | Two unbatched messages cost as much as 64 KB ([placement](placement.md)). Requests share system calls only when several programs use each link. |
 | A stop requests the whole input if it misses over a quarter of it or an eighth part, or if its requests and repeated gas outweigh it | The program then carries its input to the end, so the choice never bounces. |
 | A state keeps up to 16 parts of at most 1 KiB that its last stop read, while [parts are reused](cpu-per-stop.md) | A program that reads `request["x"]` at every stop would otherwise request the keys of `request` every time. |
-| While a state waits for a congested partition, its custodian runs the stop on a sample of that partition, at most 1 s old, and requests the missing part (`leader/input_prefetch.rs`) | The hot leader then runs the stop once instead of twice. |
+| While a state waits for a congested partition, its custodian runs the stop on a sample of that partition, at most 1 s old, and requests the missing part (since replaced by the trial runs of [delegates](delegates.md)) | The hot leader then runs the stop once instead of twice. |
 | A job starts no programs on a node that holds 64 MiB of its inputs | Otherwise requests would read and unpack inputs from the log. Another job's programs carry theirs when the node's 128 MiB are full. |
 
 Atomic programs and `--placement move` or `fetch` always carry the input.

@@ -47,7 +47,7 @@ fn delegates_of_hot_partitions_give_right_answers() {
     let cases =
         [("hot", "grants_issued"), ("shared-partition", "trial_runs"), ("reference-table", "parallel_stops_proposed")];
     for (case, counter) in cases {
-        let options = "--nodes 6 --seed 1 --shared-partitions 1 --rate 500 -- --delegate-load 1";
+        let options = "--nodes 8 --shared-partitions 1 --rate 500 -- --delegate-load 1";
         let report = run_case(&Sandbox::new(), case, 500, options);
         for name in ["fetched_stops_committed", counter] {
             assert!(report["counters"][name].as_u64() > Some(0), "{case} has no {name}: {report}");

@@ -1,0 +1,75 @@
+# Delegates for hot partitions
+
+## Problem
+
+On 400 one-core machines the hottest partition of `main` has nine times the stops of a median node. Its leader receives and sends
+each of those states, and runs each stop twice because of the input. With 40 KB heaps on 64 machines, skew cost 3.5 times.
+
+## Design
+
+[The architecture](../docs/architecture.md#delegates) has the protocol. A fetch is now its case with one stop, and trial runs
+replace the input prefetch. The decisions inside it:
+
+| Decision | Reason |
+|---|---|
+| One map from key ranges to the sequence as of which they are cached | Whole copies, key grants, deltas and the outdated records of trial runs are then one mechanism. |
+| A turn sends batches of 32 KiB, each naming its predecessor | The leader appends while the delegate runs. Grants still never pass between delegates. |
+| Grants and batches wake a node within its round, and a turn defers the node's other work for up to 40 ms | The partition stands still meanwhile. A turn's round trip is still 8 to 10 ms between one-core machines. |
+| The assignment is broadcast | First only the leader's neighbours knew it. With [phases](routing.md) any neighbour is the last relay, and its path to a delegate can lead through the leader. |
+| The assignment names jobs | A 0.15 s job beside a heavy one took 0.7 to 1.8 s in the delegates' queues, and 0.5 to 0.6 s at the leaders. The fix was not timed. |
+| Stops without writes run on any current copy | One write outdates about one round trip of them: 18% of the proposals of `reference-table` on one host. |
+
+## Measurements
+
+64 one-core machines, 8,000 programs, TLS, seconds, every run. All answers were right. The last three rows are builds without LTO,
+with two or three clusters side by side. Runs alternated within a series, and the machines lose up to 25% of their time to other
+guests, so only large differences mean anything.
+
+| Series | Core share per delegate | `main`, exponent 1.1 | Without delegates | Uniform | `small-objects`, 1.1 | Uniform | `shared-partition` |
+|---|---|---|---|---|---|---|---|
+| 1 | 10% | 5.3, 5.8, 4.8, 6.1 | 5.8, 5.7, 4.7 | 3.7 to 3.9 | 5.3 | 3.6 | 22.2; spread 4.6 |
+| 2 | 40% | 4.7, 4.5, 5.2 | 6.6, 5.2, 4.8 | | 5.9 | | 10.6 |
+| 3 | 40%, a byte at a third of its cost | 6.0, 6.1 | 8.3, 8.4 | 4.2, 4.2 | 7.5, 11.3 | 3.4 | 13.4 |
+| 3 | 80%, likewise | 6.8, 6.5 | | | 7.2 | | |
+
+Series 1 and 2 had the [leader balancer](leader-balancing.md), and 3 did not. In series 1 `reference-table` took 3.3 s, against 2.8 s
+with its tables spread. The default of 30% lies between series 1 and 2, and was not timed on these machines.
+
+The limit is the serial section: k runs and one round trip per turn. The leaders' grant logs give about 50 µs per run for `main`,
+70 µs for `small-objects` and 190 µs for `shared-partition` (series 2). A program waits for about one turn of every delegate at
+each visit, so more delegates cost latency, and fewer become the bottleneck themselves.
+
+## Within one host
+
+`hot` on 32 nodes and 32 vCPUs that other work kept at a load average of 55 to 135, single runs of successive builds:
+
+| Programs | With grants | Without |
+|---|---|---|
+| 50,000 | 66 | 28 |
+| 20,000 | 15.2 | 14.0 |
+| 50,000 | 92 | 39 |
+
+A byte is cheap there, each grant waits for the scheduler twice, and diverted states escape the congestion control that would
+keep most programs from starting. So grants for hot partitions are off within one host. An idle host was not measured.
+
+## What failed
+
+- **Versions counted per leader.** A node whose handover fails leads again in the same epoch, and repeated its sequences. The
+  simulator found a lost update within 700 seeds. They are now counted per process.
+- **Duplicates under overload.** Probes made the leader request states that waited at delegates, and each duplicate voided the rest
+  of a batch. Renewals now back off and report duplicates, and a request goes to the delegate before the leader rebuilds a state.
+- **Waits for a turn counted as hop latency.** They raised the timeouts of all hops to seconds.
+- **Hotness from committed stops alone.** They understate an overload, so assignments lapsed while 70,000 states waited.
+- **One flat buffer for a partial copy.** Each insert moved the rest of it, and each turn cloned it. The layer that replaced it was
+  not timed by itself.
+
+## Not built
+
+- Diffing and hashing the next state after the grant is returned. That would shorten the serial section for large heaps.
+- Finding several missing keys in one trial run. `shared-partition` makes four trial runs and three round trips per stop.
+- Within one host, trial runs at the senders with the stop itself at the leader.
+
+## Checks
+
+`meshvm-model` has a counterexample for the absence of each rule (`delegates/`), and `check_planted_bugs.py` has the bugs named
+`delegate-*`. A batch during a long stop of the leader has none, because that stop is validated when it ends.
