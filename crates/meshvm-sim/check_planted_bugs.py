@@ -375,8 +375,9 @@ BUGS = {
             ),
             Edit(
                 "leader/execution/remote_input.rs",
-                "remote_inputs.waits.insert(payload,",
-                "remote_inputs.waits.insert(PayloadId::LaunchInput { home, serial },",
+                "self.waits.insert(payload,",
+                """let ProgramKey { home, serial, .. } = arrival.get_program();
+                self.waits.insert(PayloadId::LaunchInput { home, serial },""",
             ),
             Edit(
                 "leader/execution/remote_input.rs",
@@ -394,8 +395,9 @@ BUGS = {
             ),
             Edit(
                 "leader/execution/remote_input.rs",
-                "remote_inputs.waits.insert(payload,",
-                "remote_inputs.waits.insert(PayloadId::LaunchInput { home: meshvm_protocol::ShardId(1), serial },",
+                "self.waits.insert(payload,",
+                """let ProgramKey { home, serial, .. } = arrival.get_program();
+                self.waits.insert(PayloadId::LaunchInput { home: meshvm_protocol::ShardId(1), serial },""",
             ),
             Edit(
                 "leader/execution/remote_input.rs",
