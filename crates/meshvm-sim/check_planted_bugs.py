@@ -50,6 +50,10 @@ def plant_in_audit(path: str, old: str, new: str) -> Bug:
     return Bug((Edit(path, old, new),), mode_arguments=("--unrestricted",))
 
 
+def plant_in_undo(path: str, old: str, new: str) -> Bug:
+    return Bug((Edit(path, old, new),), mode_arguments=("--undo",))
+
+
 # Lets a leader predict the sequence numbers of its uncommitted transfers.
 LEDGER_COPY_EDITS = (
     Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
@@ -427,6 +431,17 @@ BUGS = {
         "leader/jobs/purge.rs", "if let Some(next_key) = next_key {", "if let Some(next_key) = next_key && false {"
     ),
     "purge-skips-a-key-per-batch": plant("leader/jobs/purge.rs", "Key::from_slice(key)", "keys::get_successor(key)"),
+    "undo-ignores-locks": plant_in_undo("leader/history/undo.rs", "if locks.index_partition(partition)?", "if false"),
+    "undo-precedes-decisions": plant_in_undo("leader/history/scan.rs", "0 => Ok(()),", "0..1000 => Ok(()),"),
+    "undo-uses-an-outdated-plan": plant_in_undo("leader/history/undo.rs", "tail.seal_history();", ""),
+    "undo-repeats-a-revert": plant_in_undo("leader/history/plan.rs", "write.author == Author::Undo(jobs[0])", "false"),
+    "history-omits-imports": plant_in_undo("leader/tail/history.rs", "has_span = true;", "has_span = false;"),
+    "history-omits-atomic-commits": plant_in_undo(
+        "leader/atomic/participant.rs", "tail.propose_as(writer,", "tail.propose_as(Writer::Other,"
+    ),
+    "purge-forgets-later-writes": plant_in_undo("leader/history/purge.rs", "stripped[..].into()", "[][..].into()"),
+    "decoding-loses-sums": plant_in_undo("store/writes.rs", "memtable.put_sum(", "memtable.put("),
+    "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
     "purge-reopens-the-job": plant(
         "leader/jobs/launches.rs",
         "if tail.get_job_flags().is_closed(job) {",

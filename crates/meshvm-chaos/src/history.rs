@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshvm_serializability::undo::{UndoOutcome, UndoRound};
 use meshvm_vm::{Status, Usage};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -15,6 +16,7 @@ use crate::workload::Workload;
 pub(crate) struct History {
     pub bad_jobs: Vec<BadJob>,
     pub repeated_commands: Vec<RepeatedCommand>,
+    pub undo_rounds: Vec<(UndoRound, UndoOutcome)>,
     pub commands: Vec<CommandRun>,
     pub reads: Vec<HeadRead>,
     pub faults: Vec<FaultRun>,

@@ -15,6 +15,7 @@ use crate::clients::Clients;
 use crate::faults::{FaultKind, Injector};
 use crate::history::{FaultRun, Operation};
 use crate::repeats::{CommandKind, RepeatedCommand};
+use crate::undo::run_undo_round;
 use crate::{ChaosOptions, Report};
 
 /// The jobs of a round start at even intervals within this time. A long fault extends the round.
@@ -150,6 +151,10 @@ impl<'a> Rounds<'a, '_> {
             let (faults, rng) = (self.options.faults.clone(), SmallRng::from_rng(&mut self.repeat_rng));
             threads.push(scope.spawn(move || command.run(clients, &faults, rng)));
         }
+
+        let undo_prefix = format!("{}{round_index}-undo-", clients.repeat_prefix);
+        let undo_rng = SmallRng::seed_from_u64(self.options.seed.rotate_left(48) ^ round_index as u64);
+        threads.push(scope.spawn(move || run_undo_round(&undo_prefix, clients, undo_rng)));
 
         if self.options.faults.contains(&FaultKind::BadPrograms) {
             let job_id = format!("{}{round_index}-bad", clients.repeat_prefix);

@@ -83,6 +83,7 @@ fn describe_promise(promise: Promise) -> &'static str {
         Promise::BudgetsEnforced => "Gas and hop budgets hold",
         Promise::SerializableTransactions => "Atomic programs are serializable",
         Promise::BadProgramsAreCancelled => "Endless programs can be cancelled",
+        Promise::UndoIsExact => "An undo reverts only its job, once",
         Promise::RepeatsRunOnce => "A repeated command runs programs once",
     }
 }

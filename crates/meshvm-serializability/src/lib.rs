@@ -4,6 +4,8 @@
 //! transactions from what they have read and from real time. It then runs them one at a time, in an order that respects
 //! the dependencies, and requires the same reads and the same final records. So a history that passes is strictly
 //! serializable, whatever the first step may have missed. Each export is a further transaction that reads all records.
+//!
+//! [`undo`] is a second workload with its own checker.
 
 mod history;
 mod order;
@@ -11,6 +13,7 @@ mod replay;
 #[cfg(test)]
 mod tests;
 mod transaction;
+pub mod undo;
 mod visibility;
 mod workload;
 

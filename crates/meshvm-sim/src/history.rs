@@ -27,6 +27,8 @@ pub(crate) struct History {
     pub(crate) import_periods: Vec<Range<Duration>>,
     /// Exports from consistent cuts while programs ran.
     pub(crate) exports: Vec<ExportHistory>,
+    /// The rounds of the undo workload that have passed their checks.
+    pub(crate) undo_count: u64,
     /// The operator has passed `--forget-jobs`, and so repeats no earlier job.
     pub(crate) has_forgotten_jobs: bool,
     pub(crate) job_after_recovery: Option<JobPlan>,

@@ -37,6 +37,9 @@ struct Arguments {
     /// Also roll back several disks at once. Violations after a rollback without evidence are counted separately.
     #[arg(long, conflicts_with = "beyond_promise")]
     unrestricted: bool,
+    /// Also run and undo jobs while others write the same records.
+    #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
+    undo: bool,
     /// Let disks report syncs that they have not done. Some seeds must then fail.
     #[arg(long)]
     lying_disks: bool,
@@ -71,7 +74,11 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
         (_, true) => Mode::BeyondPromise,
         _ => Mode::WithinPromise,
     };
-    let scenario = Scenario { has_lying_disks: arguments.lying_disks, ..Scenario::from_seed(seed, mode) };
+    let scenario = Scenario {
+        has_lying_disks: arguments.lying_disks,
+        has_undo_rounds: arguments.undo,
+        ..Scenario::from_seed(seed, mode)
+    };
     if arguments.trace {
         println!("{:?}", Scenario { jobs: Vec::new(), faults: Vec::new(), ..scenario.clone() });
     }

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub checkpoint_duration_max: Duration,
     /// Disks that report most syncs without doing them. No seed selects this: it tests the checkers.
     pub has_lying_disks: bool,
+    /// A further client runs and undoes jobs of its own. Only for `Mode::WithinPromise`.
+    pub has_undo_rounds: bool,
     /// Clients send half of their requests through a random node.
     pub uses_gateways: bool,
     /// What clients state in `ShardRequest::Launch`.
@@ -94,6 +96,7 @@ impl Scenario {
             sync_duration_max: generator.draw_duration(100..=30_000),
             checkpoint_duration_max: generator.draw_duration(1_000..=500_000),
             has_lying_disks: false,
+            has_undo_rounds: false,
             uses_gateways: false,
             planned_count: 0,
             faults: generator.draw_faults(mode, node_count, &jobs, heal_time),

@@ -95,6 +95,7 @@ pub fn run_scenario(scenario: &Scenario, is_tracing: bool) -> Result<Report, Vio
     for name in ["fenced_commands", "fenced_states"] {
         require!(counters[name] == 0, NodesStayHealthy, "{name} is {}", counters[name]);
     }
+    counters.insert("undo rounds".to_owned(), context.history.borrow().undo_count);
     let statuses = checks::count_statuses(&context.history.borrow());
     counters.extend(statuses.into_iter().map(|(status, count)| (format!("result {status:?}"), count)));
     let History { programs, import_periods, .. } = &*context.history.borrow();

@@ -15,6 +15,8 @@ pub enum Promise {
     TransactionsAreSerializable,
     /// A shard that has lost a committed entry does not serve while any disk has evidence of the loss.
     RollbacksAreDetected,
+    /// A job's history has each change once, and its undo reverts each record once and overwrites no later write.
+    UndoIsExact,
     /// Nothing remains of a deleted job.
     NothingLeaks,
     /// Each response is one that the protocol allows for its request.

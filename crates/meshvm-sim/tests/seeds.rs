@@ -63,6 +63,15 @@ fn seeds_uphold_every_promise_and_reach_every_mechanism() {
 }
 
 #[test]
+fn undo_is_exact_under_faults() {
+    let count_rounds = |seed| {
+        let scenario = Scenario { has_undo_rounds: true, ..Scenario::from_seed(seed, Mode::WithinPromise) };
+        run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")).counters["undo rounds"]
+    };
+    assert!((0..30).map(count_rounds).sum::<u64>() >= 30);
+}
+
+#[test]
 fn nothing_runs_twice_beyond_the_promise() {
     let reports: Vec<_> = (0..20).map(|seed| run_seed(seed, Mode::BeyondPromise)).collect();
     assert!(reports.iter().any(|report| report.counters.keys().any(|name| name.starts_with("beyond promise"))));

@@ -33,6 +33,7 @@ pub enum Promise {
     SerializableTransactions,
     RepeatsRunOnce,
     BadProgramsAreCancelled,
+    UndoIsExact,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use meshvm_protocol::{JobEntry, JobPhase, ProgramResult, ProgramState};
+use meshvm_protocol::{JobEntry, JobPhase, ProgramResult, ProgramState, Record};
 
 use super::trail::decode_stop;
 use crate::history::{ExportHistory, History};
@@ -31,6 +31,28 @@ fn count_stops<'a>(records: impl Iterator<Item = (&'a String, &'a Bytes)>) -> BT
     counts
 }
 
+/// Only programs write trail records, once each. So the history has those of the cut, unless a deletion has purged them.
+fn check_backup_history(entries: &[JobEntry], records: &[Record]) -> Result<(), Violation> {
+    let (mut written, mut has_deleted_job) = (Vec::new(), false);
+    for entry in entries {
+        match entry {
+            JobEntry::Summary(job) => has_deleted_job |= job.phase >= JobPhase::Deleting,
+            JobEntry::History(block) => {
+                written.extend(block.writes.iter().map(|write| (&write.record.partition, &write.record.key)))
+            }
+            _ => {}
+        }
+    }
+    let mut stored: Vec<_> = records.iter().map(|record| (&record.partition, &record.key)).collect();
+    for names in [&mut written, &mut stored] {
+        names.retain(|(_, key)| key.starts_with(TRAIL_PREFIX));
+        names.sort();
+    }
+    stored.retain(|name| !has_deleted_job || written.binary_search(name).is_ok());
+    require!(written == stored, UndoIsExact, "a backup has the records {stored:?}, but the history of {written:?}");
+    Ok(())
+}
+
 pub(super) fn check_backups(scenario: &Scenario, history: &History) -> Result<(), Violation> {
     let final_counts = count_stops(history.final_records.values().flatten());
     for ExportHistory { sent_time, opened_time, records, job_entries, .. } in &history.exports {
@@ -47,6 +69,7 @@ pub(super) fn check_backups(scenario: &Scenario, history: &History) -> Result<()
                 _ => {}
             }
         }
+        check_backup_history(entries, records)?;
         for job in scenario.jobs.iter().filter(|job| phases.get(&job.name) < Some(&JobPhase::Deleting)) {
             for input in job.list_programs() {
                 let Some(program) = history.programs.get(&input.id) else { continue };

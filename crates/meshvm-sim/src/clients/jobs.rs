@@ -252,7 +252,7 @@ impl Context {
         }
     }
 
-    async fn get_progress(&self, shard: ShardId, request: ShardRequest) -> Result<JobProgress, Violation> {
+    pub(super) async fn get_progress(&self, shard: ShardId, request: ShardRequest) -> Result<JobProgress, Violation> {
         match self.call_shard(shard, request.clone()).await {
             Response::JobProgress(progress) => Ok(progress),
             response => Err(reject_response(&format!("{request:?}"), &response)),

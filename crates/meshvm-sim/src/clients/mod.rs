@@ -6,12 +6,13 @@ mod operator;
 mod records;
 mod recovery;
 mod transactions;
+mod undo;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{try_join_all, try_join5};
+use futures::future::{try_join, try_join_all, try_join5};
 use meshvm_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -75,7 +76,7 @@ impl Context {
         self.import_transaction_records(scenario).await?;
         let jobs = try_join_all(scenario.jobs.iter().map(|plan| self.run_job(plan)));
         try_join5(
-            jobs,
+            try_join(jobs, self.run_undo_rounds(scenario)),
             self.change_membership(scenario),
             self.read_partitions(scenario),
             self.import_versions(scenario),
