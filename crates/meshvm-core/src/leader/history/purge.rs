@@ -15,12 +15,13 @@ use crate::leader::tail::read_span;
 use crate::state::history::{HistorySpan, decode_block, encode_untracked_command};
 use crate::store::{Key, Memtable, TableReader, UnpackedCommands, keys};
 
-/// Returns the first key of the history that a job other than `job` needs.
+/// Returns the first key of the history that a job other than `job` needs. One that is being purged needs none.
 fn find_first_needed_key(job: JobNumber, reader: &TableReader<'_>) -> Result<Option<Key>> {
     let mut first_keys = Vec::new();
     reader.scan(&keys::get_history_span_prefix(), &[], |key, value| {
-        if keys::decode_first_number(key)? != job.0 {
-            first_keys.push(decode::<HistorySpan>(value.expect_inline())?.first_key);
+        let span: HistorySpan = decode(value.expect_inline())?;
+        if keys::decode_first_number(key)? != job.0 && !span.is_purging {
+            first_keys.push(span.first_key);
         }
         Ok(ControlFlow::Continue(()))
     })?;
@@ -36,8 +37,8 @@ pub(crate) fn purge_history(
     reader: &TableReader<'_>,
     context: &Context,
 ) -> Result<Option<usize>> {
-    /// With a tiny memory budget, a round trip per block would make a purge very slow.
-    const BLOCK_COUNT_MIN: usize = 32;
+    /// With a tiny memory budget, each part waits for a checkpoint, and a job can have a block for each of its stops.
+    const BLOCK_COUNT_MIN: usize = 256;
     let Some(mut span) = read_span(job, reader)? else { return Ok(None) };
     let first_needed_key = find_first_needed_key(job, reader)?;
     let is_needed = |key: &[u8]| first_needed_key.as_ref().is_some_and(|first_key| key >= &first_key[..]);
