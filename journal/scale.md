@@ -1,6 +1,6 @@
 # Scale: relays and retry rates
 
-Current figures and the machines are in `docs/scale.md`. Builds changed between the rows below as described, and most
+[routing.md](routing.md) has replaced the choice of relays described here. Current figures and the machines are in `docs/scale.md`. Builds changed between the rows below as described, and most
 rows are single runs, not alternated: machine time was limited.
 
 ## Problem

@@ -128,3 +128,9 @@ offers only committed transfers, so deduplication alone keeps them safe, and the
   rollback can be detected (lost-shards.md).
 - A lasting cut of one link is not among the lasting faults: two leaders that cannot reach each other wait until they can.
 - The real log, store and transport are replaced, and clusters have 3 to 7 nodes.
+
+## Clients in scenarios without faults
+
+A simulated client asks a random replica 30% of the time, to reach zombies, and sleeps after each refusal. The test of alternating
+contention requires that 150 runs each end within 1.6 s. They take 1.35 s on average, and in one, such streaks at the launch and at
+the result added 0.28 s. A scenario without faults has no zombie, so its clients now ask the known leader. The test's limits are unchanged.

@@ -49,7 +49,7 @@ pub(super) struct Settings {
     /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
     #[arg(long = "io-threads", value_name = "N")]
     pub(super) io_thread_count: Option<u8>,
-    /// In a cluster of more nodes than this, nodes that exchange few messages use a relay [default: 128]
+    /// In a cluster of more nodes than this, hops use relays even on an idle cluster or one host [default: 128]
     #[arg(long, value_name = "NODES")]
     pub(super) relay_threshold: Option<usize>,
     /// Do not compress the states that are relayed between hosts; this saves CPU time on a fast network

@@ -1,0 +1,105 @@
+# Routing: a grid, two-way connections and a shared schedule
+
+## Problem
+
+At `4107210`, `main` took 35 s on 400 one-core machines, with over 100 elections. A pair of nodes that exchanged many
+messages connected directly, which is what every sender did with the leader of a hot partition. Inputs were carried, and
+every packet had a TCP acknowledgement of its own.
+
+The machines' network is a tunnel on the same core, where a packet costs 0.1 to 0.2 ms and a kilobyte about 14 µs. Their
+hosts are shared: in one job, some machines lost a quarter of their time to other guests, and one did the median's work
+in a fifth of the CPU time. **Figures from different tables are from different machines, and do not compare.** Within a
+table, the variants were separate clusters on the same machines, and ran alternately. Each idle cluster took 0.5 to 1% of a
+core. The first job of a cluster is about 15% slower on 64 machines, and is in brackets. Every run passed its answer check.
+
+Times are seconds. "64" is 8,000 uniform programs on 64 machines, which is the load per machine of `main` on 400.
+
+## Experiments on `4107210`
+
+Each row adds to the one above.
+
+| | `main` on 400 | 64, exponent 1.1 | 64 |
+|---|---|---|---|
+| Unchanged | 34.8, 45.8, 33.6 | 14.1, 14.0, 11.0 | 6.2, 5.6 |
+| Every input stays at its home | | 14.8, 9.6, 11.5 | 5.9, 6.1, 6.1 |
+| Always relay | 13.6, 10.3, 11.8 | 6.0, 8.7, 7.5 | 5.5, 5.9, 5.6 |
+| Two-way connections | 9.7, 17.4, 12.1, 11.6 | 5.5, 5.3, 6.9 | 4.9, 5.8, 4.6 |
+| Rounds of up to 8 ms | 11.0, 10.5, 10.8 | | 5.1, 4.9, 4.7 |
+
+Always relaying doubled the latency of 20 programs on an idle cluster. So a node of up to 128 relays only above 200 messages
+per second. With that rule, the 20 took 157, 145 and 128 ms (p50), against 160, 567 and 462 ms at `4107210`.
+
+With carried inputs (`--placement move`), 64 took 6.65, 6.72 and 5.65 s against 3.74 s. One shard per node took 3.77, 3.60
+and 3.91 s.
+
+## Two waits in the driver
+
+A round's length follows the message rate, not the transfers in flight. The latter grow with the latency, so a longer round
+would lengthen the next one.
+
+| 64 | Time |
+|---|---|
+| Grid, two-way connections, rounds | (6.02), 5.37 |
+| Yield twice after the sleep | (5.48), 4.70 |
+| Also wake for a finished sync | 4.53, 4.63, 4.60 |
+| Rounds of half the length; of twice the length | (5.40), 4.80; (5.45), 4.70 |
+
+Tokio polls the sockets at the end of one yield and runs their tasks in the next, so messages often waited a second round.
+Repeated with the schedule below, waking for the sync gave (4.35), 3.89, 3.71 against (4.59), 3.94, 3.85. That is within the
+spread; it stays because workers and page loads wake the thread through the same code.
+
+## Dimensions
+
+| Uniform `main` on 400, without the schedule | Time | Machine CPU per stop (µs) |
+|---|---|---|
+| 20 x 20 | 7.15 | 1,636 |
+| 8 x 8 x 7 | 6.51 | 1,488 |
+| The same with rounds of up to 5 ms; of up to 14 ms | 7.24; 6.64, 6.99 | 1,674; 1,333, 1,421 |
+| Five dimensions | 7.33, 6.89 | 1,640, 1,529 |
+
+A side has at most 12 nodes. Packets were about 60% of a machine's CPU time.
+
+## The schedule
+
+Shorter rounds cost more packets and longer ones more waiting, and the sum hardly changed. The cause is that a message
+advances one leg per round, while a round sends on every link. If all nodes use one dimension per phase, in the same order,
+a message can cross the grid while each link carries one packet. The shared clock is the maximum of the clocks in the pings,
+which needs no wall clock. Leaders propose once per cycle.
+
+| 64 | Time | Machine CPU per stop (µs) |
+|---|---|---|
+| No schedule | (4.73), 4.27, 3.96 | 1,023, 943 |
+| Phases of 3 ms | (4.82), 4.08, 3.99 | 1,000, 960 |
+| 4 ms | (4.49), 3.90, 3.84 | 973, 887 |
+| 6 ms | (4.69), 3.68, 3.76 | 819, 880 |
+| 4 ms, no shared clock | (4.62), 3.90, 4.06 | 948, 992 |
+| 4 ms, a fixed order of dimensions for every message | (4.86), 3.93, 4.14 | 927, 955 |
+
+We expected it to halve the latency of a hop, and it took off a tenth. The slowest machines are saturated from start to end,
+so the job follows their CPU time. With [previews](input-previews.md), phases of 8 ms gave 3.14, 3.39 and 3.32 s, and of 11 ms
+3.59, 3.38 and 3.35 s.
+
+| Uniform `main` on 400, with previews | Time |
+|---|---|
+| 8 x 8 x 7, phases of 8 ms (chosen) | 4.76, 4.94 |
+| The same, 5.5 ms | 4.54, 4.97 |
+| 20 x 20, 11 ms | 5.33, 5.63 |
+
+The length of a phase is tuned to these machines. It was not tried on a real network or on hosts with many cores.
+
+## Faults
+
+- **Pings** accompany a link's traffic. After 150 ms without a pong, a message takes another dimension first. After two
+  routing timeouts it goes directly, and if that link is silent too, through a third node. That also carries hops across a cut
+  link in a cluster without a grid. The relays' latency reports were removed, and not timed by themselves.
+- **A mistake:** the first version only tried third nodes. A node alone in the last row has one neighbour, and with that one
+  dead it had no path. 10 of 1,586 simulator seeds stalled.
+- **A new leader is broadcast** over the grid. Otherwise each node learns of it after its own timeout, and a program whose home
+  has failed pays that timeout on node after node.
+- **Not built:** keeping relayed messages until the relay confirms them. With a machine paused for 1.5 s every 3 s, `main` on 400
+  took 8.28, 7.01, 7.03 and 7.84 s against 7.16 s (answers not checked), so there was little to gain.
+
+## Two-way connections
+
+Both nodes write on the connection that the lower id opened, and on the other one only while that is absent. So simultaneous
+opens need no negotiation. Only a refused or reset attempt to open a consensus connection counts as the death of a peer.
