@@ -20,8 +20,8 @@ use crate::store::{Key, Memtable, keys};
 
 /// The tombstones of one request take about this part of the memtables' limit.
 const MEMTABLE_SHARE_DIVISOR: usize = 32;
-/// With a tiny memory budget, a round trip per key would make a purge very slow.
-const KEY_COUNT_MIN: usize = 8;
+/// With a tiny memory budget each request waits for a checkpoint, so smaller batches would make a purge very slow.
+const KEY_COUNT_MIN: usize = 64;
 
 /// A purge that this leader has begun.
 #[derive(Default)]
