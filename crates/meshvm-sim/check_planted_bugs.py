@@ -116,6 +116,10 @@ BUGS = {
         (Edit("raft/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),
         test_name="vote_counts_once_the_candidate_has_synced_its_own",
     ),
+    "rejoin-ignores-the-epoch-of-its-floor": Bug(
+        (Edit("raft/rejoin.rs", "fold(floor.epoch, Epoch::max)", "fold(epoch, Epoch::max)"),),
+        test_name="replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost",
+    ),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",

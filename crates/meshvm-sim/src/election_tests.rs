@@ -108,8 +108,7 @@ impl Cluster {
         self.run_until(|cluster| cluster.now >= end_time, |_, _, _| false);
     }
 
-    /// Cuts the first leader off. Returns the vote for a candidate whose own vote is not durable, and its epoch.
-    fn intercept_vote() -> (Self, Input, Epoch) {
+    fn elect_first_leader() -> Self {
         let mut cluster = Self::default();
         for id in [FIRST_LEADER, CANDIDATE, VOTER] {
             cluster.start_node(id);
@@ -118,7 +117,12 @@ impl Cluster {
         }
         cluster.run_until(|cluster| cluster.now >= Duration::from_secs(3), |_, _, _| true);
         assert!(cluster.is_leader(FIRST_LEADER));
+        cluster
+    }
 
+    /// Cuts the first leader off. Returns the vote for a candidate whose own vote is not durable, and its epoch.
+    fn intercept_vote() -> (Self, Input, Epoch) {
+        let mut cluster = Self::elect_first_leader();
         cluster.get_member(CANDIDATE).is_disk_stalled = true;
         let is_vote = |message: &PeerMessage| has_raft_message(message, "VoteResponse");
         cluster.run_until(
@@ -170,4 +174,33 @@ fn vote_for_an_earlier_start_elects_no_second_leader() {
         cluster.step_nodes(|_, _, _| false);
         assert!(!cluster.is_leader(CANDIDATE), "{epoch:?} has two leaders");
     }
+}
+
+/// In an earlier epoch, it would follow a leader whose entries never reach the floor.
+#[test]
+fn replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost() {
+    let mut cluster = Cluster::elect_first_leader();
+    let old_images = cluster.members.each_ref().map(|member| member.disk.0.borrow().image.clone());
+    let roll_back_disk = |cluster: &mut Cluster, id: NodeId| {
+        cluster.get_member(id).disk.0.borrow_mut().image = old_images[id.0 as usize - 1].clone();
+        cluster.start_node(id);
+    };
+    let (first_epoch, end_time) = (cluster.get_replica(VOTER).epoch, cluster.now + Duration::from_secs(5));
+    cluster.start_node(FIRST_LEADER);
+    cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+    let lost_epoch = cluster.get_replica(VOTER).epoch;
+    assert!(lost_epoch > first_epoch);
+
+    // The first leader learns the voter's position before that is lost too, and reports it to the candidate.
+    let end_time = cluster.now + Duration::from_millis(200);
+    roll_back_disk(&mut cluster, FIRST_LEADER);
+    cluster
+        .run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| ![sender, recipient].contains(&CANDIDATE));
+    [CANDIDATE, VOTER].into_iter().for_each(|id| roll_back_disk(&mut cluster, id));
+    let end_time = cluster.now + Duration::from_millis(200);
+    cluster
+        .run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| [sender, recipient].contains(&CANDIDATE));
+    let state = cluster.get_member(CANDIDATE).node.as_ref().unwrap().get_recovery_state().unwrap();
+    let replica = state.replicas.iter().find(|replica| replica.shard == ShardId::METADATA).unwrap();
+    assert_eq!((replica.floor.0, cluster.get_replica(CANDIDATE).epoch), (lost_epoch, lost_epoch));
 }

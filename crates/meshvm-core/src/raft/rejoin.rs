@@ -293,7 +293,8 @@ impl Group {
         let (epoch, index) = self.configurations.committed.entry;
         let positions = rejoin.iter_voter_answers().flat_map(|answer| [answer.position, answer.reported_position]);
         let floor = positions.fold(own_disk.position.max(EntryId { epoch, index }), EntryId::max);
-        let epoch = disks().map(|disk| disk.epoch).fold(epoch, Epoch::max);
+        // A reported position may be of an epoch that no disk has any more. No entry of an earlier epoch would reach it.
+        let epoch = disks().map(|disk| disk.epoch).fold(floor.epoch, Epoch::max);
         self.replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
         self.floor = (floor.index > 0).then_some(floor);
         disks().for_each(|disk| self.mark.merge(disk.mark));
