@@ -12,7 +12,7 @@ const LOCK_WAIT_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Contention {
-    /// A Lamport clock, so that priorities follow the order in which programs started, on any node.
+    /// A Lamport clock, so that a new program is younger than every program whose priority this node has seen.
     last_priority: u64,
     last_lock_wait: Option<Timestamp>,
 }
