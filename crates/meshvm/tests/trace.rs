@@ -98,6 +98,25 @@ fn running_programs_say_what_they_wait_for() {
 }
 
 #[test]
+fn writer_of_a_key_that_a_long_stop_has_read_waits_for_the_partition() {
+    let cluster = start_cluster();
+    let header = "from meshvm import get, hop, put\ndef main(_):\n";
+    cluster.sandbox.write_file("reader.py", format!("{header} hop('p')\n get('k')\n while True: pass"));
+    cluster.sandbox.write_file("writer.py", format!("{header} while True:\n  hop('p')\n  put('k', 1)\n  hop('q')"));
+    launch_program(&cluster, "reader.py", "reader", &[], &["--placement=move"]);
+    wait_for_trace(&cluster, "reader", "/position/waits_for", "execution");
+
+    // The first write outdates the reader's run, and its second run protects the key.
+    launch_program(&cluster, "writer.py", "writer", &[], &["--placement=move", "--max-hops=4000000000"]);
+    cluster.wait_for_health("the writer is deferred", |health| {
+        health.nodes.iter().any(|node| node.counters.get("writers_deferred") > Some(&0))
+    });
+    let position = &wait_for_trace(&cluster, "writer", "/position/waits_for", "partition")["position"];
+    assert_eq!(position["partition"], "p");
+    assert_eq!(position["description"], "it waits for its turn, behind 0 queued stops");
+}
+
+#[test]
 fn transfer_that_a_new_leader_hands_on_is_shown_as_revived() {
     let cluster = start_cluster();
     launch_program(&cluster, "plain.py", "job", &["a", "endless"], &[]);
