@@ -66,6 +66,8 @@ enum Space {
     Retention = 41,
     /// Job: empty. Absent for launches of format version 1, so that replaying them retains no input and no id.
     RetainsInputs = 42,
+    /// Job: the latest Unix time, in microseconds, of its restored results, which are not in the order of their times.
+    RestoredResultTime = 43,
     /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
     FinishedJob = 48,
     /// `HistoryPosition`, job or 0, and after a restore a hash: a block of the history (see `state::history`).
@@ -171,7 +173,7 @@ pub(crate) fn get_short_lived_range() -> Range<Key> {
 }
 
 /// The keys of which a shard has none once all jobs are deleted and all exports have ended.
-pub(crate) fn list_temporary_prefixes() -> [Key; 21] {
+pub(crate) fn list_temporary_prefixes() -> [Key; 22] {
     use Space::{Attempt, BeforeImage, Footprint, InputHash, JobDefinition, LaunchInput, Link, ProgramId};
     [
         Link,
@@ -190,6 +192,7 @@ pub(crate) fn list_temporary_prefixes() -> [Key; 21] {
         Space::JobSource,
         Space::RetainedInput,
         Space::RetainsInputs,
+        Space::RestoredResultTime,
         Space::FinishedJob,
         Space::History,
         Space::HistorySpan,
@@ -368,6 +371,10 @@ pub(crate) fn encode_retained_input(job: JobNumber, program_id: &str) -> Key {
 
 pub(crate) fn encode_retains_inputs(job: JobNumber) -> Key {
     join(Space::RetainsInputs, &[&job.0.to_be_bytes()])
+}
+
+pub(crate) fn encode_restored_result_time(job: JobNumber) -> Key {
+    join(Space::RestoredResultTime, &[&job.0.to_be_bytes()])
 }
 
 pub(crate) fn is_retained_input(key: &[u8]) -> bool {

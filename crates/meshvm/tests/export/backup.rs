@@ -150,6 +150,23 @@ fn finished_jobs_return_their_results_after_a_restore() {
 }
 
 #[test]
+fn restore_keeps_the_time_of_the_latest_result() {
+    let source = &start_cluster(8, 0);
+    // The restore loads the results in the order of their homes, not of their times.
+    for (job_id, index) in ["a", "b", "c"].into_iter().flat_map(|job_id| (0..5).map(move |index| (job_id, index))) {
+        let (input, id) = (r#"{"name": "single", "partitions": ["p"]}"#, index.to_string());
+        source.run_client(&["run", "plain.py", "--input", input, "--job-id", job_id, "--id", &id]).assert_success();
+    }
+    let (backup, destination) = (&get_path_argument(source, "backup"), &start_cluster(1, 0));
+    source.run_client(&["backup", backup]).assert_success();
+    destination.run_client(&["restore", backup]).assert_success();
+    let [expected, actual] = [source, destination]
+        .map(|test| ["a", "b", "c"].map(|job_id| get_job_count(test, job_id, "last_result_at_ms")));
+    assert!(expected.iter().all(|&time_ms| time_ms > 0));
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn no_program_runs_twice_after_a_backup_and_a_restore_under_faults() {
     const PROGRAM_COUNT: usize = 12_000;
     let source = &start_cluster(5, PROGRAM_COUNT);

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use meshvm_protocol::{
     BackupId, CatalogEntry, LaunchedProgram, NAME_BYTES_MAX, RequestError, Response, RestorePhase, RestoreRequest,
-    RestoreStatus, RestoredResult, ShardId,
+    RestoreStatus, RestoredResult, ShardId, read_trace,
 };
 
 use super::job_pages::JOB_KEY_BYTES_MAX;
@@ -128,6 +128,12 @@ fn load_programs(
             continue;
         }
         writes.put(key, input_hash[..].into());
+        if let Some((time_us, _)) = result.as_ref().and_then(|result| read_trace(&result.trace).last()) {
+            let key = keys::encode_restored_result_time(*job);
+            if tail.read(shard).overlay([&writes]).get_inline(&key)?.map(decode).transpose()? < Some(time_us) {
+                writes.put(key, encode(&time_us)[..].into());
+            }
+        }
         let result = result.as_ref().map(|RestoredResult { status, packed_outcome, trace, retained_input }| {
             if let Some(input) = retained_input.clone().map(RetainedInput::Restored) {
                 writes.put(keys::encode_retained_input(*job, program_id), encode(&input)[..].into());

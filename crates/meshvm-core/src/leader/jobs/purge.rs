@@ -80,6 +80,7 @@ impl Purger {
             keys::encode_launch_count_prefix(job),
             keys::encode_retained_input(job, ""),
             keys::encode_retains_inputs(job),
+            keys::encode_restored_result_time(job),
             keys::encode_program_id_block_prefix(job),
             keys::encode_undo_plan_prefix(job),
         ] {

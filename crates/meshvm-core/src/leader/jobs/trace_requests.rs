@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use meshvm_protocol::{JobNumber, ShardId, StopWait, TraceRequest, TraceResponse, TransferLocation, read_trace};
 
+use crate::codec::decode;
 use crate::context::Context;
 use crate::error::Result;
 use crate::state::link::{get_previous_link, read_trace_change};
@@ -40,7 +41,10 @@ pub(crate) fn answer_trace_request(
         TraceRequest::GetLastResultTime => {
             let last_index = shard.read_progress(job)?.finished_count().saturating_sub(1);
             let traces = read_traces(job, last_index, shard, context)?;
-            traces.first().and_then(|(_, trace)| read_trace(trace).last()).map(|(time, _)| TraceResponse::Time(time))
+            let last_time_us = traces.first().and_then(|(_, trace)| read_trace(trace).last()).map(|(time, _)| time);
+            let key = keys::encode_restored_result_time(job);
+            let restored_time_us = shard.table.read().get_inline(&key)?.map(decode).transpose()?;
+            last_time_us.max(restored_time_us).map(TraceResponse::Time)
         }
         TraceRequest::ReadTraces { first_index } => {
             Some(TraceResponse::Traces(read_traces(job, first_index, shard, context)?))
