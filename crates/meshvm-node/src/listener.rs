@@ -24,6 +24,9 @@ use crate::peers::LANE_COUNT;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One in this many of the permitted file descriptors is kept for files and outgoing connections.
 const RESERVED_DESCRIPTOR_DIVISOR: u64 = 4;
+/// The descriptors of the node's store, log and runtimes, which are subtracted before the shares are computed. With a
+/// low limit, connections within their share would otherwise get reserved descriptors, and be closed.
+const FIXED_DESCRIPTOR_COUNT: u64 = 32;
 /// For clients, and again for HTTP.
 const CLIENT_DESCRIPTOR_DIVISOR: u64 = 5;
 const HANDSHAKE_DESCRIPTOR_DIVISOR: u64 = 10;
@@ -69,9 +72,10 @@ pub(crate) async fn accept_connections(
     spawner: Arc<Spawner>,
 ) {
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let client_count = (descriptor_limit / CLIENT_DESCRIPTOR_DIVISOR) as usize;
+    let available_count = descriptor_limit.saturating_sub(FIXED_DESCRIPTOR_COUNT);
+    let client_count = (available_count / CLIENT_DESCRIPTOR_DIVISOR) as usize;
     let handshake_slots =
-        ConnectionSlots::new((descriptor_limit / HANDSHAKE_DESCRIPTOR_DIVISOR) as usize, HANDSHAKE_AGE_MIN);
+        ConnectionSlots::new((available_count / HANDSHAKE_DESCRIPTOR_DIVISOR) as usize, HANDSHAKE_AGE_MIN);
     let server = Arc::new(Server {
         client_slots: ConnectionSlots::new(client_count, CLIENT_AGE_MIN),
         http_slots: ConnectionSlots::new(client_count, CLIENT_AGE_MIN),
