@@ -101,5 +101,5 @@ async fn every_described_operation_is_routed() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 30);
+    assert_eq!(operation_count, 32);
 }
