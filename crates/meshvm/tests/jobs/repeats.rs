@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshvm_client::Client;
 use meshvm_harness::wait_until;
-use meshvm_protocol::{JobDefinition, Launch};
+use meshvm_protocol::{JobDefinition, JobEvent, Launch};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -268,4 +268,19 @@ fn repeated_launch_request_reports_the_same_new_count() {
             assert_eq!(new_count.unwrap(), expected_count);
         }
     });
+}
+
+#[test]
+fn last_heartbeat_of_a_dead_client_does_not_prevent_the_resumption() {
+    let (cluster, job_id) = start_interrupted_job("");
+    let addresses: Vec<_> = cluster.cluster.nodes().iter().map(|node| node.address.clone()).collect();
+    let repeat = spawn_run(&cluster, "");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&addresses, Default::default()).await.unwrap();
+        // Within the 1.5 s for which the repeated run polls the job's heartbeat count.
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        client.update_job(&job_id, JobEvent::Heartbeat).await.unwrap();
+    });
+    sort_results(&wait_for_exit(repeat).assert_success(), PROGRAM_COUNT);
+    assert_eq!((list_job_ids(&cluster), count_stops(&cluster)), (vec![job_id], 2000));
 }
