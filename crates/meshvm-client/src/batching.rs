@@ -14,6 +14,9 @@ use crate::window::{Permit, Share, Window};
 /// One batch is committing while the next one is in transit.
 pub(crate) const PIPELINE_DEPTH: usize = 2;
 
+/// A node handles a batch in one step, and a launch costs it microseconds however small it is.
+pub(crate) const LAUNCH_BATCH_LENGTH_MAX: usize = 256;
+
 /// Consecutive items for one shard.
 pub(crate) struct Group<T> {
     shard: ShardId,
@@ -47,9 +50,18 @@ pub(crate) struct BatchReceiver<T> {
     receiver: mpsc::UnboundedReceiver<Batch<T>>,
     /// The first group of the next batch.
     head: Option<Batch<T>>,
+    length_max: usize,
 }
 
 impl<T> BatchReceiver<T> {
+    fn new(receiver: mpsc::UnboundedReceiver<Batch<T>>) -> Self {
+        Self { receiver, head: None, length_max: usize::MAX }
+    }
+
+    pub(crate) fn limit_batch_length(self, length_max: usize) -> Self {
+        Self { length_max, ..self }
+    }
+
     /// Also returns at the end of the queue. Cancel-safe.
     async fn wait_for_items(&mut self) {
         if self.head.is_none() {
@@ -61,8 +73,16 @@ impl<T> BatchReceiver<T> {
     pub(crate) async fn receive_batch(&mut self) -> Option<Batch<T>> {
         self.wait_for_items().await;
         let mut batch = self.head.take()?;
+        if batch.items.len() > self.length_max {
+            let permit = batch.permit.split_off(batch.permit.byte_count() / batch.items.len() * self.length_max);
+            let items = batch.items.drain(..self.length_max).collect();
+            self.head = Some(batch);
+            return Some(Batch { items, permit });
+        }
         while let Ok(mut next) = self.receiver.try_recv() {
-            if batch.permit.byte_count() + next.permit.byte_count() > BATCH_BYTES {
+            if batch.permit.byte_count() + next.permit.byte_count() > BATCH_BYTES
+                || batch.items.len() + next.items.len() > self.length_max
+            {
                 self.head = Some(next);
                 break;
             }
@@ -128,7 +148,7 @@ where
         };
         let sender = self.senders.entry(group.shard).or_insert_with(|| {
             let (sender, receiver) = mpsc::unbounded_channel();
-            self.tasks.spawn((self.create_task)(group.shard, BatchReceiver { receiver, head: None }));
+            self.tasks.spawn((self.create_task)(group.shard, BatchReceiver::new(receiver)));
             sender
         });
         // The receiver is gone only if its task failed, which the next call reports.
@@ -161,11 +181,24 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn long_group_is_split_in_order() {
+        let ((sender, receiver), share) = (mpsc::unbounded_channel(), Window::new(3, 1, 100).create_share());
+        for items in [vec![1, 2, 3, 4], vec![5], vec![6, 7]] {
+            assert!(sender.send(Batch { permit: share.acquire(items.len()).await, items }).is_ok());
+        }
+        let mut queue = BatchReceiver::new(receiver).limit_batch_length(3);
+        for expected in [vec![1, 2, 3], vec![4, 5], vec![6, 7]] {
+            let batch = queue.receive_batch().await.unwrap();
+            assert_eq!((batch.permit.byte_count(), batch.items), (expected.len(), expected));
+        }
+    }
+
+    #[tokio::test]
     async fn items_join_one_batch_while_their_shard_waits_for_its_turn() {
         let (limit, share) = (SendLimit::new(1), Window::new(3, 1, 100).create_share());
         let create_queue = || {
             let (sender, receiver) = mpsc::unbounded_channel();
-            (sender, BatchReceiver { receiver, head: None })
+            (sender, BatchReceiver::new(receiver))
         };
         let [(first_sender, mut first_queue), (second_sender, mut second_queue)] = [create_queue(), create_queue()];
         let push_item = async |sender: &mpsc::UnboundedSender<_>, item| {

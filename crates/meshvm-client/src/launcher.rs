@@ -12,7 +12,7 @@ use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResu
 use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
 
-use crate::batching::{Batch, BatchReceiver, PIPELINE_DEPTH, SendLimit};
+use crate::batching::{Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit};
 use crate::job_control::count_launches;
 use crate::result_cursor::ResultCursor;
 use crate::{Client, ClientError, Result, ResultBatch};
@@ -78,7 +78,7 @@ pub(crate) async fn run_shard(
 ) -> Result<()> {
     let mut matcher = ResultMatcher { partition_prefix: run.partition_prefix.as_deref(), ..Default::default() };
     let mut cursor = ResultCursor::new(&run.client, shard, run.job);
-    let mut batches = pin!(unfold(queue, |mut queue| async {
+    let mut batches = pin!(unfold(queue.limit_batch_length(LAUNCH_BATCH_LENGTH_MAX), |mut queue| async {
         let batch = match &run.send_limit {
             Some(limit) => limit.receive_batch(&mut queue).await.map(|(batch, permit)| (batch, Some(permit))),
             None => queue.receive_batch().await.map(|batch| (batch, None)),

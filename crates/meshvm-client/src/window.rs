@@ -118,6 +118,11 @@ impl Permit {
         self.byte_count
     }
 
+    pub(crate) fn split_off(&mut self, byte_count: usize) -> Self {
+        self.byte_count -= byte_count;
+        Self { share: self.share.clone(), byte_count }
+    }
+
     /// Takes over the bytes of `other`, which belongs to the same share.
     pub(crate) fn merge(&mut self, mut other: Self) {
         self.byte_count += std::mem::take(&mut other.byte_count);

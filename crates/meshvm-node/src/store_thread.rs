@@ -28,6 +28,7 @@ const RESERVED_CHECKPOINT_COUNT: u64 = 3;
 const RECLAIMED_BYTES_MIN: u64 = 32 << 20;
 const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 const CLOSE_INTERVAL: Duration = Duration::from_millis(100);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 enum Task {
     Checkpoint(Box<Checkpoint>),
@@ -118,9 +119,11 @@ struct Worker {
 impl Worker {
     fn run(&mut self, tasks: &mpsc::Receiver<Task>) -> Result<(), FatalError> {
         let mut pause = Duration::ZERO;
+        // Outlives the core's references, because freeing the memtables there would delay heartbeats.
+        let mut written_checkpoint = None;
         loop {
             match tasks.recv_timeout(pause) {
-                Ok(Task::Checkpoint(checkpoint)) => self.write_checkpoint(&checkpoint)?,
+                Ok(Task::Checkpoint(checkpoint)) => self.write_checkpoint(written_checkpoint.insert(*checkpoint))?,
                 Ok(Task::Compaction(responder)) => self.responders.push(responder),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -128,6 +131,10 @@ impl Worker {
             pause = self.run_step()?;
             if self.writer.close_replaced_files() {
                 pause = pause.min(CLOSE_INTERVAL);
+            }
+            written_checkpoint.take_if(|checkpoint| checkpoint.is_released());
+            if written_checkpoint.is_some() {
+                pause = pause.min(RELEASE_POLL_INTERVAL);
             }
             self.flags.is_writing.store(false, Ordering::Relaxed);
         }

@@ -33,6 +33,7 @@ pub(super) struct Outgoing {
     /// See `Body::Consensus`.
     is_stopping: bool,
     is_idle: bool,
+    is_lagging: bool,
 }
 
 impl Context {
@@ -102,6 +103,7 @@ impl Context {
             map_version: self.map.version,
             is_stopping,
             is_idle: self.outgoing.is_idle,
+            is_lagging: self.outgoing.is_lagging,
             messages,
         }
     }
@@ -112,6 +114,10 @@ impl Context {
 
     pub(crate) fn announce_idleness(&mut self, is_idle: bool) {
         self.outgoing.is_idle = is_idle;
+    }
+
+    pub(crate) fn announce_checkpoint_lag(&mut self, is_lagging: bool) {
+        self.outgoing.is_lagging = is_lagging;
     }
 
     pub(crate) fn has_local_messages(&self) -> bool {

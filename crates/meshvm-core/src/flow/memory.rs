@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use super::CheckpointLag;
+
 /// The part of the budget above which the limits shrink.
 pub const MEMORY_PRESSURE_PERCENT: usize = 60;
 /// The part of the budget at which they reach `SCALE_MIN`.
@@ -114,6 +116,7 @@ pub(crate) struct Memory {
     pub memtable_limit: usize,
     /// The size of the active memtables, as of the last step.
     pub memtable_bytes: usize,
+    pub checkpoint_lag: CheckpointLag,
     /// The log has grown by two checkpoint intervals while one checkpoint is being written.
     pub is_log_full: bool,
     /// The links of all replicas, as of the last heartbeat.
@@ -125,6 +128,7 @@ pub(crate) struct Memory {
 impl Memory {
     pub(crate) fn new(budget_bytes: usize) -> Self {
         let share = |divisor: usize| (budget_bytes / divisor).max(1);
+        let memtable_limit = share(7);
         Self {
             inbox: Pool::new(share(10)),
             requested_states: Pool::new(share(10)),
@@ -147,8 +151,9 @@ impl Memory {
             blocked_states: Pool::new(share(32)),
             start_limit: share(24),
             job_delay_limit: share(128),
-            memtable_limit: share(7),
+            memtable_limit,
             memtable_bytes: 0,
+            checkpoint_lag: CheckpointLag::new(memtable_limit),
             is_log_full: false,
             link_count: 0,
             log_backlog_limit: share(8) as u64,

@@ -1,11 +1,13 @@
 //! Flow control: memory pools, quotas and rate limits.
 
+mod checkpoint_lag;
 mod congestion;
 mod memory;
 mod quotas;
 mod throttle;
 mod workers;
 
+pub(crate) use self::checkpoint_lag::CheckpointLag;
 pub(crate) use self::congestion::Congestion;
 pub use self::memory::MEMORY_PRESSURE_PERCENT;
 pub(crate) use self::memory::{Memory, Pool, Reservation};

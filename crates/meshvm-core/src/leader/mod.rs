@@ -126,8 +126,8 @@ impl Leader {
         self.tail.is_empty()
     }
 
-    pub(crate) fn has_runnable_stops(&self) -> bool {
-        self.custody.inbox.has_runnable_stops()
+    pub(crate) fn has_runnable_stops(&self, context: &Context) -> bool {
+        self.custody.inbox.has_runnable_stops(context)
     }
 
     /// Iterates over the jobs that have a long stop which a worker could run now.

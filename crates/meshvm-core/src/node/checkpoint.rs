@@ -44,6 +44,8 @@ const IDLE_TOMBSTONE_COUNT_MIN: usize = 32;
 const MEMTABLE_BYTES_PER_KEPT_VALUE: usize = 240;
 /// A client's request for a checkpoint is ignored while the memtables are below this part of their limit.
 const REQUEST_THRESHOLD_DIVISOR: usize = 16;
+/// The key order of links alternates between the blocks of their entry.
+const CACHED_BLOCK_COUNT: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -83,13 +85,18 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Whether the core has released the memtables, so that dropping this frees them on the caller's thread.
+    pub fn is_released(&self) -> bool {
+        self.tables.iter().all(|(table, _)| Arc::strong_count(table) == 1)
+    }
+
     /// Passes the changes to `sink` in order.
     pub fn write_to(
         &self,
         log: &dyn LogReader,
         sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
     ) -> Result<(), FatalError> {
-        let mut cache = UnpackedCommands::default();
+        let mut cache = std::array::from_fn(|_| UnpackedCommands::default());
         for (table, applied) in &self.tables {
             let Some(applied) = applied else { continue };
             sink(StoreWrite::Put { key: &encode_partial_key(table.id), value: &encode(applied) })?;
@@ -120,13 +127,16 @@ fn pass_write(
     table: TableId,
     (key, value): (&[u8], Option<ValueRef<'_>>),
     log: &dyn LogReader,
-    cache: &mut UnpackedCommands,
+    cache: &mut [UnpackedCommands; CACHED_BLOCK_COUNT],
     sink: &mut dyn FnMut(StoreWrite<'_>) -> io::Result<()>,
 ) -> Result<(), FatalError> {
     let key = &table.build_store_key(key);
     Ok(match value {
         Some(ValueRef::Inline(value)) => sink(StoreWrite::Put { key, value }),
-        Some(ValueRef::Logged(value)) => sink(StoreWrite::Put { key, value: &value.read(log, cache)? }),
+        Some(ValueRef::Logged(value)) => {
+            let block = &mut cache[value.slice.checksum as usize % CACHED_BLOCK_COUNT];
+            sink(StoreWrite::Put { key, value: &value.read(log, block)? })
+        }
         None => sink(StoreWrite::Delete { key }),
     }?)
 }
@@ -187,8 +197,7 @@ impl Checkpointer {
         replicas: &mut BTreeMap<ShardId, Replica>,
         context: &mut Context,
     ) -> Option<Checkpoint> {
-        let tables = replicas.values_mut().flat_map(Replica::iter_tables);
-        context.memory.memtable_bytes = tables.map(|table| table.active_bytes()).sum();
+        context.memory.memtable_bytes = measure_memtables(replicas);
         if !self.is_forced && context.memory.memtable_bytes < context.memory.memtable_limit / REQUEST_THRESHOLD_DIVISOR
         {
             self.current_requests.append(&mut self.next_requests);
@@ -206,6 +215,18 @@ impl Checkpointer {
                 None
             }
         }
+    }
+
+    /// Call after `poll`. Returns whether the quotas of [`crate::flow::CheckpointLag`] have just ended.
+    pub(crate) fn update_lag(&self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) -> bool {
+        let memory = &mut context.memory;
+        let is_lagging = !matches!(self.phase, Phase::Idle) && memory.memtable_bytes >= memory.memtable_limit;
+        let has_ended = memory.checkpoint_lag.update_state(is_lagging, context.now);
+        // A snapshot would take the room that the peers leave.
+        let is_announced = memory.checkpoint_lag.is_announced(context.now)
+            && replicas.values_mut().all(|replica| replica.snapshots.get_download_table().is_none());
+        context.announce_checkpoint_lag(is_announced);
+        has_ended
     }
 
     fn begin_if_due(&mut self, replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
@@ -227,12 +248,16 @@ impl Checkpointer {
         if !is_due {
             return;
         }
-        let keep_position = if mem::take(&mut self.is_forced) || is_idle {
+        // Values that are smaller than their keys in the memtables cost more to keep in the log than to store.
+        let has_small_values = context.memory.memtable_bytes >= context.memory.memtable_limit
+            && end - self.log_position < context.memory.memtable_limit as u64 / 2;
+        let keep_position = if mem::take(&mut self.is_forced) || is_idle || has_small_values {
             end
         } else {
             end.saturating_sub(context.config.checkpoint_log_bytes)
         };
         let checkpoint = freeze(replicas, keep_position, context);
+        context.memory.memtable_bytes = measure_memtables(replicas);
         let kept_positions = replicas.values().filter_map(|replica| replica.shard.table.active.first_log_position());
         (self.log_position, self.referenced_position) = (end, kept_positions.fold(end, u64::min));
         self.current_requests.append(&mut self.next_requests);
@@ -280,6 +305,10 @@ pub(crate) fn replace_store(
     context.disk.tables.store = store;
 }
 
+fn measure_memtables(replicas: &mut BTreeMap<ShardId, Replica>) -> usize {
+    replicas.values_mut().flat_map(Replica::iter_tables).map(|table| table.active_bytes()).sum()
+}
+
 fn has_many_tombstones(replicas: &BTreeMap<ShardId, Replica>) -> bool {
     replicas.values().map(|replica| replica.shard.table.count_tombstones()).sum::<usize>() >= IDLE_TOMBSTONE_COUNT_MIN
 }
@@ -302,8 +331,12 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
         shard.table.index_footprints();
-        let (kept, logged_values) =
-            shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count);
+        // Splitting takes linear time.
+        let (kept, logged_values) = if keep_count > 0 && keep_position < manifest.log_position {
+            shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count)
+        } else {
+            Default::default()
+        };
         keep_count -= logged_values.len();
         let was_in_manifest = mem::replace(&mut shard.table.is_in_manifest, true);
         tables.push((shard.table.begin_checkpoint(kept), was_in_manifest.then_some(shard.applied)));

@@ -71,7 +71,8 @@ impl Node {
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
-            Body::Consensus { boot_id, map_version, is_stopping, is_idle, messages } => {
+            Body::Consensus { boot_id, map_version, is_stopping, is_idle, is_lagging, messages } => {
+                context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
                 self.raft_services.record_peer(sender, is_stopping);
                 self.membership.compare_versions(sender, map_version, context);
                 if self.raft_services.liveness.record_message(sender, boot_id, is_idle, context.now) {

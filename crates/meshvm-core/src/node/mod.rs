@@ -128,10 +128,11 @@ impl Node {
         if let Some(checkpoint) = self.checkpointer.poll(&mut self.replicas, context) {
             effects.checkpoint = Some(checkpoint);
         }
+        let has_lag_ended = self.checkpointer.update_lag(&mut self.replicas, context);
         context.drain_outgoing(&mut effects.messages, &mut effects.responses);
         self.return_responses(effects);
 
-        let work_deadline = (has_more_work || self.context.has_local_messages()).then_some(now);
+        let work_deadline = (has_more_work || has_lag_ended || self.context.has_local_messages()).then_some(now);
         self.schedule_timers();
         self.deadline =
             find_earliest([work_deadline, self.timers.get_deadline(), self.context.router.get_deadline(now)])

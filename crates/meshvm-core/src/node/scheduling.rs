@@ -67,7 +67,7 @@ impl Node {
             tasks.extend(leader.start_task(job, &mut self.services, shard, context)?);
         }
         leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
-        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops());
+        let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
         Ok(has_started_programs
             || self.services.delegate.has_runnable_stops()
             || (has_runnable_stops && context.memory.can_run_stop()))

@@ -59,6 +59,8 @@ pub(crate) enum Body {
         is_stopping: bool,
         /// The sender may skip its next heartbeats.
         is_idle: bool,
+        /// See `flow::CheckpointLag`.
+        is_lagging: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
     /// Tests one link, so neither is relayed. It carries the clock of the grid's schedule.

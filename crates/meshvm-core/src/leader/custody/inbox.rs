@@ -97,8 +97,8 @@ impl Inbox {
         self.admissions.len()
     }
 
-    pub(crate) fn has_runnable_stops(&self) -> bool {
-        !self.runnable.is_empty()
+    pub(crate) fn has_runnable_stops(&self, context: &Context) -> bool {
+        self.runnable.has_runnable_job(&context.memory.checkpoint_lag)
     }
 
     pub(crate) fn count_runnable_queues(&self, job: JobNumber) -> usize {
@@ -275,9 +275,9 @@ impl Inbox {
         &mut queue.ready
     }
 
-    pub(crate) fn take_next(&mut self) -> Option<Arrival> {
+    pub(crate) fn take_next(&mut self, context: &Context) -> Option<Arrival> {
         loop {
-            let mut arrival = self.runnable.take_next(|key| {
+            let mut arrival = self.runnable.take_next(&context.memory.checkpoint_lag, |key| {
                 let Entry::Occupied(mut entry) = self.queues.entry(key) else { unreachable!("runnable queues exist") };
                 let queue = entry.get_mut();
                 let arrival = queue.ready.pop_front().expect("runnable queues have an arrival");

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use meshvm_protocol::JobNumber;
 use rustc_hash::FxHashMap;
 
+use crate::flow::CheckpointLag;
 use crate::token::QueueKey;
 
 const TURN_GAS: u64 = 200_000;
@@ -19,8 +20,8 @@ pub(super) struct RunQueue {
 }
 
 impl RunQueue {
-    pub(super) fn is_empty(&self) -> bool {
-        self.jobs.is_empty()
+    pub(super) fn has_runnable_job(&self, lag: &CheckpointLag) -> bool {
+        self.jobs.iter().any(|&job| lag.has_quota(job))
     }
 
     pub(super) fn count_queues(&self, job: JobNumber) -> usize {
@@ -36,7 +37,15 @@ impl RunQueue {
     }
 
     /// `take_stop` also returns whether the queue has more stops.
-    pub(super) fn take_next<T>(&mut self, take_stop: impl FnOnce((JobNumber, QueueKey)) -> (T, bool)) -> Option<T> {
+    pub(super) fn take_next<T>(
+        &mut self,
+        lag: &CheckpointLag,
+        take_stop: impl FnOnce((JobNumber, QueueKey)) -> (T, bool),
+    ) -> Option<T> {
+        if let index @ 1.. = self.jobs.iter().position(|&job| lag.has_quota(job))? {
+            self.jobs.rotate_left(index);
+            self.turn_gas = 0;
+        }
         let job = *self.jobs.front()?;
         let partitions = self.partitions.get_mut(&job)?;
         let partition = partitions.pop_front()?;

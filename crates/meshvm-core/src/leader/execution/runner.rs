@@ -71,11 +71,12 @@ pub(crate) struct StopRunner<'a> {
 impl StopRunner<'_> {
     /// Runs the next queued stop for up to one slice, and returns the work done, in gas; 0 if nothing was queued.
     pub(crate) fn run_next_stop(&mut self, shard: &Shard, context: &mut Context) -> Result<u64> {
-        let Some(arrival) = self.inbox.take_next() else { return self.run_next_preview(shard, context) };
+        let Some(arrival) = self.inbox.take_next(context) else { return self.run_next_preview(shard, context) };
         let Some(arrival) = self.apply_preview(arrival, context) else { return Ok(STOP_OVERHEAD_GAS) };
         let job = arrival.get_program().job;
         let gas = STOP_OVERHEAD_GAS + self.run_stop(arrival, shard, context)?;
         self.inbox.charge_gas(job, gas);
+        context.memory.checkpoint_lag.record_writes(job, 1);
         Ok(gas)
     }
 

@@ -7,6 +7,7 @@ use meshvm_protocol::{INPUT_BYTES_MAX, JobDefinition, JobNumber, Launch, NAME_BY
 use super::launcher::Launcher;
 use crate::codec::{decode, encode};
 use crate::context::Context;
+use crate::error::create_busy_error;
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::services::LeaderServices;
@@ -44,6 +45,11 @@ impl Launcher {
         if tail.get_job_flags().is_closed(job) {
             return Err(Failure::Confirmed(RequestError::JobDeleted));
         }
+        if !context.memory.checkpoint_lag.has_quota(job) {
+            let reason = format!("job number {job} waits for a checkpoint of node {} or of its peers", context.node);
+            return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        context.memory.checkpoint_lag.record_writes(job, launches.len());
         let reader = tail.read(shard);
         let mut writes = Memtable::default();
         let is_abandoned = shard.ledger.is_abandoned(job);

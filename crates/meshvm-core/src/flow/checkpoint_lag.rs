@@ -1,0 +1,89 @@
+//! Reserves the last part of the memtables for small jobs.
+//!
+//! A node lags while its memtables are due for a checkpoint and the previous one is still being written. If they grow by
+//! another quarter, all its writes wait. So meanwhile each job has a small quota of launches and stops, on that node
+//! and on the peers whose entries it replicates (journal/large-jobs.md).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_protocol::{JobNumber, NodeId};
+use rustc_hash::FxHashMap;
+
+use crate::io::Timestamp;
+
+/// A node announces one lag for at most this long, so that a stalled disk does not stop its peers.
+const ANNOUNCEMENT_DURATION_MAX: Duration = Duration::from_secs(5);
+/// The announcement of a silent peer expires after this.
+const PEER_TIMEOUT: Duration = Duration::from_millis(300);
+/// A launch or a stop adds a few hundred bytes to three nodes, so about 16 jobs can use their whole quota.
+const MEMTABLE_BYTES_PER_QUOTA_UNIT: usize = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct CheckpointLag {
+    job_quota: usize,
+    /// When this node began to lag.
+    start_time: Option<Timestamp>,
+    /// Each with the time of its last announcement.
+    lagging_peers: BTreeMap<NodeId, Timestamp>,
+    /// The launches and stops since the lag began. `None` while no node lags.
+    write_counts: Option<FxHashMap<JobNumber, usize>>,
+}
+
+impl CheckpointLag {
+    pub(super) fn new(memtable_limit: usize) -> Self {
+        Self { job_quota: memtable_limit.div_ceil(MEMTABLE_BYTES_PER_QUOTA_UNIT), ..Self::default() }
+    }
+
+    pub(crate) fn record_peer(&mut self, peer: NodeId, is_lagging: bool, now: Timestamp) {
+        if is_lagging {
+            self.lagging_peers.insert(peer, now);
+        } else {
+            self.lagging_peers.remove(&peer);
+        }
+    }
+
+    /// Records whether this node lags, and returns whether the quotas have just ended.
+    pub(crate) fn update_state(&mut self, is_lagging: bool, now: Timestamp) -> bool {
+        self.start_time = is_lagging.then(|| self.start_time.unwrap_or(now));
+        self.lagging_peers.retain(|_, time| now - *time < PEER_TIMEOUT);
+        if is_lagging || !self.lagging_peers.is_empty() {
+            self.write_counts.get_or_insert_default();
+            return false;
+        }
+        self.write_counts.take().is_some()
+    }
+
+    pub(crate) fn is_announced(&self, now: Timestamp) -> bool {
+        self.start_time.is_some_and(|start_time| now - start_time < ANNOUNCEMENT_DURATION_MAX)
+    }
+
+    pub(crate) fn record_writes(&mut self, job: JobNumber, count: usize) {
+        if let Some(write_counts) = &mut self.write_counts {
+            *write_counts.entry(job).or_default() += count;
+        }
+    }
+
+    pub(crate) fn has_quota(&self, job: JobNumber) -> bool {
+        self.write_counts.as_ref().and_then(|counts| counts.get(&job)).is_none_or(|&count| count < self.job_quota)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quota_applies_per_job_and_outlasts_neither_a_silent_peer_nor_a_stalled_disk() {
+        let (mut lag, start) = (CheckpointLag::new(2 * MEMTABLE_BYTES_PER_QUOTA_UNIT), Timestamp::default());
+        lag.record_peer(NodeId(2), true, start);
+        assert!(!lag.update_state(false, start) && !lag.is_announced(start));
+        lag.record_writes(JobNumber(1), 2);
+        lag.record_writes(JobNumber(2), 1);
+        assert_eq!([1, 2, 3].map(|job| lag.has_quota(JobNumber(job))), [false, true, true]);
+        let now = start + PEER_TIMEOUT;
+        assert!(lag.update_state(false, now) && lag.has_quota(JobNumber(1)));
+        lag.update_state(true, now);
+        assert!(lag.is_announced(now) && !lag.is_announced(now + ANNOUNCEMENT_DURATION_MAX));
+    }
+}
