@@ -1,6 +1,6 @@
 //! Streams records or results in the requested format.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Seek, Write};
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
@@ -90,7 +90,16 @@ fn encode_rows(
     while let Some(block) = runtime.block_on(read_block())? {
         encoder.write_lines(&block, &mut output)?;
     }
-    let _permit = (format == OutputFormat::Parquet).then(|| runtime.block_on(PARQUET_WRITERS.acquire()));
-    encoder.finish(&mut output)?;
+    if format == OutputFormat::Parquet {
+        // Through a file, so that a client that stops reading holds no permit.
+        let mut file = tempfile::tempfile()?;
+        let permit = runtime.block_on(PARQUET_WRITERS.acquire());
+        encoder.finish(&mut file)?;
+        drop(permit);
+        file.rewind()?;
+        io::copy(&mut file, &mut output)?;
+    } else {
+        encoder.finish(&mut output)?;
+    }
     output.flush()
 }

@@ -106,3 +106,29 @@ fn clients_that_stop_reading_results_stay_within_the_memory_budget() {
     println!("the node has {} MiB", anonymous_kib >> 10);
     assert!(anonymous_kib < 512 << 10);
 }
+
+#[test]
+fn stalled_parquet_downloads_block_no_other_download() {
+    let test = &TestCluster::start(ClusterOptions::new(3));
+    let mut rng = SmallRng::seed_from_u64(1);
+    let records = (0..200).map(|key| {
+        format!(
+            "{}\n",
+            json!({"partition": "p", "key": key.to_string(), "value": Alphanumeric.sample_string(&mut rng, 100_000)})
+        )
+    });
+    test.sandbox.write_file("records.jsonl", records.collect::<String>());
+    test.run_client(&["import", "records.jsonl"]).assert_success();
+    let begin_download = || {
+        let mut socket = begin_request(test, "GET /v1/records?format=parquet", "", 0);
+        // The body begins only after the download has had a writer permit.
+        socket.read_exact(&mut [0; 4096]).unwrap();
+        socket
+    };
+    let sockets = [(); 3].map(|()| begin_download());
+    for mut socket in sockets.iter().rev() {
+        let mut response = Vec::new();
+        socket.read_to_end(&mut response).unwrap();
+        assert!(response.len() > 19_000_000 && response.ends_with(b"PAR1\r\n0\r\n\r\n"));
+    }
+}
