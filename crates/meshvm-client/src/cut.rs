@@ -23,6 +23,13 @@ pub(crate) struct Cut {
     client: Client,
     id: CutId,
     open_shards: Mutex<BTreeSet<ShardId>>,
+    activity: Mutex<Activity>,
+}
+
+/// The requests of a cut, except for its renewals.
+struct Activity {
+    pending_count: usize,
+    last_response_time: Instant,
 }
 
 impl Client {
@@ -43,8 +50,9 @@ impl Client {
 impl Cut {
     pub(crate) async fn open(client: &Client, scope: CutScope) -> Result<Self> {
         let open_shards = Mutex::new(scope.iter_shards(client.map()).collect());
+        let activity = Mutex::new(Activity { pending_count: 0, last_response_time: Instant::now() });
         let (mut cut, mut delay) =
-            (Self { client: client.clone(), id: CutId(rand::random()), open_shards }, Duration::ZERO);
+            (Self { client: client.clone(), id: CutId(rand::random()), open_shards, activity }, Duration::ZERO);
         let mut opener = CutOpener::new(cut.id, scope, client.options().cut_timeout);
         let deadline = Instant::now() + client.options().request_timeout;
         loop {
@@ -57,6 +65,7 @@ impl Cut {
                 _ => Err(ClientError::unexpected_response("the status of a cut")),
             };
             if opener.finish_round(&responses.into_iter().map(extract_status).collect::<Result<Vec<_>>>()?) {
+                cut.activity.get_mut().unwrap().last_response_time = Instant::now();
                 return Ok(cut);
             }
             if Instant::now() >= deadline {
@@ -101,7 +110,17 @@ impl Cut {
     }
 
     pub(crate) async fn send_request(&self, shard: ShardId, request: CutRequest) -> Result<Response> {
-        self.client.send_request(shard, ShardRequest::Cut(self.id, request)).await
+        self.activity.lock().unwrap().pending_count += 1;
+        let response = self.client.send_request(shard, ShardRequest::Cut(self.id, request)).await;
+        let mut activity = self.activity.lock().unwrap();
+        *activity = Activity { pending_count: activity.pending_count - 1, last_response_time: Instant::now() };
+        response
+    }
+
+    /// Whether the consumer has made room for no page during `cut_timeout`.
+    fn is_stalled(&self) -> bool {
+        let activity = self.activity.lock().unwrap();
+        activity.pending_count == 0 && activity.last_response_time.elapsed() >= self.client.options().cut_timeout
     }
 
     /// Keeps the cut open on a shard that waits for its turn or for the consumer. A failure shows in the next read.
@@ -109,7 +128,8 @@ impl Cut {
         loop {
             sleep(self.client.options().cut_timeout / RENEWAL_COUNT).await;
             if self.open_shards.lock().unwrap().contains(&shard) {
-                let _ = self.send_request(shard, CutRequest::Renew).await;
+                let request = if self.is_stalled() { CutRequest::RenewStalled } else { CutRequest::Renew };
+                let _ = self.client.send_request(shard, ShardRequest::Cut(self.id, request)).await;
             }
         }
     }

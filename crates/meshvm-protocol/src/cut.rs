@@ -68,6 +68,8 @@ pub enum CutRequest {
     /// Reduces the scope to the records.
     ReleaseJobs,
     Close,
+    /// Like `Renew`, from a client whose consumer has stopped reading. At the limit of open cuts, a new one replaces it.
+    RenewStalled,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

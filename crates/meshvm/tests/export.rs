@@ -338,3 +338,31 @@ fn cut_is_unchanged_by_a_merge() {
     assert_eq!(balance, json!({"cents": INITIAL_CENTS, "owner": "ada"}));
     bank.assert_cut(id, &expected);
 }
+
+#[test]
+fn export_at_the_limit_replaces_only_the_oldest_stalled_one() {
+    let bank = Bank::start();
+    let create_record = |key: u32| json!({"partition": "large", "key": key.to_string(), "value": "x".repeat(100_000)});
+    bank.import_records((0..50).map(create_record));
+    let options = ClientOptions { cut_timeout: Duration::from_secs(6), ..Default::default() };
+    bank.runtime.block_on(async {
+        let client = Client::connect(&[bank.test.cluster.nodes()[0].address.clone()], options).await.unwrap();
+        let mut exports = Vec::new();
+        for _ in 0..17 {
+            let mut blocks = client.limit_read_ahead(1).export_records("large");
+            exports.push((blocks.next().await.unwrap().unwrap(), blocks));
+        }
+        let mut row_counts = Vec::new();
+        for (mut text, mut blocks) in exports {
+            row_counts.push(loop {
+                match blocks.next().await {
+                    Ok(Some(block)) => text.extend(block),
+                    Ok(None) => break Some(str::from_utf8(&text).unwrap().lines().count()),
+                    Err(ClientError::Refused(RequestError::CutClosed(_))) => break None,
+                    Err(error) => panic!("{error}"),
+                }
+            });
+        }
+        assert_eq!((row_counts[0], &row_counts[1..]), (None, &[Some(50); 16][..]));
+    });
+}

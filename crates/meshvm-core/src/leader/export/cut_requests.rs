@@ -23,11 +23,11 @@ pub(crate) fn handle_cut_request(
     shard: &Shard,
     context: &mut Context,
 ) -> Result<(), Failure> {
-    let clock = tail.renew_cut(id, context.now);
+    let clock = tail.renew_cut(id, request == CutRequest::RenewStalled, context.now);
     let mut status =
         CutStatus { clock: tail.get_cuts().clock, is_open: clock.is_some(), has_delivered_decisions: false };
     match (request, clock) {
-        (CutRequest::Renew, _) => {
+        (CutRequest::Renew | CutRequest::RenewStalled, _) => {
             context.respond(request_id, Response::CutStatus(status));
             return Ok(());
         }

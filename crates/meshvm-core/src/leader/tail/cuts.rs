@@ -42,6 +42,9 @@ struct OpenCut {
     opened_at: Timestamp,
     #[serde(skip)]
     renewed_at: Timestamp,
+    /// The last request was `CutRequest::RenewStalled`.
+    #[serde(skip)]
+    is_stalled: bool,
 }
 
 /// Includes the uncommitted tail.
@@ -126,9 +129,9 @@ pub(crate) fn get_copy_limit(context: &Context) -> usize {
 
 impl Tail {
     /// Returns the clock of the cut, if it is open.
-    pub(crate) fn renew_cut(&mut self, id: CutId, now: Timestamp) -> Option<u32> {
+    pub(crate) fn renew_cut(&mut self, id: CutId, is_stalled: bool, now: Timestamp) -> Option<u32> {
         let cut = self.cuts.open_cuts.iter_mut().find(|cut| cut.id == id)?;
-        cut.renewed_at = now;
+        (cut.renewed_at, cut.is_stalled) = (now, is_stalled);
         Some(cut.settings.clock)
     }
 
@@ -162,11 +165,24 @@ impl Tail {
             return Err(create_invalid_failure(format!("{settings:?} exceed the limits {limits:?}")));
         }
         if self.cuts.open_cuts.len() >= OPEN_CUT_COUNT_MAX {
-            let reason = format!("{OPEN_CUT_COUNT_MAX} exports or backups are in progress, which is the limit");
-            return Err(Failure::Immediate(create_busy_error(reason)));
+            // This order is the same on all shards.
+            let stalled_cuts = self.cuts.open_cuts.iter().filter(|cut| cut.is_stalled);
+            let Some(&OpenCut { id: stalled_id, .. }) = stalled_cuts.min_by_key(|cut| (cut.settings.clock, cut.id.0))
+            else {
+                let reason = format!("{OPEN_CUT_COUNT_MAX} exports or backups are in progress, which is the limit");
+                return Err(Failure::Immediate(create_busy_error(reason)));
+            };
+            self.close_cuts(|cut| cut.id == stalled_id, context);
         }
         context.counters.cuts_opened += 1;
-        self.cuts.open_cuts.push(OpenCut { id, settings, scope, opened_at: context.now, renewed_at: context.now });
+        self.cuts.open_cuts.push(OpenCut {
+            id,
+            settings,
+            scope,
+            opened_at: context.now,
+            renewed_at: context.now,
+            is_stalled: false,
+        });
         self.cuts.open_cuts.sort_by_key(|cut| cut.settings.clock);
         self.propose_cuts(context);
         Ok(())
