@@ -146,7 +146,8 @@ fn nodes_of_a_host_restart_with_only_their_directories_and_require_credentials()
     sandbox.run_meshvm(&format!("cluster init {client_options}")).assert_success();
     import_value(&sandbox, &client_options, 7);
     rustix::process::kill_process(rustix::process::Pid::from_child(&host), rustix::process::Signal::TERM).unwrap();
-    wait_for_exit(host);
+    let log = wait_for_exit(host).assert_success().stderr;
+    assert_eq!(log.matches("stopping as the leader of").count(), 3, "{log}");
 
     let _nodes = [1, 2, 3].map(|id| spawn_node(&format!("node start --data-dir host/node-{id}")));
     wait_until_available();

@@ -2,21 +2,26 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use meshvm_harness::{TemporaryScope, clean_up_on_signals};
+use meshvm_harness::TemporaryScope;
 use meshvm_protocol::{ClusterMap, NodeId};
 use rustix::process::{Signal, kill_process_group};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 use super::hangup::HangupListener;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) fn locate_data_directory(host_directory: &Path, node: NodeId) -> PathBuf {
     host_directory.join(format!("node-{node}"))
 }
 
 /// Repeats this command line with `--node-id` for each member on `host` that is not running. The nodes end with this
-/// process, and one that fails does not stop the others.
+/// process, and one that fails does not stop the others. After SIGTERM or SIGINT they hand over their leaderships.
 pub(super) fn run_nodes(
     host: &str,
     map: &ClusterMap,
@@ -29,19 +34,35 @@ pub(super) fn run_nodes(
     nodes.retain(|(node, _)| !meshvm_storage::is_locked(&locate_data_directory(host_directory, **node)));
     ensure!(!nodes.is_empty(), "all nodes of the host {host:?} are running already");
 
-    clean_up_on_signals(&[SIGINT, SIGTERM])?;
+    let mut stop_signals = Signals::new([SIGINT, SIGTERM])?;
     let scope = TemporaryScope::new()?;
     let process_group = scope.get_process_group();
     hangup_listener.spawn_handler(move || _ = kill_process_group(process_group, Signal::HUP))?;
-    let run_node = |node: NodeId| -> Result<()> {
+    let mut children = Vec::new();
+    for (&node, _) in nodes {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(std::env::args_os().skip(1)).arg(format!("--node-id={node}")).stdin(Stdio::null());
-        bail!("{}", scope.spawn_process(&mut command)?.wait()?)
-    };
-    std::thread::scope(|threads| {
-        for (&node, _) in nodes {
-            threads.spawn(move || run_node(node).map_err(|cause| tracing::warn!("node {node} has ended: {cause:#}")));
+        children.push((node, scope.spawn_process(&mut command)?));
+    }
+    let (mut stop_deadline, mut exit_code) = (None, ExitCode::SUCCESS);
+    while !children.is_empty() {
+        std::thread::sleep(POLL_INTERVAL);
+        if stop_deadline.is_none() && stop_signals.pending().next().is_some() {
+            stop_deadline = Some(Instant::now() + STOP_TIMEOUT);
+            kill_process_group(process_group, Signal::TERM)?;
         }
-    });
-    bail!("all nodes of the host {host:?} have ended")
+        for index in (0..children.len()).rev() {
+            let Some(status) = children[index].1.try_wait()? else { continue };
+            let (node, _) = children.swap_remove(index);
+            if stop_deadline.is_none() || !status.success() {
+                tracing::warn!("node {node} has ended: {status}");
+                exit_code = ExitCode::FAILURE;
+            }
+        }
+        if let Some((node, _)) = children.first().filter(|_| stop_deadline.is_some_and(|time| Instant::now() >= time)) {
+            bail!("node {node} has not stopped within {STOP_TIMEOUT:?}, so it is killed");
+        }
+    }
+    ensure!(stop_deadline.is_some(), "all nodes of the host {host:?} have ended");
+    Ok(exit_code)
 }
