@@ -64,6 +64,12 @@ fn refuse<T>(message: String) -> Result<T> {
 }
 
 impl Failures {
+    fn count_statuses(&self) -> BTreeMap<Status, u64> {
+        let mut counts = BTreeMap::new();
+        self.statuses.values().for_each(|status| *counts.entry(*status).or_default() += 1);
+        counts
+    }
+
     fn confirm_retry(&self, job_id: &str, may_repeat_writes: bool) -> Result<()> {
         let Self { partial_write_count, unknown_count, .. } = *self;
         if partial_write_count > 0 && !may_repeat_writes {
@@ -167,7 +173,9 @@ impl Client {
         let (definition, source) = self.derive_definition(base, &stored, request).await?;
         if let Some(base_index) = retries.iter().position(|retry| retry.number == base.number) {
             let snapshot = self.read_job_snapshot(base).await?;
-            let plan_resumption = |options| self.plan_resumption(&job, &retries, base_index, stored.clone(), options);
+            let plan_resumption = |options| {
+                self.plan_resumption(&job, &retries, base_index, stored.clone(), request.may_repeat_writes, options)
+            };
             let is_cancelled = base.phase == JobPhase::Cancelled;
             let is_unfinished = base.run_phase == RunPhase::Working && !is_cancelled && !snapshot.is_abandoned();
             let is_repeat = numbered_retry.is_some() || (is_unfinished && index.is_none());
@@ -194,8 +202,7 @@ impl Client {
         if failures.statuses.is_empty() {
             return Ok(None);
         }
-        let mut replaced_counts = BTreeMap::new();
-        failures.statuses.values().for_each(|status| *replaced_counts.entry(*status).or_default() += 1);
+        let replaced_counts = failures.count_statuses();
         let inputs = Inputs::from_retained(job.number).select_programs(failures.statuses.into_keys().collect())?;
         self.check_retained_inputs(&job, &inputs).await?;
         // The random part keeps two simultaneous retries, which may have selected different programs, apart.
@@ -216,21 +223,22 @@ impl Client {
         retries: &[JobRecord],
         index: usize,
         definition: JobDefinition,
+        may_repeat_writes: bool,
         options: RunOptions,
     ) -> Result<RunPlan> {
         tracing::info!("resuming retry {} of job {}", index + 1, job.name);
         let mut ids = BTreeSet::from_iter(self.read_recorded_ids(&retries[index]).await?);
+        let mut replaced_counts = job.retries[index].replaced_counts.clone();
         if ids.is_empty() {
-            ids.extend(self.find_failures(job, &retries[..index], false).await?.statuses.into_keys());
+            // It has launched nothing, so it also takes the programs that have failed since.
+            let failures = self.find_failures(job, &retries[..index], false).await?;
+            if failures.count_statuses() != replaced_counts {
+                failures.confirm_retry(&job.name, may_repeat_writes)?;
+                replaced_counts = failures.count_statuses();
+            }
+            ids.extend(failures.statuses.into_keys());
         }
-        if ids.len() as u64 != job.retries[index].replaced_counts.values().sum::<u64>() {
-            return refuse(format!(
-                "retry {} of job {} was interrupted before it had recorded its ids, and more programs have failed since",
-                index + 1,
-                job.name
-            ));
-        }
-        let replaced_counts = Some(job.retries[index].replaced_counts.clone());
+        let replaced_counts = Some(replaced_counts);
         let claim = RetryClaim { job_name: job.name.clone(), earlier_retry_count: index, replaced_counts };
         let options = RunOptions { job_id: Some(retries[index].name.clone()), retry_claim: Some(claim), ..options };
         Ok(RunPlan { definition, inputs: Inputs::from_retained(job.number).select_programs(ids)?, options })

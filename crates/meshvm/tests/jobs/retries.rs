@@ -1,6 +1,11 @@
 //! `job retry`, and `--retry-failed` from the stored inputs.
 
+use meshvm_client::Client;
 use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_protocol::{
+    IdBlock, IdList, IdUpload, Response, RetryClaim, ShardId, ShardRequest, Status, SubmissionKey, SubmissionOpening,
+    SubmissionRequest,
+};
 use serde_json::json;
 
 use crate::listing::list_fields;
@@ -118,4 +123,57 @@ fn restored_job_retries_its_failed_programs_and_never_an_unknown_one() {
         assert_eq!((&results[0]["value"], &results[20]["status"]), (&json!({"stop_count": 1}), &json!("unknown")));
         assert_eq!((finished.code, count_stops(&restored)), (Some(1), stop_count + 20));
     }
+}
+
+#[test]
+fn retry_without_recorded_ids_is_resumed_with_later_failures() {
+    let (cluster, runtime) = (start_failed_job(20), tokio::runtime::Runtime::new().unwrap());
+    let addresses = [cluster.cluster.nodes()[0].address.clone()];
+    let client = runtime.block_on(Client::connect(&addresses, Default::default())).unwrap();
+    let job = runtime.block_on(client.get_job("a")).unwrap();
+    let query_catalog = |request| runtime.block_on(client.send_request(ShardId::METADATA, request));
+    let Ok(Response::JobDefinition(Some(definition))) =
+        query_catalog(ShardRequest::GetJobDefinition { job: job.number })
+    else {
+        panic!("job a has no definition");
+    };
+    let create_upload = |block_count, is_last| IdUpload {
+        list: IdList { run_id: 1, block_count, program_count: block_count },
+        block: IdBlock::pack(&[format!("{:04}", 2 * block_count)]),
+        is_last,
+    };
+    // The requests of a run that stops between its two blocks of ids.
+    let opening = SubmissionOpening {
+        definition,
+        program: job.program.unwrap(),
+        created_at_ms: job.created_at_ms,
+        key: SubmissionKey(1),
+        partition_prefix: None,
+        single_input_hash: None,
+        is_job_empty: false,
+        first_upload: Some(create_upload(1, false)),
+        claim: None,
+        allows_empty: false,
+        source: None,
+        submitter: None,
+        retry_claim: Some(RetryClaim {
+            job_name: job.name,
+            earlier_retry_count: 0,
+            replaced_counts: Some([(Status::Failed, 10)].into()),
+        }),
+    };
+    let submit_request =
+        |request| query_catalog(ShardRequest::Submission { job_name: "a-retry-1".to_owned(), request });
+    submit_request(SubmissionRequest::Open(opening.clone().into())).unwrap();
+    let command = r#"run counter.py --job-id a --id 0020 --input {"stop_count":1} --max-hops 4000000000"#;
+    assert_eq!(run_command(&cluster, &format!("{command} --detach")).code, Some(0));
+    wait_until("the new program has failed", TIMEOUT, || Ok(get_status(&cluster, "a")["status_counts"]["failed"] == 1))
+        .unwrap();
+
+    run_command(&cluster, "job retry a").assert_error("--repeat-writes");
+    sort_results(&run_command(&cluster, "job retry a --repeat-writes"), 21);
+    assert_eq!(count_stops(&cluster), 31 + 11);
+    assert_eq!(get_status(&cluster, "a")["status_counts"], json!({"completed": 10, "failed": 11}));
+    submit_request(SubmissionRequest::RecordIds(opening.key, create_upload(2, true))).unwrap_err();
+    submit_request(SubmissionRequest::Open(opening.into())).unwrap_err();
 }

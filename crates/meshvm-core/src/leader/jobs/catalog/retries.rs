@@ -4,6 +4,7 @@ use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryC
 
 use super::Catalog;
 use crate::leader::failure::Failure;
+use crate::store::keys;
 
 impl Catalog<'_> {
     /// Checks and records the `claim` with which a submission of `retry` is opened.
@@ -41,6 +42,30 @@ impl Catalog<'_> {
             (Some(replaced_counts), None) => job.retries.push(RetryLink { name: retry.name.clone(), replaced_counts }),
         }
         job.apply_event(JobEvent::Heartbeat);
+        Ok(self.save_job(&job)?)
+    }
+
+    /// Lets `retry` select other programs, whose results `claim` counts, unless it has recorded its ids. Until then it
+    /// has launched nothing, and without its submission the earlier run can record no more.
+    pub(super) fn discard_selection(
+        &mut self,
+        retry: &mut JobRecord,
+        claim: Option<&RetryClaim>,
+    ) -> Result<(), Failure> {
+        let Some(RetryClaim { job_name, replaced_counts: Some(replaced_counts), .. }) = claim else { return Ok(()) };
+        let mut job = self.get_undeleted_job(job_name.clone())?;
+        let submission = self.list_submissions(retry.number, false, None)?.pop();
+        let submission = submission.filter(|submission| submission.ids.is_none() && retry.submission_count == 1);
+        let (Some(submission), Some(link)) =
+            (submission, job.retries.last_mut().filter(|link| link.name == retry.name))
+        else {
+            let message =
+                format!("another run has resumed the retry of job {job_name:?} meanwhile; repeat the command");
+            return Err(Failure::Confirmed(RequestError::Invalid(message)));
+        };
+        link.replaced_counts = replaced_counts.clone();
+        self.writes.delete(keys::encode_submission(retry.number, false, submission.key));
+        (retry.submission_count, retry.open_submission_count) = (0, 0);
         Ok(self.save_job(&job)?)
     }
 }

@@ -95,6 +95,9 @@ impl Catalog<'_> {
         job.apply_event(JobEvent::Heartbeat);
         job.owner = claim.map(|claim| claim.owner).or(job.owner);
         let submission = self.find_submission(job.number, opening.key)?;
+        if submission.is_none() && job.retried_job.is_some() && job.submission_count > 0 {
+            self.discard_selection(&mut job, opening.retry_claim.as_ref())?;
+        }
         let mut submission = submission.unwrap_or_else(|| job.add_submission(opening));
         if let Some(upload) = &opening.first_upload {
             if let (None, Some(prefix), 0) = (submission.ids, &opening.partition_prefix, upload.list.program_count)
@@ -160,7 +163,7 @@ impl Catalog<'_> {
         Ok(Response::Submission(Box::new((job, submission))))
     }
 
-    fn list_submissions(
+    pub(super) fn list_submissions(
         &self,
         job: JobNumber,
         is_closed: bool,
