@@ -162,3 +162,23 @@ fn directory_that_is_put_back_proves_the_loss() {
     test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
     assert_eq!(count_records(test)["lost"], WRITE_COUNT);
 }
+
+#[test]
+fn old_disk_that_is_accepted_without_a_node_is_contradicted_by_other_shards() {
+    let test = &lose_finished_job(4, &[1]);
+    [1, 3, 4].into_iter().for_each(|id| assert!(test.cluster.start_node(NodeId(id)).unwrap()));
+    test.wait_for_health("shard 0 names the option", |health| has_problem(&health.shards[0], "--without-node 2"));
+    test.run_client(&[&ACCEPT_DISKS[..], &["--without-node=2"]].concat()).assert_error("cannot be accepted");
+    assert_repeat_is_refused(test);
+}
+
+#[test]
+fn old_disk_that_is_accepted_without_a_node_catches_up_with_its_current_peer() {
+    let test = &lose_finished_job(3, &[1]);
+    std::fs::rename(test.sandbox.get_path("original-2"), &test.cluster.get_node(NodeId(2)).data_directory).unwrap();
+    (1..=2).for_each(|id| assert!(test.cluster.start_node(NodeId(id)).unwrap()));
+    test.wait_for_health("shard 0 names the option", |health| has_problem(&health.shards[0], "--without-node 3"));
+    test.run_client(&[&ACCEPT_DISKS[..], &["--without-node=3"]].concat()).assert_success();
+    assert_eq!(run_job(test, "lost").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
+    assert_eq!((count_records(test)["lost"], sum_counter(test, "programs_launched")), (WRITE_COUNT, 0));
+}
