@@ -47,3 +47,29 @@ fn long_stops_and_short_writers_of_their_records_take_turns() {
     assert_eq!(report.counters["result Completed"], 36);
     assert!((1..=2 * 16).contains(&report.counters["tasks_outdated"]) && report.counters["writers_deferred"] > 0);
 }
+
+#[test]
+fn small_jobs_do_not_wait_for_the_checkpoints_of_a_large_one() {
+    let mut scenario = build_scenario(0, []);
+    (scenario.config.memory_budget_bytes, scenario.checkpoint_duration_max) = (8 << 20, Duration::from_secs(2));
+    let program = ProgramInput { stop_count: 1, read_only_hops: vec![1], ..Default::default() };
+    let programs = build_programs(20_000, program.clone());
+    scenario.jobs[0].batches =
+        (0..).zip(programs.chunks(20)).map(|(index, batch)| (get_time(4 * index), batch.to_vec())).collect();
+    let launches = Vec::from_iter((1..=20).map(|index| (format!("small{index}"), get_time(300 * index))));
+    for (name, time) in &launches {
+        let programs = vec![ProgramInput { id: name.clone(), partition_count: 4, ..program.clone() }];
+        scenario.jobs.push(JobPlan {
+            name: name.clone(),
+            batches: vec![(*time, programs)],
+            ..scenario.jobs[0].clone()
+        });
+    }
+    scenario.heal_time = get_time(7000);
+    let report = run_scenario(&scenario, false).unwrap();
+    assert!(get_duration(&report, "i") > Duration::from_secs(6), "no checkpoint has delayed the large job");
+    for (name, time) in launches {
+        let duration = report.result_times[&name] - time;
+        assert!(duration < Duration::from_millis(500), "{name} took {duration:?}");
+    }
+}
