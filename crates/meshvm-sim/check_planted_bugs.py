@@ -374,25 +374,16 @@ BUGS = {
             self.table.active.delete(keys::encode_launch_input(program.serial));
         }""",
     ),
-    "input-part-taken-for-the-whole": Bug(
-        (
-            Edit(
-                "leader/execution/remote_input.rs",
-                "InputPart { range, .. } = payload",
-                "InputPart { home, serial, range, .. } = payload",
-            ),
-            Edit(
-                "leader/execution/remote_input.rs",
-                "self.waits.insert(payload,",
-                """let ProgramKey { home, serial, .. } = arrival.get_program();
-                self.waits.insert(PayloadId::LaunchInput { home, serial },""",
-            ),
-            Edit(
-                "leader/execution/remote_input.rs",
-                "remote_inputs.waits.remove(&payload)",
-                "remote_inputs.waits.remove(&PayloadId::LaunchInput { home, serial })",
-            ),
-        )
+    "input-part-taken-for-the-whole": plant(
+        "leader/execution/remote_input.rs",
+        "let PayloadId::InputPart { range, .. } = payload",
+        """let get_program = |payload: &PayloadId| match *payload {
+            PayloadId::InputPart { home, serial, .. } => Some((home, serial)),
+            _ => None,
+        };
+        let awaited = self.remote_inputs.waits.keys().find(|awaited| get_program(awaited) == get_program(&payload));
+        let payload = awaited.copied().unwrap_or(payload);
+        let PayloadId::InputPart { range, .. } = payload""",
     ),
     "input-part-of-another-home": Bug(
         (
