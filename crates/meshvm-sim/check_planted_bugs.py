@@ -120,6 +120,10 @@ BUGS = {
         (Edit("raft/rejoin.rs", "fold(floor.epoch, Epoch::max)", "fold(epoch, Epoch::max)"),),
         test_name="replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost",
     ),
+    "append-not-compared-with-applied-entries": Bug(
+        (Edit("raft/group.rs", "self.contradicts_applied_entry(&message)", "false"),),
+        test_name="lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election",
+    ),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",

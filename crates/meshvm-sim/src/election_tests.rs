@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use meshvm_core::{Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, Startup, Timestamp};
-use meshvm_protocol::{ClusterId, ClusterMap, Epoch, NodeId, ReplicaStatus, Request, ShardId};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, Epoch, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, ShardId, ShardRequest,
+};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, DiskImage};
 use crate::membership::build_member;
 
 /// In the order in which they campaign for the metadata shard.
@@ -44,6 +46,20 @@ impl Cluster {
     fn get_replica(&self, id: NodeId) -> ReplicaStatus {
         let status = self.members[id.0 as usize - 1].node.as_ref().unwrap().get_status();
         status.replicas.into_iter().find(|replica| replica.shard == ShardId::METADATA).unwrap()
+    }
+
+    fn get_recovery_state(&self, id: NodeId) -> ReplicaRecoveryState {
+        let state = self.members[id.0 as usize - 1].node.as_ref().unwrap().get_recovery_state().unwrap();
+        state.replicas.into_iter().find(|replica| replica.shard == ShardId::METADATA).unwrap()
+    }
+
+    fn copy_disks(&self) -> [DiskImage; 3] {
+        self.members.each_ref().map(|member| member.disk.0.borrow().image.clone())
+    }
+
+    fn restart_from_copy(&mut self, id: NodeId, images: &[DiskImage; 3]) {
+        self.get_member(id).disk.0.borrow_mut().image = images[id.0 as usize - 1].clone();
+        self.start_node(id);
     }
 
     fn is_leader(&self, id: NodeId) -> bool {
@@ -180,11 +196,7 @@ fn vote_for_an_earlier_start_elects_no_second_leader() {
 #[test]
 fn replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost() {
     let mut cluster = Cluster::elect_first_leader();
-    let old_images = cluster.members.each_ref().map(|member| member.disk.0.borrow().image.clone());
-    let roll_back_disk = |cluster: &mut Cluster, id: NodeId| {
-        cluster.get_member(id).disk.0.borrow_mut().image = old_images[id.0 as usize - 1].clone();
-        cluster.start_node(id);
-    };
+    let old_images = cluster.copy_disks();
     let (first_epoch, end_time) = (cluster.get_replica(VOTER).epoch, cluster.now + Duration::from_secs(5));
     cluster.start_node(FIRST_LEADER);
     cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
@@ -193,14 +205,42 @@ fn replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost() {
 
     // The first leader learns the voter's position before that is lost too, and reports it to the candidate.
     let end_time = cluster.now + Duration::from_millis(200);
-    roll_back_disk(&mut cluster, FIRST_LEADER);
+    cluster.restart_from_copy(FIRST_LEADER, &old_images);
     cluster
         .run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| ![sender, recipient].contains(&CANDIDATE));
-    [CANDIDATE, VOTER].into_iter().for_each(|id| roll_back_disk(&mut cluster, id));
+    [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
     let end_time = cluster.now + Duration::from_millis(200);
     cluster
         .run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| [sender, recipient].contains(&CANDIDATE));
-    let state = cluster.get_member(CANDIDATE).node.as_ref().unwrap().get_recovery_state().unwrap();
-    let replica = state.replicas.iter().find(|replica| replica.shard == ShardId::METADATA).unwrap();
-    assert_eq!((replica.floor.0, cluster.get_replica(CANDIDATE).epoch), (lost_epoch, lost_epoch));
+    let (floor_epoch, _) = cluster.get_recovery_state(CANDIDATE).floor;
+    assert_eq!((floor_epoch, cluster.get_replica(CANDIDATE).epoch), (lost_epoch, lost_epoch));
+}
+
+/// Otherwise the replica would acknowledge the leader's entries up to its own commit index without having them.
+#[test]
+fn lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election() {
+    let mut cluster = Cluster::elect_first_leader();
+    let old_images = cluster.copy_disks();
+    // A rejoin would detect the loss of entries that all three replicas have had.
+    for request_index in 2..10 {
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::GetJob { name: "job".to_owned() });
+        let applied_index = cluster.get_replica(VOTER).applied_index;
+        cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(request_index), request });
+        cluster.run_until(
+            |cluster| cluster.get_replica(VOTER).applied_index > applied_index,
+            |sender, recipient, _| ![sender, recipient].contains(&CANDIDATE),
+        );
+    }
+    let current_images = cluster.copy_disks();
+
+    [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
+    let old_entry = cluster.get_recovery_state(CANDIDATE).last_entry;
+    cluster.run_until(|cluster| cluster.get_recovery_state(CANDIDATE).last_entry > old_entry, |_, _, _| true);
+
+    cluster.start_node(FIRST_LEADER);
+    cluster.restart_from_copy(VOTER, &current_images);
+    let is_detected = |cluster: &Cluster| {
+        cluster.get_recovery_state(VOTER).holds_lost_entries && cluster.get_recovery_state(CANDIDATE).has_seen_loss
+    };
+    cluster.run_until(is_detected, |_, _, _| true);
 }

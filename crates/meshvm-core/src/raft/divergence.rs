@@ -3,9 +3,12 @@
 //! Raft would not notice: it never compares applied entries, and a shard that has lost entries may reuse their ids.
 
 use meshvm_protocol::Incarnation;
+use raft::INVALID_ID;
 
 use super::Group;
-use crate::wire::LogSummary;
+use super::rejoin::Rejoin;
+use crate::context::Context;
+use crate::wire::{LogSummary, RaftMessage};
 
 impl Group {
     pub(super) fn summarize_log(&self) -> LogSummary {
@@ -35,5 +38,21 @@ impl Group {
         // A leader has every entry of its epoch, unless the epoch has had another leader.
         let has_reused_epoch = self.is_leader() && position.epoch == epoch && position > self.get_last_entry();
         (must_have_entry && !has_entry) || has_reused_epoch
+    }
+
+    /// Whether the leader that sent `append` lacks an entry that this replica has applied. A rejoin cannot detect that
+    /// while the shard has no leader.
+    pub(super) fn contradicts_applied_entry(&self, append: &RaftMessage) -> bool {
+        let (entries, previous) = (self.entries(), append.position);
+        previous.index <= entries.applied_index()
+            && entries.get_id(previous.index).map_or(previous.epoch > entries.compacted().epoch, |id| id != previous)
+    }
+
+    /// The queries of the new rejoin give the evidence to the leader that sent `append`.
+    pub(super) fn repeat_rejoin(&mut self, append: &RaftMessage, context: &mut Context) {
+        tracing::error!(shard = %self.shard, entry = ?append.position, "the leader's log contradicts an applied entry");
+        self.raw.raft.become_follower(append.epoch.0, INVALID_ID);
+        self.log_pending_changes(context);
+        self.rejoin = Some(Rejoin::new(context.draw_random()));
     }
 }

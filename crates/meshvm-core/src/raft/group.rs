@@ -207,6 +207,9 @@ impl Group {
             RaftKind::Append if message.epoch < self.epoch() => {
                 context.counters.fenced_entries += message.entries.len() as u64;
             }
+            RaftKind::Append if self.contradicts_applied_entry(&message) => {
+                return self.repeat_rejoin(&message, context);
+            }
             RaftKind::Append => {
                 self.election.record_leader_contact(sender, message.epoch, raft_services, context);
                 // The leader resends what is dropped here.
