@@ -6,9 +6,13 @@ use super::*;
 
 const ACCEPT_DISKS: [&str; 2] = ["cluster", "accept-disks"];
 
-/// Finishes the job `lost` without node 3, and kills all nodes. Nodes 1 and 2 then lose that job: those in
-/// `copied_nodes` get an earlier copy of their directory, and the other an empty one.
 fn lose_finished_job(node_count: usize, copied_nodes: &[u32]) -> TestCluster {
+    lose_finished_jobs(node_count, copied_nodes, &["lost"])
+}
+
+/// Finishes the jobs `job_ids` without node 3, and kills all nodes. Nodes 1 and 2 then lose those jobs: those in
+/// `copied_nodes` get an earlier copy of their directory, and the other an empty one.
+fn lose_finished_jobs(node_count: usize, copied_nodes: &[u32], job_ids: &[&str]) -> TestCluster {
     let test = start_cluster(node_count);
     let get_node = |id| test.cluster.get_node(NodeId(id));
     let get_copy_path = |id| test.sandbox.get_path(&format!("copy-{id}"));
@@ -19,7 +23,9 @@ fn lose_finished_job(node_count: usize, copied_nodes: &[u32]) -> TestCluster {
         assert!(status.unwrap().success());
         get_node(id).resume().unwrap();
     }
-    run_job(&test, "lost").assert_success();
+    for job_id in job_ids {
+        run_job(&test, job_id).assert_success();
+    }
     test.cluster.kill().unwrap();
     for id in 1..=2 {
         std::fs::rename(&get_node(id).data_directory, test.sandbox.get_path(&format!("original-{id}"))).unwrap();
@@ -145,7 +151,8 @@ fn forced_acceptance_does_not_wait_for_a_node_that_stays_down() {
 /// The stalled shards have elected leaders, whose first entries replace some that the directory has applied.
 #[test]
 fn directory_that_is_put_back_proves_the_loss() {
-    let test = &lose_finished_job(3, &[2]);
+    // A recovery drops the stops beyond the commit index on the disk, which is logged only with later entries.
+    let test = &lose_finished_jobs(3, &[2], &["lost", "later"]);
     start_nodes(test);
     wait_for_operator_request(test);
     let node = test.cluster.get_node(NodeId(1));
