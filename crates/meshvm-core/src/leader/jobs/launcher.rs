@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use meshvm_protocol::JobNumber;
+use meshvm_protocol::{ClusterMap, JobNumber};
 use meshvm_vm::State;
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
@@ -27,6 +27,9 @@ const RUNNABLE_COUNT_MAX: usize = 32;
 const GUARANTEED_PROGRAM_COUNT: u64 = 16;
 /// For one job. More programs, however small, only lengthen the queues that all jobs share (journal/workers.md).
 const RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 4096;
+/// A job with more launches per node keeps those queues full for seconds, so it has a lower limit (journal/large-jobs.md).
+const LARGE_JOB_LAUNCHES_PER_NODE: u64 = 32_768;
+const LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX: u64 = 1024;
 /// If the next input is not resident, this many are loaded.
 const PREFETCHED_INPUT_COUNT: usize = 64;
 const ATTEMPTS_PER_STEP: usize = 16;
@@ -61,6 +64,14 @@ pub(crate) struct Launcher {
     pending_load: (LoadSequence, u8),
     /// Jobs take turns.
     last_job: JobNumber,
+}
+
+/// Returns how many programs of a job may run at a home at which the job has `launched_count` launches.
+fn compute_running_limit(launched_count: u64, map: &ClusterMap) -> u64 {
+    let scale_to_home =
+        |node_limit: u64| (node_limit * map.members.len() as u64).div_ceil(map.data_shard_count().into());
+    let is_large = launched_count > scale_to_home(LARGE_JOB_LAUNCHES_PER_NODE);
+    scale_to_home(if is_large { LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX } else { RUNNING_PROGRAMS_PER_NODE_MAX })
 }
 
 impl Launcher {
@@ -139,8 +150,7 @@ impl Launcher {
             let running_count = progress.launched_count - progress.finished_count() - backlog.count;
             // More programs would only join the queue of a bottleneck, and push the ghosts there out of memory.
             let has_capacity = !services.quotas.is_exceeded(job, &context.memory)
-                && running_count * u64::from(context.map.data_shard_count())
-                    < RUNNING_PROGRAMS_PER_NODE_MAX * context.map.members.len() as u64
+                && running_count < compute_running_limit(progress.launched_count, &context.map)
                 && context.memory.can_start_program()
                 && inbox.count_runnable_queues(job) < RUNNABLE_COUNT_MAX;
             let is_admitted = !is_atomic
