@@ -137,10 +137,18 @@ BUGS = {
     ),
     "parked-stops-never-resume": plant("leader/execution/long_stops.rs", "self.inbox.unpark_partition(partition);", ""),
     "voting-before-catching-up": plant("raft/election.rs", "request.position >= self.get_floor()", "true"),
-    "read-without-quorum": plant(
-        "leader/records/reads.rs",
-        "tail.respond_after_commit(id, Response::Records { records, has_more }, bytes, context);",
-        "context.respond(id, Response::Records { records, has_more });",
+    "read-without-quorum": Bug(
+        (
+            Edit(
+                "leader/records/reads.rs",
+                "tail.respond_after_commit(id, Response::Records { records, has_more }, bytes, context);",
+                "context.respond(id, Response::Records { records, has_more });",
+            ),
+            *(
+                Edit("leader/records/reads.rs", f"&Context{signature_end}", f"&mut Context{signature_end}")
+                for signature_end in (", ) -> Result<(), Failure>", ", ) -> Result<()>", ") -> Result<()>")
+            ),
+        )
     ),
     "uncommitted-tail-not-read": plant("leader/tail/mod.rs", "self.proposals.expose_writes(writes, context);", ""),
     "delegate-version-not-checked": plant("leader/tail/versions.rs", "version == self.version,", "true,"),
