@@ -134,3 +134,11 @@ offers only committed transfers, so deduplication alone keeps them safe, and the
 A simulated client asks a random replica 30% of the time, to reach zombies, and sleeps after each refusal. The test of alternating
 contention requires that 150 runs each end within 1.6 s. They take 1.35 s on average, and in one, such streaks at the launch and at
 the result added 0.28 s. A scenario without faults has no zombie, so its clients now ask the known leader. The test's limits are unchanged.
+
+## Rollbacks during a rejoin
+
+| `--unrestricted` seed | Cause | Fix |
+|---|---|---|
+| 2, 329 | A peer reported a position of an epoch that all disks then lost. The replica followed a leader of an earlier epoch, and never reached that floor. | A rejoin adopts the floor's epoch, which forces an election. |
+| 1204 | A disk with lost entries returned while its shard had no leader, so nobody compared the logs. It then acknowledged entries that it did not have. | A follower compares each append with its applied entries, and repeats its rejoin. The event hashes of 2,125 default seeds are unchanged. |
+| 3382 | The check was wrong. All three voters lost a launch, and only a learner had it, unapplied. That also follows a power loss of the leader, so it is no evidence. | Only a learner's applied entries count against a rollback. |

@@ -30,6 +30,16 @@ fn list_replicas(node: &Node) -> Vec<ReplicaRecoveryState> {
     node.get_recovery_state().expect("a copy of a disk is readable").replicas
 }
 
+/// Returns the last entry of each replica that its shard must keep. A learner's unapplied entries do not count: a leader
+/// sends an entry before its own sync, so after a power loss a learner can have one that no voter has.
+fn list_last_entries(id: NodeId, node: &Node) -> Vec<(ShardId, EntryId)> {
+    let replicas = list_replicas(node).into_iter().zip(node.iter_configurations()).zip(node.iter_applied_entries());
+    let entries = replicas.map(|((replica, (_, configuration)), (shard, applied, _))| {
+        (shard, if configuration.has_voter(id) { replica.last_entry } else { applied })
+    });
+    entries.collect()
+}
+
 impl Simulation<'_> {
     fn is_classifying_rollbacks(&self) -> bool {
         self.scenario.mode == Mode::Unrestricted && !self.rollbacks.is_loss_accepted
@@ -44,9 +54,10 @@ impl Simulation<'_> {
         if !self.is_classifying_rollbacks() {
             return;
         }
-        let replicas: Vec<_> = self.open_disk_copies().values().flat_map(list_replicas).collect();
+        let copies = self.open_disk_copies();
+        let last_entries: Vec<_> = copies.iter().flat_map(|(&id, copy)| list_last_entries(id, copy)).collect();
         for (&shard, &entry) in &self.rollbacks.committed_entries {
-            if replicas.iter().any(|replica| replica.shard == shard && replica.last_entry >= entry) {
+            if last_entries.iter().any(|&(other, last_entry)| other == shard && last_entry >= entry) {
                 continue;
             }
             self.rollbacks.lost_entries.entry(shard).or_insert(entry);
