@@ -310,14 +310,15 @@ BUGS = {
         "state/incarnation.rs", "(self.is_abandoned(transfer.program.job) &&", "(false &&"
     ),
     "recovery-accepts-old-launches": plant_in_recovery(
-        "leader/jobs/calls.rs", "shard.ledger.is_abandoned(job)", "false"
+        "leader/jobs/launches.rs", "shard.ledger.is_abandoned(job)", "false"
     ),
     "recovery-reuses-sequence-numbers": plant_in_recovery(
         "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
     ),
     "recovery-keeps-locks": plant_in_recovery("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),
-    "recovery-keeps-recent-locks": plant_in_recovery(
-        "state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"
+    "recovery-keeps-recent-locks": Bug(
+        (Edit("state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"),),
+        test_name="recovery_drops_the_locks_that_no_checkpoint_has_indexed",
     ),
     "follower-keeps-old-configuration": plant("raft/group.rs", "if may_change_configuration {", "if false {"),
     "replica-deleted-before-removal": plant(
