@@ -3,8 +3,9 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::PathBuf;
-use std::process::{ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,7 +22,8 @@ use crate::repeats;
 use crate::transactions::Transactions;
 use crate::workload::{Job, JobKind, WARM_PARTITION_COUNT, Workload, build_source};
 
-pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub(crate) const READ_INTERVAL: Duration = Duration::from_millis(20);
 /// A read that waits for an unavailable node is abandoned, so that the next can observe the failover.
@@ -225,20 +227,41 @@ impl Clients<'_> {
         let started_at = self.started_at.elapsed();
         let mut process = self.scope.spawn_process(&mut command)?;
         let stdout = process.stdout.take().expect("stdout is piped");
-        let is_kill_due = || kill_delay.is_some_and(|delay| self.started_at.elapsed() > started_at + delay);
+        let (sender, output_end) = mpsc::channel();
         thread::scope(|scope| {
-            let reader = scope.spawn(|| self.read_lines(stdout));
-            while process.try_wait()?.is_none() {
-                if is_kill_due() || self.is_past_deadline() {
-                    process.kill()?;
-                }
-                thread::sleep(POLL_INTERVAL);
-            }
+            let reader = scope.spawn(|| {
+                let _sender = sender;
+                self.read_lines(stdout)
+            });
+            self.wait_for_process(&mut process, &output_end, kill_delay.map(|delay| started_at + delay))?;
             let (ended_at, exit_code) = (self.started_at.elapsed(), process.wait()?.code());
             let lines = reader.join().expect("no thread panics");
             let lines = lines.with_context(|| format!("output of `meshvm {}`", arguments.join(" ")))?;
             Ok(Execution { started_at, ended_at, exit_code, lines })
         })
+    }
+
+    /// Returns once `process` has exited, and kills it at `kill_time` after `started_at` or at the deadline.
+    ///
+    /// It polls only once the sender of `output_end` is dropped. During a stall, polling hundreds of clients would take
+    /// the CPU time that the nodes need to recover.
+    pub(crate) fn wait_for_process(
+        &self,
+        process: &mut Child,
+        output_end: &Receiver<()>,
+        kill_time: Option<Duration>,
+    ) -> Result<()> {
+        while process.try_wait()?.is_none() {
+            let kill_delay = kill_time.map_or(Duration::MAX, |time| time.saturating_sub(self.started_at.elapsed()));
+            if kill_delay.is_zero() || self.is_past_deadline() {
+                process.kill()?;
+            }
+            let timeout = kill_delay.clamp(POLL_INTERVAL, DEADLINE_CHECK_INTERVAL);
+            if output_end.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected) {
+                thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
     }
 
     /// Ignores an incomplete last line, which a killed process can leave.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Stdio};
-use std::sync::Barrier;
+use std::sync::{Barrier, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
-use crate::clients::{Clients, POLL_INTERVAL, RETRY_DELAY};
+use crate::clients::{Clients, RETRY_DELAY};
 use crate::faults::FaultKind;
 use crate::history::Record;
 use crate::transactions::retry_command;
@@ -166,19 +166,18 @@ impl RepeatedCommand {
 fn wait_for_exit(clients: &Clients<'_>, mut process: Child, barrier: &Barrier) -> Result<ClientExit> {
     let mut stdout = BufReader::new(process.stdout.take().expect("stdout is piped"));
     let stderr = process.stderr.take().expect("stderr is piped");
+    let (sender, output_end) = mpsc::channel();
     thread::scope(|scope| {
-        let stderr = scope.spawn(|| std::io::read_to_string(stderr));
+        let stderr = scope.spawn(|| {
+            let _sender = sender;
+            std::io::read_to_string(stderr)
+        });
         let stdout = scope.spawn(|| {
             let outcome = stdout.fill_buf().map(drop);
             barrier.wait();
             outcome.and_then(|()| std::io::read_to_string(stdout.by_ref()))
         });
-        while process.try_wait()?.is_none() {
-            if clients.is_past_deadline() {
-                process.kill()?;
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
+        clients.wait_for_process(&mut process, &output_end, None)?;
         let [stdout, stderr] = [stdout, stderr].map(|reader| reader.join().expect("no thread panics"));
         Ok(ClientExit { is_success: process.wait()?.success(), stdout: stdout?, stderr: stderr? })
     })
