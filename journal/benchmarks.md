@@ -68,7 +68,7 @@ and imported the records, but the job had not finished when it was stopped after
 ## One node per core
 
 `peers/compare.py CASE --rounds 1`, three times per series, each series on its own 32-vCPU VM, with 32 nodes. Wall times in
-seconds; the series in `docs/performance.md` is not repeated here.
+seconds; the series in `performance-first-release.md` is not repeated here.
 
 | Commit | Case | meshvm | Valkey |
 |---|---|---|---|
@@ -89,3 +89,28 @@ Its failovers were faster: p50 0.40 to 0.74 s and at worst 1.25 s, against 0.6 t
 The series at `275e6fb` is 12% slower on `main` than that at `34b486f`, on another VM. Side by side, `0c6e876`, which precedes
 the failover changes and the store's page hashes, and `275e6fb` do not differ: 4.44 to 6.09 s against 4.55 to 6.07 s in six runs each on a contended host, and 4.75 to 5.16 s against 4.97 to 5.12 s in
 four on another VM.
+
+## Against the first release
+
+Each row alternated `4107210` and a later commit on one idle 32-vCPU VM. There were no violations.
+
+| Figure | `4107210` | Later | Commit |
+|---|---|---|---|
+| `main` (s) | 6.23, 4.58, 5.06 | 4.68, 5.00, 4.74 | `54a8ac7` |
+| `scan` (s) | 2.30, 2.10, 2.20 | 2.12, 2.33, 2.00 | `54a8ac7` |
+| `hot` (s) | 7.02, 7.58, 8.49 | 7.84, 9.03, 8.57 | `54a8ac7` |
+| `hot`, CPU per stop (µs) | 116, 110, 133 | 136, 147, 141 | `54a8ac7` |
+| `hot`, elections | 15, 12, 12 | 0, 0, 0 | `54a8ac7` |
+| `small-objects` (s) | 9.65, 9.22, 9.99 | 7.03, 6.65, 6.72 | `54a8ac7` |
+| `lone`, p50 per hop (ms) | 0.99, 0.91, 1.07 | 1.07, 1.07, 1.05 | `54a8ac7` |
+| `lone`, p99 of 100 programs (ms) | 25, 23, 26 | 54, 59, 54 | `54a8ac7` |
+| `failover --duration 20`, p50 / worst (s) | 0.65 / 0.86, 0.45 / 0.81 | 0.59 / 4.12, 0.43 / 0.60 | `4a3f131` |
+| The same, stops/s | 131,000; 205,000 | 87,000; 103,000 | `4a3f131` |
+| `atomic-counter`, transfers/s | 55,000; 34,000; 59,000 | 39,000; 41,000; 42,000 | `4a3f131` |
+| `atomic-conflict`, transfers/s | 728 | 696 | `4a3f131` |
+| `atomic`, transfers/s | 168,000; 165,000; 165,000 | 174,000; 169,000; 170,000 | `995ee32` |
+| `memory`, with / without the pause | 3.33 / 3.60 s, 155 / 95 MB | 4.44 / 4.94 s, 94 / 82 MB | `995ee32` |
+| `isolation`, p99 beside hot / uniform / no job (ms) | 437 / 462 / 81 | 350 / 327 / 134 | `995ee32` |
+
+The causes of the regressions were not investigated. The load of `failover` deletes finished jobs, which now also
+purges their history.

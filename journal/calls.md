@@ -6,7 +6,7 @@ cost every program a key, so a repeated call searches the result list backwards 
 
 The targets are 1.5 times the latency of a lone program, and a quarter of a batch's rate with 500 callers. All runs used 3 nodes
 on a 32-core machine that other work kept at a load average of 57 to 88. There a node's threads waited up to 6 times as long for
-a core as they ran. That slows 500 callers, who wait for four commits in turn, more than a batch. An idle machine is unmeasured.
+a core as they ran. That slows 500 callers, who wait for four commits in turn, more than a batch.
 
 | Variant, one hop, alternating | Calls per second | Batch programs per second |
 |---|---|---|
@@ -26,3 +26,6 @@ a body's length. That took 26 µs of CPU time per call in the third. With it fix
 
 So the median latency meets its target, and the rate misses it. Before both changes the rate ratios were 0.10 to 0.15 and 0.16 to
 0.25; the noise is as large as the gain.
+
+On an idle 32-vCPU VM, 3 rounds at `995ee32` met both targets. The latency ratios were 0.83 to 0.89 with one hop and 0.85 to
+1.03 with 20, and the rate ratios 0.31 to 0.43 and 0.28 to 0.31.
