@@ -339,7 +339,9 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         };
         keep_count -= logged_values.len();
         let was_in_manifest = mem::replace(&mut shard.table.is_in_manifest, true);
-        tables.push((shard.table.begin_checkpoint(kept), was_in_manifest.then_some(shard.applied)));
+        // After an override, no replay of the log reaches `shard.applied`.
+        let is_replayable = was_in_manifest && replica.durability == Durability::Durable;
+        tables.push((shard.table.begin_checkpoint(kept), is_replayable.then_some(shard.applied)));
         if let Some(table) = replica.snapshots.get_download_table() {
             tables.push((table.begin_checkpoint(Memtable::default()), None));
             manifest.orphan_tables.push(table.id);
