@@ -1,0 +1,188 @@
+//! The core's thread: take the queued events, step, and hand the effects to the other threads.
+
+mod rounds;
+
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
+use meshvm_protocol::{Request, Response};
+use meshvm_storage::{DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
+use rustc_hash::FxHashMap;
+
+use crate::clients::Responder;
+use crate::disk::{BackgroundLogReader, SharedLog, SnapshotView};
+use crate::inbox::{Event, Inbox};
+use crate::io_runtime::Spawner;
+use crate::memory_monitor::MemoryMonitor;
+use crate::metrics::Metrics;
+use crate::peers::PeerLinks;
+use crate::store_thread::StoreThread;
+use crate::workers::WorkerPool;
+use crate::{NodeError, NodeOptions};
+
+pub(crate) struct Driver {
+    links: PeerLinks,
+    responders: FxHashMap<RequestId, Responder>,
+    next_request_id: u64,
+    /// The core answers these after a checkpoint, which a compaction then follows.
+    compaction_requests: Vec<RequestId>,
+    store_thread: StoreThread,
+    page_loader: PageLoader,
+    /// Workers' requests for records that are being loaded.
+    delayed_events: Vec<(LoadSequence, Event)>,
+    workers: WorkerPool,
+    log: SharedLog,
+    node: Node,
+    clock_origin: Instant,
+    metrics: Arc<Metrics>,
+    memory_monitor: Option<MemoryMonitor>,
+    credentials: Option<meshvm_transport::Credentials>,
+}
+
+impl Driver {
+    /// Rebuilds the core from the last checkpoint and the log behind it.
+    pub(crate) fn recover(
+        options: &NodeOptions,
+        directory: &DataDirectory,
+        inbox: &Inbox,
+        spawner: Arc<Spawner>,
+    ) -> Result<Self, NodeError> {
+        let store = Store::open(&directory.store_path())?;
+        let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
+        let clock_origin = Instant::now();
+        let worker_count = options.choose_worker_count();
+        let config = Config {
+            worker_count,
+            spans_hosts: options.count_local_nodes() < options.map.members.len(),
+            ..options.config.clone()
+        };
+        let (loader_inbox, core_thread) = (inbox.clone(), std::thread::current());
+        let page_loader = PageLoader::start(move |load| {
+            loader_inbox.push(Event::PagesLoaded(load));
+            core_thread.unpark();
+        })?;
+        let mut startup =
+            Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?, page_loader.clone())))?;
+        let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
+        while let Some((position, record)) = replay.read_record()? {
+            startup.replay_record(position, record)?;
+        }
+        let (log_inbox, core_thread) = (inbox.clone(), std::thread::current());
+        let appender = replay.finish(SEGMENT_BYTES, move |result| {
+            log_inbox.push(result.map_or_else(|error| Event::Failure(FatalError::Io(error)), Event::LogSynced));
+            core_thread.unpark();
+        })?;
+        let metrics = Arc::<Metrics>::default();
+        let store_thread =
+            StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
+        let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
+        Ok(Self {
+            links: PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner),
+            responders: FxHashMap::default(),
+            next_request_id: 0,
+            workers: WorkerPool::new(worker_count, inbox.clone()),
+            compaction_requests: Vec::new(),
+            store_thread,
+            page_loader,
+            delayed_events: Vec::new(),
+            node: startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
+            log,
+            clock_origin,
+            metrics,
+            memory_monitor: MemoryMonitor::open(options),
+            credentials: options.credentials.clone(),
+        })
+    }
+
+    /// Passes the tokens of the core's map to the tasks that serve clients.
+    pub(crate) fn publish_tokens(&self) {
+        if let Some(credentials) = &self.credentials {
+            credentials.get_authenticator().update_named_tokens(&self.node.map().tokens);
+        }
+    }
+
+    pub(crate) fn metrics(&self) -> Arc<Metrics> {
+        self.metrics.clone()
+    }
+
+    fn read_clock(&self) -> Timestamp {
+        Timestamp(self.clock_origin.elapsed())
+    }
+
+    fn handle_event(&mut self, now: Timestamp, event: Event) -> Result<ControlFlow<()>, FatalError> {
+        match event {
+            Event::Messages { sender, messages, .. } => {
+                messages.into_iter().try_for_each(|message| self.node.handle(now, Input::Message { sender, message }))
+            }
+            Event::Request(request, responder) => {
+                let id = RequestId(self.next_request_id);
+                self.next_request_id += 1;
+                self.responders.insert(id, responder);
+                self.compaction_requests.extend(matches!(request, Request::CompactStore).then_some(id));
+                self.node.handle(now, Input::Request { id, request })
+            }
+            Event::LogSynced(position) => self.node.handle(now, Input::LogSynced(position)),
+            Event::CheckpointWritten(snapshot) => self
+                .node
+                .handle(now, Input::CheckpointWritten(Rc::new(SnapshotView(snapshot, self.page_loader.clone())))),
+            Event::StoreReplaced(snapshot) => {
+                self.node.handle(now, Input::StoreReplaced(Rc::new(SnapshotView(snapshot, self.page_loader.clone()))))
+            }
+            Event::PagesLoaded(finished_load) => {
+                for (_, event) in Vec::from_iter(self.delayed_events.extract_if(.., |(load, _)| *load <= finished_load))
+                {
+                    _ = self.handle_event(now, event)?;
+                }
+                self.node.handle(now, Input::PagesLoaded(finished_load))
+            }
+            Event::PeerConnected(hello, halves) => {
+                self.links.add_connection(hello, *halves);
+                Ok(())
+            }
+            Event::PeerUnreachable(peer) => self.node.handle(now, Input::PeerUnreachable(peer)),
+            Event::PageRequest(mut request, sender) => {
+                if let Some(load) = self.node.prefetch_page(&mut request) {
+                    self.delayed_events.push((load, Event::PageRequest(request, sender)));
+                } else if let Some(page) = self.node.read_page(request)? {
+                    _ = sender.send(page);
+                }
+                Ok(())
+            }
+            Event::TaskFinished(result) => self.node.handle(now, Input::TaskFinished(result)),
+            Event::HandOver(answer) => {
+                let _ = answer.send(self.node.hand_over_leaderships());
+                Ok(())
+            }
+            Event::Failure(error) => Err(error),
+            Event::Stop => return Ok(ControlFlow::Break(())),
+        }
+        .map(ControlFlow::Continue)
+    }
+
+    fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
+        self.publish_tokens();
+        self.links.update_members(self.node.map());
+        self.links.send(effects.messages.drain(..));
+        for (id, mut response) in effects.responses.drain(..) {
+            if let Response::NodeStatus(status) = &mut response {
+                self.metrics.extend_status(status, self.log.0.borrow().statistics());
+                self.links.extend_status(status);
+            }
+            let responder = self.responders.remove(&id).expect("the core answers each request once");
+            if self.compaction_requests.extract_if(.., |request| *request == id).next().is_some() {
+                self.store_thread.compact_store(responder);
+            } else {
+                responder.respond(response);
+            }
+        }
+        effects.tasks.drain(..).try_for_each(|task| self.workers.submit_task(task))?;
+        if let Some(checkpoint) = effects.checkpoint.take() {
+            self.store_thread.write_checkpoint(checkpoint);
+        }
+        Ok(())
+    }
+}
