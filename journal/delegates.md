@@ -73,3 +73,15 @@ keep most programs from starting. So grants for hot partitions are off within on
 
 `meshvm-model` has a counterexample for the absence of each rule (`delegates/`), and `check_planted_bugs.py` has the bugs named
 `delegate-*`. A batch during a long stop of the leader has none, because that stop is validated when it ends.
+
+## On 400 machines
+
+Seconds; the two builds ran on different machines. `main` had no control without delegates on either.
+
+| Build | `main` | Uniform | `small-objects` | `hot` |
+|---|---|---|---|---|
+| `17695ef`: 10% of a core per delegate, with the balancer | 5.32, 4.99, 4.84 | 4.76, 4.94 | 7.68 | 13.9 |
+| `f9f2e2d`: 30%, without it | 5.62, 5.02, 5.06, 4.97 | 4.74 | 5.82 | |
+
+`reference-table` took 17.3 s against 4.71 s spread evenly, with 329,000 probed tokens and 40 elections. Delegates ran 488,000 of its stops, and the few
+leaders of the tables logged each of them, which is the likely limit.

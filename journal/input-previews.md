@@ -30,3 +30,6 @@ Seconds, alternating on the same machines; first jobs are in brackets.
 
 We expected 40%. By themselves they gained nothing there, because the slowest machines were saturated. They gain by making longer
 phases affordable, which send fewer packets: without previews, 9 ms had been no faster than 6 ms (3.80, 3.71 against 3.89, 3.71).
+
+On 400 machines, skewed `main` took 5.32, 4.99 and 4.84 s with previews, and 5.63 (a first job) and 5.45 s without them and without the
+leader broadcast. Those runs did not alternate.

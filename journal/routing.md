@@ -103,3 +103,20 @@ The length of a phase is tuned to these machines. It was not tried on a real net
 
 Both nodes write on the connection that the lower id opened, and on the other one only while that is absent. So simultaneous
 opens need no negotiation. Only a refused or reset attempt to open a consensus connection counts as the death of a peer.
+
+## Result, and the distance from twice Valkey's speed
+
+`docs/scale.md` has the comparison. On the same machines `4107210` took 29.05 s, with 58 elections (one run). On another set of 400, at
+`17695ef`, meshvm took 4.99 and 4.84 s and Valkey 5.77 and 6.06 s. So the ratio is 1.2 to 1.4, and depends on the machines. The target was
+set when Valkey took 10 s.
+
+Twice Valkey's speed is now 3.0 to 3.6 s. The busiest resource is the client's link, which needs 1.9 s, and the last launch is acknowledged
+after 1.9 to 2.2 s. The last programs then need 40 hops, which take 0.4 s on an idle cluster: a roofline of 2.3 s. They take 3.0 s, because
+an average machine needs 2.3 s of CPU time for the job, and the busiest one, in the earlier series, 3.7 to 4.2 s. Halving the machines' cost
+per stop would be needed, of which the network has more than the node.
+
+## Open
+
+On 3,960 nodes of 990 machines, each node's own message rate in `main` was too low for the schedule, although four nodes saturated their core, and
+pings and pongs were over a third of all messages. Not tried: thresholds and phases that follow the nodes per core, and a longer deferral of pongs.
+The leader broadcast was not timed by itself.

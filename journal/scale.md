@@ -159,3 +159,42 @@ by the runs with faults on many machines.
 
 After a partition had healed, one client could not reach two machines for about 40 s more in the first large run, and one
 ended 15 s after the others in the second. A client's request is never relayed.
+
+## The figures before the schedule
+
+One-core machines with 4 nodes each.
+
+Uniform partitions, 500 programs per machine:
+
+| Machines | Programs | Clients | Wall time, each run | Stops per second | Per machine | Ratio to 10 |
+|---|---|---|---|---|---|---|
+| 10 | 5,000 | 1 | 15.2, 14.9, 16.8 s | 7,400 | 739 | |
+| 100 | 50,000 | 1 | 24.7 s | 45,600 | 456 | 62% |
+| 750, first job | 375,000 | 8 | 64.7 s | 131,000 | 174 | 24% |
+| 750, second job | 375,000 | 8 | 43.0 s | 196,000 | 261 | 35% |
+| 750, third job, with faults | 375,000 | 8 | 69.2 s | 122,000 | 162 | 22% |
+
+The first job on new machines is slow at any size: on the 100 it took 45 s, and was not checked. With eight clients,
+which started within 8 s, the time is that of the longest. The 750 ran a slightly earlier build, with which 10 machines
+did 596 stops per second each; the ratios to that are 29%, 44% and 27%. In the run with faults, two machines were paused
+for 3 and 15 s, one lost power and restarted, two were cut off for about 12 s, and one was destroyed. Seven clients
+ended within 54 s.
+
+The cores are busy at every size. The rate falls because a stop costs more:
+
+| Per stop | 10 machines | 100 machines | 750, second job | 750, first job |
+|---|---|---|---|---|
+| Time of a machine, with the tunnel and the hypervisor | 1.3 ms | 2.1 ms | 3.4 ms | 4.8 ms |
+| CPU time of the nodes alone | 0.39 ms | 0.64 ms | 1.13 ms | 1.67 ms |
+| Packets | about 5 | 5.5 | 8.6 | 12.1 |
+| Network bytes | 11,000 | 50,000 | 50,000 | 54,000 |
+| Log syncs | 0.14 | 0.15 | 0.47 | 0.59 |
+
+Ten machines leave the input at its home, and relay nothing. Larger clusters carry the input, across the network twice.
+On 750 machines, the 500 programs of a machine are spread over 350 connections, so few messages share a packet or a sync.
+
+`main` (50,000 programs, Zipf exponent 0.8, one client) takes 94 s on 100 machines, with latencies of 30 s (p50) and 88 s
+(p99). A fiftieth of its stops are on one partition, and so on one core. More machines do not help: the earlier build took
+102 s on 985.
+
+With 3,000 nodes, `cluster init` takes 13 s. While a cluster is saturated, `cluster status` can list nodes as not answering.
