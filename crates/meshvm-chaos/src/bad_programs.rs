@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use meshvm_harness::bad_programs::{GAS, MARKER_KEY, SOURCE, format_inputs};
+use meshvm_workload::bad_programs::{GAS, MARKER_KEY, SOURCE, format_inputs};
 use serde::Serialize;
 use serde_json::Value;
 

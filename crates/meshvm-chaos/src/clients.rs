@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use meshvm_harness::TemporaryScope;
+use meshvm_admin::TemporaryScope;
 use meshvm_vm::Budget;
 use rand::Rng;
 use rand::rngs::SmallRng;

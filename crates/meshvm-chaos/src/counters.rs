@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use meshvm_harness::Monitor;
+use meshvm_admin::Monitor;
 use meshvm_protocol::ClusterMap;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);

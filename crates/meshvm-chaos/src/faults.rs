@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use meshvm_harness::{LinkBlocker, LocalCluster, LocalNode, wait_until};
+use meshvm_admin::{LocalCluster, LocalNode, wait_until};
 use meshvm_protocol::{NodeId, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::Serialize;
+
+use crate::LinkBlocker;
 
 const FAULT_DURATION_MIN: Duration = Duration::from_millis(200);
 const FAULT_DURATION_MAX: Duration = Duration::from_secs(2);

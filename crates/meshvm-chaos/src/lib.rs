@@ -10,6 +10,7 @@ mod clients;
 mod counters;
 mod faults;
 mod history;
+mod links;
 mod load;
 mod reference;
 mod repeats;
@@ -23,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshvm_harness::{ClusterOptions, LinkBlocker, LocalCluster, Monitor, TemporaryScope};
+use meshvm_admin::{ClusterOptions, LocalCluster, Monitor, TemporaryScope};
 use meshvm_transport::Credentials;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -33,6 +34,7 @@ use crate::clients::Clients;
 use crate::counters::sample_counters_during;
 pub use crate::faults::FaultKind;
 use crate::faults::Injector;
+pub use crate::links::LinkBlocker;
 pub use crate::report::Report;
 use crate::transactions::Transactions;
 use crate::workload::Workload;
@@ -159,7 +161,7 @@ fn record_history(
         report.problems.extend(cluster.wait_until_healthy(options.timeout).err().map(|error| format!("{error:#}")));
         let is_unlocked =
             || Ok(cluster.get_health().nodes.iter().all(|node| node.gauges.get("stored_footprints") == Some(&0)));
-        let outcome = meshvm_harness::wait_until("every lock is released", options.timeout, is_unlocked);
+        let outcome = meshvm_admin::wait_until("every lock is released", options.timeout, is_unlocked);
         report.problems.extend(outcome.err().map(|error| format!("{error:#}")));
     }
     Ok(report)

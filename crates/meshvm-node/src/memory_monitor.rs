@@ -2,11 +2,10 @@
 //!
 //! The allocator keeps freed pages for a second, and for as long as the node is idle (journal/memory-budget.md).
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use meshvm_core::MEMORY_PRESSURE_PERCENT;
+use meshvm_procfs::AnonymousMemoryReader;
 use rustix::time::ClockId;
 
 use crate::NodeOptions;
@@ -21,7 +20,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_CORE_SHARE: f64 = 0.03;
 
 pub(crate) struct MemoryMonitor {
-    statm: File,
+    reader: AnonymousMemoryReader,
     release_free_memory: fn(),
     pressure_bytes: usize,
     next_sample: Instant,
@@ -36,7 +35,7 @@ impl MemoryMonitor {
         let now = Instant::now();
         Some(Self {
             release_free_memory: options.release_free_memory?,
-            statm: File::open("/proc/self/statm").ok()?,
+            reader: AnonymousMemoryReader::open()?,
             pressure_bytes: options.config.memory_budget_bytes / 100 * MEMORY_PRESSURE_PERCENT,
             next_sample: now,
             next_release: now,
@@ -50,13 +49,13 @@ impl MemoryMonitor {
             return None;
         }
         self.next_sample = now + SAMPLE_INTERVAL;
-        let (is_idle, bytes) = (self.has_completed_idle_interval(now), self.read_anonymous_bytes()?);
+        let (is_idle, bytes) = (self.has_completed_idle_interval(now), self.reader.read_bytes()?);
         if now < self.next_release || (!is_idle && bytes <= self.pressure_bytes) {
             return Some(bytes);
         }
         (self.release_free_memory)();
         self.next_release = Instant::now() + RELEASE_INTERVAL_MIN;
-        self.read_anonymous_bytes()
+        self.reader.read_bytes()
     }
 
     fn has_completed_idle_interval(&mut self, now: Instant) -> bool {
@@ -66,15 +65,6 @@ impl MemoryMonitor {
         }
         self.interval_start = (now, read_cpu_time(ClockId::ThreadCPUTime));
         (self.interval_start.1 - start_cpu_time).div_duration_f64(now - start) < IDLE_CORE_SHARE
-    }
-
-    /// The second field of `statm` counts all resident pages, and the third those of files and shared memory.
-    fn read_anonymous_bytes(&self) -> Option<usize> {
-        let mut buffer = [0; 128];
-        let length = self.statm.read_at(&mut buffer, 0).ok()?;
-        let mut page_counts = str::from_utf8(&buffer[..length]).ok()?.split(' ').map(str::parse::<usize>);
-        let (resident_count, shared_count) = (page_counts.nth(1)?.ok()?, page_counts.next()?.ok()?);
-        Some(resident_count.saturating_sub(shared_count) * rustix::param::page_size())
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use meshvm_procfs::{count_host_tcp_segments, read_host_cpu_time, read_memory_bytes};
 use meshvm_protocol::{Histogram, NodeStatus};
 use meshvm_storage::{LogStatistics, StoreSize};
 use rustix::time::ClockId;
@@ -56,7 +57,9 @@ impl Metrics {
         status.counters.extend(counters.map(|(name, counter)| (name.to_owned(), counter.load(Relaxed))));
         status.counters.insert("cpu_microseconds".into(), read_cpu_time(ClockId::ProcessCPUTime).as_micros() as u64);
 
-        status.counters.extend(read_host_cpu_microseconds().map(|time| ("host_cpu_microseconds".into(), time)));
+        status
+            .counters
+            .extend(read_host_cpu_time().map(|time| ("host_cpu_microseconds".into(), time.as_micros() as u64)));
         status.counters.extend(count_host_tcp_segments().map(|count| ("host_tcp_segments".into(), count)));
 
         for (name, histogram) in
@@ -67,29 +70,8 @@ impl Metrics {
         let gauges = [("store_file_bytes", &self.store_file_bytes), ("store_used_bytes", &self.store_used_bytes)];
         status.gauges.extend(gauges.map(|(name, gauge)| (name.to_owned(), gauge.load(Relaxed))));
 
-        // The memory gauges are absent on systems without this file.
-        let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        for (name, field) in [("rss_bytes", "VmRSS:"), ("anonymous_bytes", "RssAnon:"), ("peak_rss_bytes", "VmHWM:")] {
-            let value = process_status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
-            if let Some(Ok(kibibytes)) = value.map(str::parse::<u64>) {
-                status.gauges.insert(name.into(), kibibytes << 10);
-            }
+        for (name, label) in [("rss_bytes", "VmRSS:"), ("anonymous_bytes", "RssAnon:"), ("peak_rss_bytes", "VmHWM:")] {
+            status.gauges.extend(read_memory_bytes("self", label).map(|bytes| (name.into(), bytes)));
         }
     }
-}
-
-/// The time that the host's cores have spent on any process or interrupt.
-fn read_host_cpu_microseconds() -> Option<u64> {
-    let statistics = std::fs::read_to_string("/proc/stat").ok()?;
-    let ticks: Vec<u64> = statistics.split_whitespace().skip(1).map_while(|field| field.parse().ok()).collect();
-    let [user, nice, system, _idle, _io_wait, interrupts, soft_interrupts] = ticks.first_chunk()?;
-    Some((user + nice + system + interrupts + soft_interrupts) * 1_000_000 / rustix::param::clock_ticks_per_second())
-}
-
-/// The segments that the host has sent and received.
-fn count_host_tcp_segments() -> Option<u64> {
-    let statistics = std::fs::read_to_string("/proc/net/snmp").ok()?;
-    let mut lines = statistics.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
-    let fields = lines.next()?.zip(lines.next()?).filter(|(name, _)| matches!(*name, "InSegs" | "OutSegs"));
-    fields.map(|(_, value)| value.parse::<u64>().ok()).sum()
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::routing::any;
-use meshvm_harness::find_private_addresses;
+use meshvm_admin::find_private_addresses;
 use meshvm_node::{NodeError, NodeHandle, NodeOptions};
 use meshvm_protocol::{
     ClusterId, ClusterMap, JobDefinition, JobNumber, Launch, Member, NodeId, NodeStatus, Record, RecordQuery,

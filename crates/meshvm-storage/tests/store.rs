@@ -201,13 +201,6 @@ fn a_compaction_shrinks_the_file_and_includes_concurrent_writes() {
     assert_matches(&open_writer().store().take_snapshot().unwrap(), &model);
 }
 
-/// Returns the number at `index` among the words of the calling thread's `file_name` in /proc.
-#[cfg(target_os = "linux")]
-fn read_thread_statistic(file_name: &str, index: usize) -> u64 {
-    let text = std::fs::read_to_string(format!("/proc/thread-self/{file_name}")).unwrap();
-    text.split_whitespace().nth(index).unwrap().parse().unwrap()
-}
-
 #[test]
 #[cfg(target_os = "linux")]
 fn a_start_reads_the_tree_only_if_the_saved_hashes_are_unusable() {
@@ -226,9 +219,9 @@ fn a_start_reads_the_tree_only_if_the_saved_hashes_are_unusable() {
         std::fs::write(&path, content).unwrap();
         // The first start repairs the file.
         for is_usable in [is_usable, true] {
-            let initial_bytes = read_thread_statistic("io", 1);
+            let initial_bytes = meshvm_procfs::read_counter("thread-self/io", "rchar:").unwrap();
             let store = Store::open_with_limit(directory.path(), 0).unwrap();
-            let read_bytes = read_thread_statistic("io", 1) - initial_bytes;
+            let read_bytes = meshvm_procfs::read_counter("thread-self/io", "rchar:").unwrap() - initial_bytes;
             assert_eq!(read_bytes < store.measure_size().file_bytes / 100, is_usable, "read {read_bytes} bytes");
             assert_matches(&store.take_snapshot().unwrap(), &model);
         }
@@ -238,7 +231,7 @@ fn a_start_reads_the_tree_only_if_the_saved_hashes_are_unusable() {
 #[test]
 #[cfg(target_os = "linux")]
 fn neither_a_prefetch_nor_the_read_after_it_waits_for_the_disk() {
-    const MAJOR_FAULT_INDEX: usize = 11;
+    let count_major_faults = || meshvm_procfs::ProcessStatistics::read("thread-self").unwrap().major_fault_count;
     // The system's temporary directory may be in memory.
     let (directory, mut model) = (TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), Model::new());
     put_range(&Store::open_with_limit(directory.path(), 0).unwrap(), 0..100_000, &mut model);
@@ -250,9 +243,9 @@ fn neither_a_prefetch_nor_the_read_after_it_waits_for_the_disk() {
     let count_entries = |prefix: &[u8]| {
         snapshot.scan(prefix).unwrap().take_while(|entry| entry.as_ref().unwrap().0.starts_with(prefix)).count()
     };
-    let initial_fault_count = read_thread_statistic("stat", MAJOR_FAULT_INDEX);
+    let initial_fault_count = count_major_faults();
     assert_eq!(count_entries(b"00002"), 1000);
-    let (fault_count, mut load_count) = (read_thread_statistic("stat", MAJOR_FAULT_INDEX), 0);
+    let (fault_count, mut load_count) = (count_major_faults(), 0);
     for index in (5100..100_000).step_by(2500) {
         let (length, expected_count) = [(8, 1), (7, 10), (5, 1000)][index as usize % 3];
         let prefix = &build_key(index)[..length];
@@ -263,6 +256,6 @@ fn neither_a_prefetch_nor_the_read_after_it_waits_for_the_disk() {
         }
         assert_eq!(count_entries(prefix), expected_count);
     }
-    assert_eq!(read_thread_statistic("stat", MAJOR_FAULT_INDEX), fault_count);
+    assert_eq!(count_major_faults(), fault_count);
     assert_eq!(load_count > 30, fault_count > initial_fault_count, "{load_count} loads");
 }

@@ -5,9 +5,7 @@ use meshvm_storage::Store;
 use tempfile::TempDir;
 
 fn read_anonymous_bytes() -> usize {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() << 10
+    meshvm_procfs::read_memory_bytes("self", "RssAnon:").unwrap() as usize
 }
 
 #[test]

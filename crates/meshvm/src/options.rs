@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use meshvm_admin::Monitor;
 use meshvm_client::{Client, ClientOptions, Credentials};
-use meshvm_harness::Monitor;
 use serde::Serialize;
 
 #[derive(Args, Clone, Debug, Default)]

@@ -4,7 +4,7 @@ mod support;
 
 use std::path::Path;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use serde_json::{Value, json};
 use support::{Finished, TIMEOUT, TestCluster, wait_for_exit};
 

@@ -2,7 +2,7 @@
 
 mod support;
 
-use meshvm_harness::ClusterOptions;
+use meshvm_admin::ClusterOptions;
 use serde_json::Value;
 
 use self::support::{Sandbox, TestCluster};

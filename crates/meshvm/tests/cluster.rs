@@ -5,7 +5,7 @@ mod support;
 use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use meshvm_harness::{ClusterOptions, LocalCluster, wait_until};
+use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
 use meshvm_protocol::NodeId;
 use serde_json::Value;
 

@@ -4,7 +4,7 @@ mod support;
 
 use std::fs::File;
 
-use meshvm_harness::{ClusterOptions, NodeHealth};
+use meshvm_admin::{ClusterOptions, NodeHealth};
 use meshvm_storage::{LogReplay, SEGMENT_BYTES};
 use serde_json::json;
 

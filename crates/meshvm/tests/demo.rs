@@ -5,7 +5,7 @@ mod support;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command};
 
-use meshvm_harness::wait_until;
+use meshvm_admin::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::support::{Sandbox, TIMEOUT, build_command, wait_for_exit};

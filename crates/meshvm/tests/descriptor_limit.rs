@@ -7,7 +7,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command};
 
-use meshvm_harness::{Monitor, find_private_addresses, wait_until};
+use meshvm_admin::{Monitor, find_private_addresses, wait_until};
 use meshvm_protocol::{Request, Response};
 use meshvm_transport::Connection;
 

@@ -5,7 +5,7 @@ mod support;
 
 use std::process::Child;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_protocol::NodeId;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::{SeedableRng, rngs::StdRng};

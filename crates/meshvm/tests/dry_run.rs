@@ -4,7 +4,7 @@ mod support;
 
 use std::collections::BTreeMap;
 
-use meshvm_harness::ClusterOptions;
+use meshvm_admin::ClusterOptions;
 use serde_json::{Value, json};
 use support::TestCluster;
 

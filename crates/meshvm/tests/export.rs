@@ -6,8 +6,8 @@ mod support;
 
 use std::time::Duration;
 
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, ClientError, ClientOptions};
-use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
     CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, OPEN_IMPORT_COUNT_MAX, Record, RequestError,
     Response, ShardId, ShardRequest,

@@ -6,7 +6,7 @@ mod isolation;
 mod metrics;
 mod support;
 
-use meshvm_harness::ClusterOptions;
+use meshvm_admin::ClusterOptions;
 use serde_json::{Value, json};
 use support::{TestCluster, send_request};
 

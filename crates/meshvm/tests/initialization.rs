@@ -2,7 +2,7 @@
 
 mod support;
 
-use meshvm_harness::{ClusterOptions, LocalCluster, wait_until};
+use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
 use meshvm_protocol::{NodeId, Request, Response};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};

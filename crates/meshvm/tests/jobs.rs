@@ -18,7 +18,7 @@ mod undo;
 
 use std::process::Child;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use serde_json::{Value, json};
 use support::{Finished, Sandbox, TIMEOUT, TestCluster, wait_for_exit};
 
@@ -223,7 +223,7 @@ fn check_reports_the_position_of_a_compile_error() {
 #[test]
 fn run_through_gateways_applies_each_stop_once_while_a_gateway_is_killed() {
     let cluster = start_cluster(&[4; 600]);
-    let count_forwarded_requests = |health: &meshvm_harness::ClusterHealth| {
+    let count_forwarded_requests = |health: &meshvm_admin::ClusterHealth| {
         health.nodes.iter().filter_map(|node| Some((*node.counters.get("requests_forwarded")?, node.id))).max()
     };
     let run = spawn_run(&cluster, "--gateways 1 --rate 300 --job-id forwarded");

@@ -6,9 +6,9 @@ mod support;
 
 use std::process::Child;
 
-use meshvm_harness::workload::{Dataset, DatasetOptions, generate_dataset, get_workload_directory, verify_run};
-use meshvm_harness::{ClusterHealth, ClusterOptions, NodeHealth, bind_probe, wait_until};
+use meshvm_admin::{ClusterHealth, ClusterOptions, NodeHealth, bind_probe, wait_until};
 use meshvm_protocol::NodeId;
+use meshvm_workload::{Dataset, DatasetOptions, generate_dataset, get_workload_directory, verify_run};
 
 use self::support::{TIMEOUT, TestCluster, wait_for_exit};
 

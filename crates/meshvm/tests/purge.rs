@@ -2,8 +2,8 @@
 
 mod support;
 
+use meshvm_admin::ClusterOptions;
 use meshvm_client::{Client, ClientOptions};
-use meshvm_harness::ClusterOptions;
 use meshvm_protocol::{JobNumber, Response, ShardId, ShardRequest, TraceRequest, TraceResponse};
 use serde_json::json;
 

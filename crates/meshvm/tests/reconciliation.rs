@@ -4,11 +4,9 @@ mod support;
 
 use std::time::Duration;
 
-use meshvm_harness::workload::{
-    DatasetOptions, generate_dataset, get_workload_directory, run_python_script, verify_run,
-};
-use meshvm_harness::{ClusterOptions, LocalNode, wait_until};
+use meshvm_admin::{ClusterOptions, LocalNode, wait_until};
 use meshvm_protocol::{NodeId, ShardId};
+use meshvm_workload::{DatasetOptions, generate_dataset, get_workload_directory, run_python_script, verify_run};
 
 use self::support::{Finished, TIMEOUT, TestCluster, wait_for_exit};
 

@@ -5,8 +5,8 @@ mod support;
 
 use std::io::Read;
 
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, DefinitionArguments, Inputs};
-use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::JobSource;
 use rustix::process::{Pid, Signal, kill_process};
 

@@ -2,7 +2,7 @@
 
 mod support;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster};
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use anyhow::Result;
-use meshvm_harness::workload::{Replay, Requests, Verdict};
+use meshvm_workload::{Replay, Requests, Verdict};
 
 pub(super) struct Checker {
     sender: mpsc::Sender<(Arc<Requests>, PathBuf)>,

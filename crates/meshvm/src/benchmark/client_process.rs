@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use meshvm_harness::TemporaryScope;
+use meshvm_admin::TemporaryScope;
 use wait4::Wait4;
 
 use crate::exit_code;
@@ -60,12 +60,5 @@ pub(super) fn measure_own_usage<T>(work: impl FnOnce() -> Result<T>) -> Result<(
 }
 
 fn read_peak_rss_bytes(pid: u32) -> u64 {
-    read_kernel_kibibytes(&format!("/proc/{pid}/status"), "VmHWM:").unwrap_or_default()
-}
-
-/// Returns, in bytes, a count of KiB that follows `field` in a file of Linux's /proc.
-pub(super) fn read_kernel_kibibytes(path: &str, field: &str) -> Option<u64> {
-    let content = std::fs::read_to_string(path).ok()?;
-    let mut words = content.split_whitespace().skip_while(|word| *word != field);
-    Some(words.nth(1)?.parse::<u64>().ok()? << 10)
+    meshvm_procfs::read_memory_bytes(pid, "VmHWM:").unwrap_or_default()
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use meshvm_client::{Client, FileOptions, Inputs, RunOptions, Source};
-use meshvm_harness::workload::Requests;
 use meshvm_protocol::{Budget, JobDefinition};
+use meshvm_workload::Requests;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;

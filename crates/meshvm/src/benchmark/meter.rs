@@ -6,10 +6,10 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use meshvm_procfs::read_device_written_bytes;
 use meshvm_protocol::{NodeId, NodeStatus};
 use serde::Serialize;
 
-use super::client_process::read_kernel_kibibytes;
 use super::target::Target;
 
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -118,11 +118,10 @@ impl Meter<'_> {
 
 /// Samples the nodes while `work` runs.
 pub(super) fn measure_nodes<T>(cluster: &dyn Target, work: impl FnOnce(&Meter) -> Result<T>) -> Result<(T, NodeUsage)> {
-    let read_device_bytes = || read_kernel_kibibytes("/proc/vmstat", "pgpgout");
     let interval = SAMPLE_INTERVAL_MIN.max(SAMPLE_INTERVAL_PER_NODE * cluster.map().members.len() as u32);
     let meter = &Meter { cluster, start: Instant::now(), usage: Mutex::default() };
     meter.take_sample(BOUNDARY_SAMPLE_TIMEOUT);
-    let start_device_bytes = read_device_bytes();
+    let start_device_bytes = read_device_written_bytes();
     let output = std::thread::scope(|threads| {
         let (_stop_sender, stop_receiver) = mpsc::channel::<()>();
         threads.spawn(move || {
@@ -133,7 +132,7 @@ pub(super) fn measure_nodes<T>(cluster: &dyn Target, work: impl FnOnce(&Meter) -
         work(meter)
     })?;
     meter.take_sample(BOUNDARY_SAMPLE_TIMEOUT);
-    let device_written_bytes = read_device_bytes().zip(start_device_bytes).map(|(end, start)| end - start);
+    let device_written_bytes = read_device_written_bytes().zip(start_device_bytes).map(|(end, start)| end - start);
     let usage = std::mem::take(&mut *meter.lock_usage());
     Ok((output, NodeUsage { device_written_bytes, ..usage }))
 }

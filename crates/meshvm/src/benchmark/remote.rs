@@ -6,8 +6,8 @@ use std::process::Command;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use meshvm_admin::{Monitor, TemporaryScope};
 use meshvm_client::{Client, write_record_line};
-use meshvm_harness::{Monitor, TemporaryScope};
 use meshvm_protocol::{ClusterMap, RecordCursor, RecordQuery, ShardId};
 
 use super::target::Target;

@@ -5,8 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use meshvm_harness::workload::Verdict;
 use meshvm_protocol::Placement;
+use meshvm_workload::Verdict;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 

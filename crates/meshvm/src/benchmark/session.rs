@@ -5,12 +5,10 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use meshvm_admin::{ClusterOptions, LocalCluster, Machine, TemporaryScope, choose_node_count, wait_until};
 use meshvm_client::Client;
-use meshvm_harness::workload::{
-    Dataset, DatasetOptions, RECONCILE_SOURCE, Shape, Verdict, generate_dataset, verify_run,
-};
-use meshvm_harness::{ClusterOptions, LocalCluster, Machine, TemporaryScope, choose_node_count, wait_until};
 use meshvm_protocol::{NodeId, ShardId};
+use meshvm_workload::{Dataset, DatasetOptions, RECONCILE_SOURCE, Shape, Verdict, generate_dataset, verify_run};
 
 use super::Settings;
 use super::client_process::{ClientUsage, run_client};

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use meshvm_harness::{LocalCluster, Monitor, TemporaryScope};
+use meshvm_admin::{LocalCluster, Monitor, TemporaryScope};
 use meshvm_protocol::ClusterMap;
 
 use super::client_process::run_client;

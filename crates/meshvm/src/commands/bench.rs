@@ -29,7 +29,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    meshvm_harness::clean_up_on_signal()?;
+    meshvm_admin::clean_up_on_signal()?;
     let Arguments { case, settings } = arguments;
     if let Some(directory) = settings.data_directory.as_ref().filter(|_| settings.is_generation_only) {
         return case.generate_dataset(&settings, directory).map(|()| ExitCode::SUCCESS);

@@ -66,7 +66,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         eprintln!("using the existing cluster at {}; no node faults are injected", options.address.join(","));
         Target::Existing { addresses: options.address.clone(), credentials: options.credentials.clone() }
     };
-    meshvm_harness::clean_up_on_signal()?;
+    meshvm_admin::clean_up_on_signal()?;
     let report = meshvm_chaos::run_chaos(&ChaosOptions {
         executable: std::env::current_exe()?,
         target,

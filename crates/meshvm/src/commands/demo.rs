@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use meshvm_harness::{Machine, choose_node_count};
+use meshvm_admin::{Machine, choose_node_count};
 
 use crate::benchmark::{Case, Settings};
 use crate::exit_code;
@@ -40,7 +40,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
-    meshvm_harness::clean_up_on_signal()?;
+    meshvm_admin::clean_up_on_signal()?;
     let Arguments { program_count, node_count, seed, work_directory } = arguments;
     let mut settings = Settings { seed, work_directory, ..Default::default() };
     let machine = Machine::measure(&settings.get_work_directory())?;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::process::Child;
 
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, ClientOptions};
-use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
     BackupId, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, JobEntry,
     ProgramState, Response, RestorePhase, RestoreRequest, ShardId, ShardRequest,

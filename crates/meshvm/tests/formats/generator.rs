@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use meshvm_harness::{ClusterHealth, ClusterOptions, wait_until};
+use meshvm_admin::{ClusterHealth, ClusterOptions, wait_until};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;

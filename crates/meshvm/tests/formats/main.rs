@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 
 use anyhow::ensure;
+use meshvm_admin::{Monitor, find_private_addresses, wait_until};
 use meshvm_core::DISK_FORMAT_VERSION;
-use meshvm_harness::{Monitor, find_private_addresses, wait_until};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use meshvm_harness::ClusterOptions;
+use meshvm_admin::ClusterOptions;
 
 use crate::RestoredCluster;
 use crate::support::{Finished, TestCluster};

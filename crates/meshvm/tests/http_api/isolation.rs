@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use meshvm_harness::wait_until;
+use meshvm_admin::wait_until;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
@@ -98,13 +98,10 @@ fn clients_that_stop_reading_results_stay_within_the_memory_budget() {
     let mut response = String::new();
     begin_request(test, "GET /v1/jobs/large/results", "", 0).read_to_string(&mut response).unwrap();
     assert_eq!(response.matches("\"completed\"").count(), 4000);
-    let status =
-        std::fs::read_to_string(format!("/proc/{}/status", test.cluster.nodes()[0].get_pid().unwrap().unwrap()))
-            .unwrap();
-    let anonymous_kib: usize =
-        status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
-    println!("the node has {} MiB", anonymous_kib >> 10);
-    assert!(anonymous_kib < 512 << 10);
+    let pid = test.cluster.nodes()[0].get_pid().unwrap().unwrap();
+    let anonymous_bytes = meshvm_procfs::read_memory_bytes(pid, "RssAnon:").unwrap();
+    println!("the node has {} MiB", anonymous_bytes >> 20);
+    assert!(anonymous_bytes < 512 << 20);
 }
 
 #[test]

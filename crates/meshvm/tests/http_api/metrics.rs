@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::{TIMEOUT, TestCluster, send_request};

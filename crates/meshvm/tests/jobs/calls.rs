@@ -1,6 +1,6 @@
 //! `POST /v1/call` and `meshvm call`.
 
-use meshvm_harness::wait_until;
+use meshvm_admin::wait_until;
 use serde_json::{Value, json};
 
 use crate::listing::list_fields;
@@ -79,9 +79,9 @@ fn call_outlasts_the_poll_timeout() {
 
 #[test]
 fn repeated_call_finds_its_result_among_many() {
-    let cluster = TestCluster::start(meshvm_harness::ClusterOptions {
+    let cluster = TestCluster::start(meshvm_admin::ClusterOptions {
         shard_count: Some(1),
-        ..meshvm_harness::ClusterOptions::new(3)
+        ..meshvm_admin::ClusterOptions::new(3)
     });
     cluster.sandbox.write_file("counter.py", crate::COUNTER_SOURCE);
     crate::write_inputs(&cluster, &[0; 11_000]);

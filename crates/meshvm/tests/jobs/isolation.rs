@@ -1,6 +1,7 @@
 //! Long stops, and the other work of a cluster beside them.
 
-use meshvm_harness::{ClusterOptions, bad_programs, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
+use meshvm_workload::bad_programs;
 use serde_json::{Value, json};
 
 use crate::support::{TIMEOUT, TestCluster, wait_for_exit};

@@ -1,6 +1,6 @@
 //! `job list`, `job source`, `job delete --older-than` and the retention.
 
-use meshvm_harness::wait_until;
+use meshvm_admin::wait_until;
 use serde_json::{Value, json};
 
 use crate::repeats::{kill_client, run_command, spawn_command, start_interrupted_job, write_ids};

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::process::Child;
 use std::time::Duration;
 
+use meshvm_admin::wait_until;
 use meshvm_client::Client;
-use meshvm_harness::wait_until;
 use meshvm_protocol::{JobDefinition, JobEvent, Launch};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

@@ -1,7 +1,7 @@
 //! `job retry`, and `--retry-failed` from the stored inputs.
 
+use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::Client;
-use meshvm_harness::{ClusterOptions, wait_until};
 use meshvm_protocol::{
     IdBlock, IdList, IdUpload, Response, RetryClaim, ShardId, ShardRequest, Status, SubmissionKey, SubmissionOpening,
     SubmissionRequest,

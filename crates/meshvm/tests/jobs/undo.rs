@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use serde_json::{Value, json};
 
 use crate::repeats::{get_status, kill_client, run_command, spawn_command};

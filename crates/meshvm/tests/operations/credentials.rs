@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use meshvm_harness::{ClusterOptions, LocalCluster, wait_until};
+use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
 use meshvm_protocol::{NodeId, Request, RequestError, Response, ShardId, ShardRequest};
 use meshvm_transport::{Connection, Credentials, create_credentials};
 use rustix::process::{Pid, Signal, kill_process};

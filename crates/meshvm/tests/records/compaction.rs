@@ -1,6 +1,6 @@
 //! `cluster compact`.
 
-use meshvm_harness::ClusterOptions;
+use meshvm_admin::ClusterOptions;
 use serde_json::json;
 
 use crate::support::{TIMEOUT, TestCluster, wait_for_exit};

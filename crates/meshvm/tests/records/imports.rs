@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::process::{Child, Stdio};
 
-use meshvm_harness::{ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 

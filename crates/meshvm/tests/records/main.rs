@@ -6,7 +6,7 @@ mod merge;
 #[path = "../support/mod.rs"]
 mod support;
 
-use meshvm_harness::ClusterOptions;
+use meshvm_admin::ClusterOptions;
 use serde_json::json;
 use support::{TestCluster, wait_for_exit};
 

@@ -1,7 +1,7 @@
 //! `import --merge`.
 
+use meshvm_admin::ClusterOptions;
 use meshvm_client::{Client, ClientOptions};
-use meshvm_harness::ClusterOptions;
 use meshvm_protocol::{Record, Response, ShardRequest};
 use serde_json::{Value, json};
 

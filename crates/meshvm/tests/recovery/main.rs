@@ -7,7 +7,7 @@ mod support;
 
 use std::collections::BTreeMap;
 
-use meshvm_harness::{ClusterOptions, LocalNode, ShardHealth, wait_until};
+use meshvm_admin::{ClusterOptions, LocalNode, ShardHealth, wait_until};
 use meshvm_protocol::NodeId;
 
 use self::support::{Finished, TIMEOUT, TestCluster, wait_for_exit};

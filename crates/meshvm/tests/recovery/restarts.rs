@@ -1,6 +1,6 @@
 //! Graceful stops, restarts beside a dead node, rebuilds and cut links.
 
-use meshvm_harness::LinkBlocker;
+use meshvm_chaos::LinkBlocker;
 use meshvm_protocol::ShardId;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};

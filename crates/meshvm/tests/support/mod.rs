@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
-use meshvm_harness::{ClusterHealth, ClusterOptions, LocalCluster, TemporaryScope, wait_until};
+use meshvm_admin::{ClusterHealth, ClusterOptions, LocalCluster, TemporaryScope, wait_until};
 use serde_json::Value;
 
 /// Long enough for a loaded machine with two cores. No test measures speed with it.

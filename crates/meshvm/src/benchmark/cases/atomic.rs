@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use meshvm_client::Client;
-use meshvm_harness::workload::{DatasetOptions, TransferLedger, TransferOptions};
 use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Outcome, ShardRequest, Status};
+use meshvm_workload::{DatasetOptions, TransferLedger, TransferOptions};
 use serde_json::json;
 use tokio::runtime::Runtime;
 

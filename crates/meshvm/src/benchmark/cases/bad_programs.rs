@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use meshvm_harness::bad_programs;
-use meshvm_harness::workload::DatasetOptions;
+use meshvm_workload::DatasetOptions;
+use meshvm_workload::bad_programs;
 use serde_json::{Value, json};
 
 use crate::benchmark::session::Session;

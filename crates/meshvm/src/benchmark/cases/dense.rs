@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshvm_harness::LocalCluster;
-use meshvm_harness::workload::DatasetOptions;
+use meshvm_admin::LocalCluster;
+use meshvm_workload::DatasetOptions;
 use serde_json::{Value, json};
 
 use super::run_single_job;

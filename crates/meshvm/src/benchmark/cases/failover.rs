@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use meshvm_harness::workload::DatasetOptions;
-use meshvm_harness::{LinkBlocker, LocalCluster, STARTUP_TIMEOUT, TemporaryScope};
+use meshvm_admin::{LocalCluster, STARTUP_TIMEOUT, TemporaryScope};
+use meshvm_chaos::LinkBlocker;
 use meshvm_protocol::{Epoch, NodeId, ReplicaRole, ShardId};
+use meshvm_workload::DatasetOptions;
 use serde::Serialize;
 use serde_json::json;
 

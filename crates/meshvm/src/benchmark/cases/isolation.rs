@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshvm_harness::workload::{DatasetOptions, Requests, generate_dataset};
+use meshvm_workload::{DatasetOptions, Requests, generate_dataset};
 use serde_json::json;
 
 use crate::benchmark::checker::Checker;

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
-use meshvm_harness::workload::DatasetOptions;
+use meshvm_workload::DatasetOptions;
 use serde_json::json;
 
 use crate::benchmark::checker::Checker;

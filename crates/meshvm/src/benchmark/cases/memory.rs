@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshvm_harness::wait_until;
-use meshvm_harness::workload::DatasetOptions;
+use meshvm_admin::wait_until;
+use meshvm_workload::DatasetOptions;
 use serde_json::json;
 
 use super::{run_single_job, sleep_until};

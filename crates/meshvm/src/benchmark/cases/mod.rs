@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use meshvm_harness::workload::{DatasetOptions, InvoiceFormat, Shape, SharedPartitions};
+use meshvm_workload::{DatasetOptions, InvoiceFormat, Shape, SharedPartitions};
 use serde::Serialize;
 
 use super::balance::describe_balance;

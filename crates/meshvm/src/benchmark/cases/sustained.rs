@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use meshvm_harness::Machine;
-use meshvm_harness::workload::DatasetOptions;
+use meshvm_admin::Machine;
+use meshvm_workload::DatasetOptions;
 use rand::prelude::*;
 use serde::Serialize;
 use serde_json::json;

@@ -97,7 +97,7 @@ impl BackupWriter {
         let manifest = self.write_data_files(blocks).await.inspect_err(|_| {
             [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
         })?;
-        meshvm_harness::replace_file(&self.directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
+        meshvm_admin::replace_file(&self.directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
         Ok(manifest.counts)
     }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use meshvm_harness::{CatchUpTracker, Initializer, InitializerProgress, LocalCluster, Monitor};
+use meshvm_admin::{CatchUpTracker, Initializer, InitializerProgress, LocalCluster, Monitor};
 use serde::Serialize;
 
 use self::status_report::StatusReport;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use meshvm_harness::{ClusterHealth, LocalCluster, NodeHealth};
+use meshvm_admin::{ClusterHealth, LocalCluster, NodeHealth};
 use meshvm_protocol::NodeState;
 use serde::Serialize;
 

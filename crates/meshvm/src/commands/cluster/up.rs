@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use meshvm_harness::{ClusterOptions, LocalCluster, Machine, STARTUP_TIMEOUT, choose_node_count};
+use meshvm_admin::{ClusterOptions, LocalCluster, Machine, STARTUP_TIMEOUT, choose_node_count};
 
 use super::open_cluster;
 use crate::options::GlobalOptions;

@@ -5,7 +5,7 @@ use std::process::{Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use meshvm_harness::TemporaryScope;
+use meshvm_admin::TemporaryScope;
 use meshvm_protocol::{ClusterMap, NodeId};
 use rustix::process::{Signal, kill_process_group};
 use signal_hook::consts::{SIGINT, SIGTERM};

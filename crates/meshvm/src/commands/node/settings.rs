@@ -94,7 +94,7 @@ impl Settings {
         if fs_err::read_to_string(data_directory.join(SETTINGS_FILE)).is_ok_and(|stored| stored.trim() == content) {
             return Ok(());
         }
-        meshvm_harness::replace_file(data_directory, SETTINGS_FILE, &content)
+        meshvm_admin::replace_file(data_directory, SETTINGS_FILE, &content)
     }
 
     pub(super) fn apply(&self, options: &mut NodeOptions) -> Result<()> {

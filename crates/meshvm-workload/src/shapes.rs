@@ -13,11 +13,11 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 
-use super::model::Request;
-use super::shared_partitions::{verify_claims, verify_table_reads};
-use super::store::{Parcel, Store};
-use super::verdict::Completion;
-use super::{Dataset, Requests, Verdict};
+use crate::model::Request;
+use crate::shared_partitions::{verify_claims, verify_table_reads};
+use crate::store::{Parcel, Store};
+use crate::verdict::Completion;
+use crate::{Dataset, Requests, Verdict};
 
 const VISITS_KEY: &str = "visits";
 const FOLLOWED_PARCEL_COUNT: usize = 16;
@@ -49,19 +49,19 @@ pub(super) struct Stop<'a> {
 impl Shape {
     pub fn source(self) -> &'static str {
         match self {
-            Self::SmallObjects => include_str!("../../workload/shapes/small_objects.py"),
-            Self::GrowingState => include_str!("../../workload/shapes/growing_state.py"),
-            Self::RewrittenState => include_str!("../../workload/shapes/rewritten_state.py"),
-            Self::ReadMostly => include_str!("../../workload/shapes/read_mostly.py"),
-            Self::PingPong => include_str!("../../workload/shapes/ping_pong.py"),
-            Self::TinyState => include_str!("../../workload/shapes/tiny_state.py"),
-            Self::GroupedRows => include_str!("../../workload/shapes/grouped_rows.py"),
-            Self::RangeScans => include_str!("../../workload/shapes/range_scans.py"),
-            Self::GraphWalk => include_str!("../../workload/shapes/graph_walk.py"),
-            Self::TextReport => include_str!("../../workload/shapes/text_report.py"),
-            Self::RateTable => include_str!("../../workload/shapes/rate_table.py"),
-            Self::SharedPartition => include_str!("../../workload/shapes/shared_partition.py"),
-            Self::ReferenceTable => include_str!("../../workload/shapes/reference_table.py"),
+            Self::SmallObjects => include_str!("../workload/shapes/small_objects.py"),
+            Self::GrowingState => include_str!("../workload/shapes/growing_state.py"),
+            Self::RewrittenState => include_str!("../workload/shapes/rewritten_state.py"),
+            Self::ReadMostly => include_str!("../workload/shapes/read_mostly.py"),
+            Self::PingPong => include_str!("../workload/shapes/ping_pong.py"),
+            Self::TinyState => include_str!("../workload/shapes/tiny_state.py"),
+            Self::GroupedRows => include_str!("../workload/shapes/grouped_rows.py"),
+            Self::RangeScans => include_str!("../workload/shapes/range_scans.py"),
+            Self::GraphWalk => include_str!("../workload/shapes/graph_walk.py"),
+            Self::TextReport => include_str!("../workload/shapes/text_report.py"),
+            Self::RateTable => include_str!("../workload/shapes/rate_table.py"),
+            Self::SharedPartition => include_str!("../workload/shapes/shared_partition.py"),
+            Self::ReferenceTable => include_str!("../workload/shapes/reference_table.py"),
         }
     }
 

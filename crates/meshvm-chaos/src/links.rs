@@ -4,9 +4,8 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use meshvm_admin::LocalCluster;
 use meshvm_protocol::NodeId;
-
-use crate::LocalCluster;
 
 /// For each node, a file with the peers to which it drops its messages. A node notices a change within 50 ms.
 pub struct LinkBlocker {

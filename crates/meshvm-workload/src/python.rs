@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
 
-use super::Dataset;
+use crate::Dataset;
 
 const MISSING_PYTHON_MESSAGE: &str = "this test needs python3 with greenlet: run `python3 -m pip install greenlet`";
 

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::json_lines::filter_map_lines;
+use crate::json_lines::filter_map_lines;
 
 const EXAMPLE_COUNT_MAX: usize = 10;
 

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use compact_str::CompactString;
 use serde::Deserialize;
 
-use super::invoice::{Invoice, InvoiceLine};
-use super::shared_partitions::SharedInput;
-use super::store::{Manifest, Parcel};
-use super::verdict::Completion;
+use crate::invoice::{Invoice, InvoiceLine};
+use crate::shared_partitions::SharedInput;
+use crate::store::{Manifest, Parcel};
+use crate::verdict::Completion;
 
 const TICKET_KEY: &str = "ticket";
 

@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::json_lines::filter_map_lines;
-use super::{Dataset, Verdict};
+use crate::json_lines::filter_map_lines;
+use crate::{Dataset, Verdict};
 
 #[derive(Clone, Copy, Debug)]
 pub struct TransferOptions {
@@ -54,7 +54,7 @@ fn build_counter(count: usize) -> Value {
 
 impl TransferOptions {
     pub fn build_source(is_atomic: bool) -> String {
-        let source = include_str!("../../workload/transfer.py");
+        let source = include_str!("../workload/transfer.py");
         if is_atomic { source.to_owned() } else { source.replace("@atomic\n", "") }
     }
 

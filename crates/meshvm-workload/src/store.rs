@@ -11,8 +11,8 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::Verdict;
-use super::json_lines::filter_map_lines;
+use crate::Verdict;
+use crate::json_lines::filter_map_lines;
 
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -8,11 +8,11 @@ use anyhow::Result;
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
-use super::json_lines::filter_map_lines;
-use super::model::{Audit, Execution, InputLine, Request, get_last_ticket};
-use super::store::Store;
-use super::verdict::Completion;
-use super::{Dataset, Verdict};
+use crate::json_lines::filter_map_lines;
+use crate::model::{Audit, Execution, InputLine, Request, get_last_ticket};
+use crate::store::Store;
+use crate::verdict::Completion;
+use crate::{Dataset, Verdict};
 
 /// Checks one job over `dataset`, given the outputs of `meshvm run` and of a later `meshvm export`.
 pub fn verify_run(dataset: &Dataset, results_path: &Path, export_path: &Path) -> Result<Verdict> {

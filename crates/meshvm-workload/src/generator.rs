@@ -10,8 +10,8 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::invoice::{InvoiceFormat, LINE_WIDTH};
-use super::shared_partitions::{SharedInput, SharedPartitions};
+use crate::invoice::{InvoiceFormat, LINE_WIDTH};
+use crate::shared_partitions::{SharedInput, SharedPartitions};
 
 const MANIFEST_NUMBER_LIMIT: usize = 1_000_000_000;
 const NUMERIC_COLUMN_COUNT: usize = 8;

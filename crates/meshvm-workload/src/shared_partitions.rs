@@ -9,10 +9,10 @@ use compact_str::{CompactString, format_compact};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::model::Request;
-use super::store::{Manifest, Parcel, Store};
-use super::verdict::Completion;
-use super::{Dataset, Requests, Shape, Verdict};
+use crate::model::Request;
+use crate::store::{Manifest, Parcel, Store};
+use crate::verdict::Completion;
+use crate::{Dataset, Requests, Shape, Verdict};
 
 const AMENDMENT_INTERVAL: i64 = 2000;
 

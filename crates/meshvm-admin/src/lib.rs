@@ -1,19 +1,15 @@
-//! Operates clusters from outside: starts local node processes, initializes a cluster and monitors its health. It also
-//! generates and verifies workloads for the demo, the benchmarks, the fault checks and the tests. Every function
-//! blocks, so call it outside an async runtime.
+//! Operates clusters from outside: starts local node processes, initializes a cluster and monitors its health. Every
+//! function blocks, so call it outside an async runtime.
 
-pub mod bad_programs;
 mod catch_up;
 mod cluster;
 mod files;
 mod health;
 mod initializer;
-mod links;
 mod machine;
 mod monitor;
 mod polling;
 mod scope;
-pub mod workload;
 
 pub use catch_up::CatchUpTracker;
 pub use cluster::{
@@ -22,7 +18,6 @@ pub use cluster::{
 pub use files::replace_file;
 pub use health::{ClusterHealth, NodeHealth, ShardHealth};
 pub use initializer::{Initializer, InitializerProgress};
-pub use links::LinkBlocker;
 pub use machine::Machine;
 pub use monitor::{Monitor, QUERY_TIMEOUT};
 pub use polling::wait_until;

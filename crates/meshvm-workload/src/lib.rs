@@ -1,5 +1,7 @@
-//! The workloads: generated data, and native checks of a run's answers.
+//! The workloads of the demo, the benchmarks and the tests: their programs, generated data, and native checks of a
+//! run's answers.
 
+pub mod bad_programs;
 mod generator;
 mod invoice;
 mod json_lines;
@@ -22,4 +24,4 @@ pub use transfers::{Transfer, TransferLedger, TransferOptions};
 pub use verdict::Verdict;
 
 /// The source of `workload/reconcile.py`.
-pub const RECONCILE_SOURCE: &str = include_str!("../../workload/reconcile.py");
+pub const RECONCILE_SOURCE: &str = include_str!("../workload/reconcile.py");

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use meshvm_harness::workload::{
+use meshvm_workload::{
     Dataset, DatasetOptions, Generator, InvoiceFormat, RECONCILE_SOURCE, Replay, Requests, Shape, SharedPartitions,
     Verdict, generate_dataset, run_python_script, verify_run,
 };
