@@ -56,7 +56,6 @@ def plant_in_undo(path: str, old: str, new: str) -> Bug:
 
 # Lets a leader predict the sequence numbers of its uncommitted transfers.
 LEDGER_COPY_EDITS = (
-    Edit("state/mod.rs", "next_sequence: u64,", "pub next_sequence: u64,"),
     Edit(
         "leader/tail/mod.rs",
         "write_buffer: Vec<u8>,",
@@ -66,7 +65,7 @@ LEDGER_COPY_EDITS = (
 )
 
 BUGS = {
-    "no-deduplication": plant("state/mod.rs", "sequences.insert(id.sequence..id.sequence + 1);", ""),
+    "no-deduplication": plant("state/mod.rs", ".or_default().insert(id.sequence)", ".or_default(); true"),
     # A deposed leader carries on, and followers take its entries.
     "no-epoch-check": Bug(
         (
@@ -94,15 +93,14 @@ BUGS = {
             Edit(
                 "leader/execution/runner.rs",
                 "let image_bytes = state.image.len();",
-                """let queue = self.tail.ledger.outbox.entry(stop.destination).or_default();
-                let (key, image_bytes) = ((stop.destination, queue.next_sequence), state.image.len());
+                """let sequence = self.tail.ledger.outbox.add_transfer(stop.destination, stop.outbound, 0);
+                let (key, image_bytes) = ((stop.destination, sequence), state.image.len());
                 let id = crate::token::TransferId { source: shard.id, sequence: key.1 };
                 let (source_epoch, custodian) = (self.tail.epoch, context.node);
                 let token = crate::token::FencingToken { id, source_epoch, custodian, transfer: stop.outbound };
                 let offered = crate::wire::OfferedState::new(state.clone(), false);
                 let offer = crate::wire::CustodyMessage::Offer { token, state: offered, may_divert: false };
-                context.send_to_leader(key.0, offer);
-                queue.next_sequence += 1;""",
+                context.send_to_leader(key.0, offer);""",
             ),
         )
     ),
@@ -112,6 +110,11 @@ BUGS = {
         (Edit("raft/ballot.rs", "vote.nonce == self.nonce &&", ""),),
         test_name="vote_for_an_earlier_start_elects_no_second_leader",
     ),
+    "token-takes-any-preview": Bug(
+        (Edit("leader/execution/previews.rs", "hash_state(state) == transfer.state_hash", "true"),),
+        test_name="token_takes_only_the_preview_that_has_its_hashes",
+    ),
+    "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
     "votes-counted-before-fsync": Bug(
         (Edit("raft/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),
         test_name="vote_counts_once_the_candidate_has_synced_its_own",
@@ -230,12 +233,10 @@ BUGS = {
                 "leader/delegation/batches.rs",
                 "let inbound = Inbound::new(&token, delegate);",
                 """let (inbound, destination) = (Inbound::new(&token, delegate), stop.destination);
-                let queue = self.tail.ledger.outbox.entry(destination).or_default();
-                let key = (destination, queue.next_sequence);
+                let key = (destination, self.tail.ledger.outbox.add_transfer(destination, stop.outbound, 0));
                 let token = self.custody.outbox.delegate(key, stop.outbound, None, context);
                 let stops = vec![CommittedStop { inbound: inbound.id, destination, token }];
-                context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops)));
-                queue.next_sequence += 1;""",
+                context.send(delegate, Body::Delegate(shard.id, DelegateMessage::Committed(stops)));""",
             ),
         )
     ),
@@ -313,7 +314,7 @@ BUGS = {
         "leader/jobs/launches.rs", "shard.ledger.is_abandoned(job)", "false"
     ),
     "recovery-reuses-sequence-numbers": plant_in_recovery(
-        "state/mod.rs", "queue.next_sequence.max(self.incarnation.get_first_number())", "queue.next_sequence"
+        "state/outbox.rs", "sequence_min.max(*next_sequence)", "*next_sequence"
     ),
     "recovery-keeps-locks": plant_in_recovery("state/incarnation.rs", "step == RecoveryStep::DropLocks", "false"),
     "recovery-keeps-recent-locks": Bug(

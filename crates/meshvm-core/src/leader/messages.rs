@@ -30,7 +30,7 @@ impl Leader {
                 }
             }
             CustodyMessage::Preview { program, input_hash, state } => {
-                self.executor.previews.insert(program, input_hash, state.unpack(), context)
+                self.executor.previews.insert(program, input_hash, state.unpack(), &context.memory.previews)
             }
             CustodyMessage::Probe(mut tokens) => {
                 if check_epoch(&tokens, sender, context) {
@@ -91,6 +91,7 @@ impl Leader {
         } else if state.as_ref().is_some_and(|state| hash_state(state) != token.transfer.state_hash) {
             context.counters.fenced_states += 1;
         } else {
+            let state = state.or_else(|| self.executor.previews.find_state(&token.transfer));
             let attempt = token.transfer.get_attempt_id();
             let blocks_others = attempt.is_atomic() || self.participant.has_claims(attempt);
             self.custody.inbox.admit(token, state, holder, blocks_others, context);

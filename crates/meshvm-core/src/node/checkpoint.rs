@@ -331,6 +331,7 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
     for (&id, replica) in replicas {
         let shard = &mut replica.shard;
         shard.table.index_footprints();
+        shard.table.index_links();
         // Splitting takes linear time.
         let (kept, logged_values) = if keep_count > 0 && keep_position < manifest.log_position {
             shard.table.active.split_logged(keys::get_short_lived_range(), keep_position, keep_count)

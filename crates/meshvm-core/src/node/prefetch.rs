@@ -96,7 +96,10 @@ impl Node {
         let (Body::SnapshotRequest { shard, .. } | Body::PayloadRequest { shard, .. }) = body else { return None };
         let replica = self.replicas.get_mut(shard)?;
         let key = match *body {
-            Body::PayloadRequest { payload: PayloadId::Link(_, link), .. } => keys::encode_link(link),
+            Body::PayloadRequest { payload: PayloadId::Link(_, link), .. } => {
+                replica.shard.table.index_links();
+                keys::encode_link(link)
+            }
             Body::PayloadRequest { payload: PayloadId::LaunchInput { serial, .. }, .. } => {
                 keys::encode_launch_input(serial)
             }

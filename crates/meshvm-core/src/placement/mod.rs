@@ -19,7 +19,7 @@ mod runs;
 
 pub(crate) use self::delegate::Delegate;
 pub(crate) use self::load::{LOAD_INTERVAL, NodeLoad, ShardLoad};
-pub(crate) use self::offers::{Destination, divert_offer, offer_state, send_state};
+pub(crate) use self::offers::{Destination, divert_offer, offer_state, pack_state, send_state};
 pub(crate) use self::planner::{
     PartitionLoad, choose_input_range, estimate_input_request_cost, estimate_stop_cost, get_copy_bytes_max,
 };

@@ -13,15 +13,21 @@ pub(crate) struct Destination {
     pub shard: ShardId,
     /// It is `false` once a delegate has had the state, so no state bounces.
     may_divert: bool,
+    /// The node that was sent a preview of the state, and so needs only the token.
+    preview_node: Option<NodeId>,
 }
 
 impl Destination {
     pub(crate) fn new(shard: ShardId) -> Self {
-        Self { shard, may_divert: true }
+        Self { shard, may_divert: true, preview_node: None }
+    }
+
+    pub(crate) fn with_preview_at(self, preview_node: Option<NodeId>) -> Self {
+        Self { preview_node, ..self }
     }
 
     pub(super) fn at_leader(shard: ShardId) -> Self {
-        Self { shard, may_divert: false }
+        Self { may_divert: false, ..Self::new(shard) }
     }
 }
 
@@ -45,7 +51,7 @@ pub(crate) fn offer_state(
 }
 
 pub(crate) fn send_state(
-    Destination { shard, may_divert }: Destination,
+    Destination { shard, may_divert, preview_node }: Destination,
     token: FencingToken,
     state: State,
     runtime: &mut Runtime,
@@ -55,23 +61,38 @@ pub(crate) fn send_state(
     let may_divert =
         may_divert && token.transfer.is_plain_hop() && runtime.modules.get_placement(job) != Some(Placement::Move);
     let delegate = choose_delegate(shard, &token, context).filter(|_| may_divert);
-    let is_remote =
-        context.has_shard(shard) && delegate.unwrap_or_else(|| context.get_presumed_leader(shard)) != context.node;
-    let state =
-        OfferedState::new(state, is_remote && context.config.spans_hosts && context.config.compresses_transfers);
-    if delegate != Some(context.node) {
-        context.counters.states_sent += 1;
-        context.counters.state_bytes_sent += state.count_bytes() as u64;
-    }
     if let Some(delegate) = delegate {
+        let state = if delegate == context.node {
+            OfferedState::new(state, false)
+        } else {
+            pack_state(state, delegate, context)
+        };
         return context.send(delegate, Body::Delegate(shard, DelegateMessage::Offer(token, state)));
+    }
+    if !context.has_shard(shard) {
+        return;
     }
     if matches!(token.transfer.kind, TransferKind::Hop { .. })
         && let Some(data) = runtime.modules.take_forwarded_definition(job)
     {
         context.send_to_leader(shard, CustodyMessage::PayloadResponse { payload: PayloadId::JobDefinition(job), data });
     }
-    context.send_to_leader(shard, CustodyMessage::Offer { token, state, may_divert });
+    let leader = context.get_presumed_leader(shard);
+    let message = if preview_node == Some(leader) {
+        CustodyMessage::Probe(vec![token])
+    } else {
+        CustodyMessage::Offer { token, state: pack_state(state, leader, context), may_divert }
+    };
+    context.send_to_leader(shard, message);
+}
+
+/// Counts `state` as sent to `receiver`, and compresses it if it may cross hosts.
+pub(crate) fn pack_state(state: State, receiver: NodeId, context: &mut Context) -> OfferedState {
+    let is_packed = receiver != context.node && context.config.spans_hosts && context.config.compresses_transfers;
+    let state = OfferedState::new(state, is_packed);
+    context.counters.states_sent += 1;
+    context.counters.state_bytes_sent += state.count_bytes() as u64;
+    state
 }
 
 /// Prefers this node, and skips silent ones.

@@ -179,6 +179,9 @@ impl Replica {
         raft_services: &RaftServices,
         context: &mut Context,
     ) -> Result<()> {
+        if matches!(payload, PayloadId::Link(..)) {
+            self.shard.table.index_links();
+        }
         let read =
             |key: &[u8]| self.shard.table.read().get(key)?.map(|value| value.read(&context.disk.log)).transpose();
         let data = match payload {

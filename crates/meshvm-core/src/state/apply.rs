@@ -1,6 +1,6 @@
 //! The effect of each command on a shard.
 
-use meshvm_protocol::{JobNumber, ProgramIdBlock, ProgramReference, ShardId, Status};
+use meshvm_protocol::{JobNumber, ProgramIdBlock, ProgramReference, Status};
 use smallvec::SmallVec;
 
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
@@ -113,7 +113,7 @@ impl Shard {
             Command::History { key, block: history } => {
                 self.table.active.insert_new(Key::from_slice(key.0), block.resolve_payload(history)?)
             }
-            Command::Acknowledge(transfers) => self.remove_from_outbox(transfers),
+            Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),
             Command::PurgeJob(job) => self.delete_job(job),
@@ -132,7 +132,7 @@ impl Shard {
         }
         self.ledger.last_job = self.ledger.last_job.max(program.job);
         self.stop_count += u64::from(stop.inbound.is_some());
-        self.table.apply_writes(stop.writes)?;
+        self.table.apply_record_writes(stop.writes)?;
 
         if let Some(footprint) = stop.footprint {
             let (attempt, stop_index) = (stop.outbound.get_attempt_id(), stop.outbound.stop_index);
@@ -141,7 +141,7 @@ impl Shard {
         }
 
         let link = LinkId { index: self.applied.index, home: program.home, serial: program.serial };
-        self.table.active.insert_new(keys::encode_link(link), block.resolve_payload(stop.link)?);
+        self.table.insert_link(link, block.resolve_payload(stop.link)?);
         *self.ledger.link_counts.entry(program.home).or_default() += 1;
 
         let sequence =
@@ -247,21 +247,9 @@ impl Shard {
         Ok(Applied::Launch { first_serial })
     }
 
-    fn remove_from_outbox(&mut self, transfers: Vec<(ShardId, u64)>) {
-        for (destination, sequence) in transfers {
-            if let Some(queue) = self.ledger.outbox.get_mut(&destination) {
-                queue.unacknowledged.remove(&sequence);
-                // An emptied tree keeps its root of 1 KB, which is cold by the next transfer to this destination.
-                if queue.unacknowledged.is_empty() {
-                    queue.unacknowledged.clear();
-                }
-            }
-        }
-    }
-
     /// The leader names each link once, so the count stays exact.
     fn delete_link(&mut self, link: LinkId) {
-        self.table.active.delete(keys::encode_link(link));
+        self.table.delete_link(link);
         if let Some(count) = self.ledger.link_counts.get_mut(&link.home) {
             *count -= 1;
             if *count == 0 {

@@ -22,20 +22,18 @@ impl Ledger {
     }
 
     pub(crate) fn get_last_consumed(&self, source: ShardId) -> Option<u64> {
-        Some(self.consumed.get(&source)?.last()?.end - 1)
+        self.consumed.get(&source)?.get_last()
     }
 
     /// A recovery empties the outbox without acknowledgements, so only the current incarnation counts.
     pub(crate) fn get_last_acknowledged(&self, destination: ShardId) -> Option<u64> {
-        let queue = self.outbox.get(&destination)?;
-        let mut sequences = (self.incarnation.get_first_number()..queue.next_sequence).rev();
-        sequences.find(|sequence| !queue.unacknowledged.contains_key(sequence))
+        let mut sequences = (self.incarnation.get_first_number()..self.outbox.get_next_sequence(destination)).rev();
+        sequences.find(|&sequence| !self.outbox.unacknowledged.contains_key(&(destination, sequence)))
     }
 
     /// Whether the shard knows nothing of a transfer that `destination` has consumed.
     pub(crate) fn has_lost_outbound(&self, destination: ShardId, sequence: u64) -> bool {
-        let next_sequence = self.outbox.get(&destination).map_or(0, |queue| queue.next_sequence);
-        sequence >= next_sequence.max(self.incarnation.get_first_number())
+        sequence >= self.outbox.get_next_sequence(destination).max(self.incarnation.get_first_number())
     }
 
     /// Whether the shard knows nothing of a transfer that it has acknowledged to `source`.
@@ -67,9 +65,7 @@ impl Shard {
 
     fn abandon_programs(&mut self, incarnation: Incarnation) -> Result<()> {
         let ledger = &mut self.ledger;
-        for queue in ledger.outbox.values_mut() {
-            queue.unacknowledged.retain(|_, transfer| matches!(transfer.kind, TransferKind::Decision { .. }));
-        }
+        ledger.outbox.unacknowledged.retain(|_, transfer| matches!(transfer.kind, TransferKind::Decision { .. }));
         for job in ledger.jobs.values_mut() {
             (job.progress.queued_count, job.queued_serials) = Default::default();
         }

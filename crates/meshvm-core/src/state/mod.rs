@@ -10,6 +10,8 @@ pub(crate) mod history;
 mod home_jobs;
 mod incarnation;
 pub(crate) mod link;
+mod outbox;
+mod sequence_set;
 mod trailer;
 
 use std::collections::BTreeMap;
@@ -24,6 +26,9 @@ pub(crate) use self::command::{
     Command, Decision, EntryBuilder, LaunchRecord, Payload, RestoredProgram, StopRecord, has_program_effects,
 };
 pub(crate) use self::control::{ControlEntry, EncodedMap};
+pub(crate) use self::outbox::OutboxKey;
+use self::outbox::ReplicatedOutbox;
+use self::sequence_set::SequenceSet;
 pub(crate) use self::trailer::{close_trace, split_trace, strip_trace};
 use crate::store::Table;
 use crate::token::{Transfer, TransferId};
@@ -50,9 +55,8 @@ impl Shard {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// By source shard, the sequence numbers that have been consumed. Entries never expire.
-    consumed: FxHashMap<ShardId, RangeSet<u64>>,
-    /// By destination shard.
-    pub outbox: FxHashMap<ShardId, OutboxQueue>,
+    consumed: FxHashMap<ShardId, SequenceSet>,
+    pub outbox: ReplicatedOutbox,
     /// By home shard, the number of links stored here.
     pub link_counts: FxHashMap<ShardId, u64>,
     /// The number of atomic stops whose locks are stored here.
@@ -75,12 +79,6 @@ pub(crate) struct Ledger {
     pub last_job: JobNumber,
     /// Other shards have proved that this one has lost committed entries, so it serves nothing.
     pub has_regressed: bool,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct OutboxQueue {
-    next_sequence: u64,
-    pub unacknowledged: BTreeMap<u64, Transfer>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -126,24 +124,17 @@ impl JobFlags {
 
 impl Ledger {
     pub(crate) fn is_consumed(&self, id: TransferId) -> bool {
-        self.consumed.get(&id.source).is_some_and(|sequences| sequences.contains(&id.sequence))
+        self.consumed.get(&id.source).is_some_and(|sequences| sequences.contains(id.sequence))
     }
 
     /// Returns `false` if the transfer was already consumed.
     fn consume(&mut self, id: TransferId) -> bool {
-        let sequences = self.consumed.entry(id.source).or_default();
-        let is_new = !sequences.contains(&id.sequence);
-        sequences.insert(id.sequence..id.sequence + 1);
-        is_new
+        self.consumed.entry(id.source).or_default().insert(id.sequence)
     }
 
     /// Returns the sequence number.
     fn add_to_outbox(&mut self, destination: ShardId, transfer: Transfer) -> u64 {
-        let queue = self.outbox.entry(destination).or_default();
-        queue.next_sequence = queue.next_sequence.max(self.incarnation.get_first_number());
-        queue.unacknowledged.insert(queue.next_sequence, transfer);
-        queue.next_sequence += 1;
-        queue.next_sequence - 1
+        self.outbox.add_transfer(destination, transfer, self.incarnation.get_first_number())
     }
 
     /// Returns the programs of this home that are neither queued nor finished.
@@ -162,7 +153,7 @@ impl Ledger {
     }
 
     pub(crate) fn count_unacknowledged(&self) -> u64 {
-        self.outbox.values().map(|queue| queue.unacknowledged.len() as u64).sum()
+        self.outbox.unacknowledged.len() as u64
     }
 }
 

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::non_blocking::NonBlockingStore;
 use super::writes::{encode_write, sort_writes, visit_writes};
-use super::{GapCache, Memtable, Slice, TableReader, Value, ValueRef, keys};
+use super::{GapCache, LinkId, Memtable, Slice, TableReader, Value, ValueRef, keys};
 use crate::error::Result;
 use crate::io::{LoadSequence, LogPosition, LogReader, StoreView};
 use crate::token::AttemptId;
@@ -61,6 +61,8 @@ pub(crate) struct Table {
     /// Only a leader reads records. Other replicas just append their writes here, which is several times cheaper,
     /// and sort them in the checkpoint's thread, or in `index_records`.
     deferred_writes: Option<Vec<u8>>,
+    /// The same for links, which enter `active` in `index_links`.
+    deferred_links: Vec<(LinkId, Value)>,
     /// By attempt and stop index. Most footprints are deleted before anything reads them, so they enter `active` only
     /// in `index_footprints`.
     deferred_footprints: FxHashMap<(AttemptId, u32), Value>,
@@ -71,7 +73,7 @@ pub(crate) struct Table {
     store: NonBlockingStore,
     /// The table was a replica's in the last checkpoint, so a start replays the log over it.
     pub is_in_manifest: bool,
-    /// Records are written only by `apply_writes`, which keeps this valid.
+    /// Records are written only by `apply_writes`, which keeps this valid. It is empty while they are deferred.
     gaps: GapCache,
 }
 
@@ -82,6 +84,7 @@ impl Table {
             id,
             active: Memtable::default(),
             deferred_writes: Some(Vec::new()),
+            deferred_links: Vec::new(),
             deferred_footprints: FxHashMap::default(),
             frozen: None,
             is_frozen_indexed: false,
@@ -103,6 +106,32 @@ impl Table {
         })
     }
 
+    /// Like `apply_writes`, for `writes` that has only records.
+    pub(crate) fn apply_record_writes(&mut self, writes: Slice<'_>) -> Result<()> {
+        let Some(deferred_writes) = &mut self.deferred_writes else { return self.apply_writes(writes) };
+        deferred_writes.extend_from_slice(writes.0);
+        Ok(())
+    }
+
+    pub(crate) fn insert_link(&mut self, link: LinkId, value: Value) {
+        match self.deferred_writes {
+            Some(_) => self.deferred_links.push((link, value)),
+            None => self.active.insert_new(keys::encode_link(link), value),
+        }
+    }
+
+    pub(crate) fn delete_link(&mut self, link: LinkId) {
+        self.index_links();
+        self.active.delete(keys::encode_link(link));
+    }
+
+    /// Makes the links so far readable. Must precede a checkpoint.
+    pub(crate) fn index_links(&mut self) {
+        for (link, value) in mem::take(&mut self.deferred_links) {
+            self.active.insert_new(keys::encode_link(link), value);
+        }
+    }
+
     pub(crate) fn insert_footprint(&mut self, attempt: AttemptId, stop_index: u32, value: Value) {
         self.deferred_footprints.insert((attempt, stop_index), value);
     }
@@ -120,9 +149,10 @@ impl Table {
         }
     }
 
-    /// Makes the footprints so far readable, and the records until `defer_records`.
+    /// Makes the footprints so far readable, and the records and links until `defer_records`.
     pub(crate) fn index_records(&mut self) -> Result<()> {
         self.index_footprints();
+        self.index_links();
         let was_indexed = mem::replace(&mut self.is_frozen_indexed, true);
         if let Some(frozen) = self.frozen.as_ref().filter(|_| !was_indexed) {
             visit_writes(&frozen.deferred_writes, |key, value| self.active.write(key, value))?;
@@ -132,12 +162,14 @@ impl Table {
 
     pub(crate) fn defer_records(&mut self) {
         self.deferred_writes.get_or_insert_default();
+        self.gaps = GapCache::default();
     }
 
     /// The memory that the next checkpoint would free.
     pub(crate) fn active_bytes(&self) -> usize {
         let footprint_bytes = self.deferred_footprints.len() * 2 * size_of::<((AttemptId, u32), Value)>();
-        self.active.memory_bytes() + footprint_bytes + self.deferred_writes.as_ref().map_or(0, Vec::len)
+        let link_bytes = self.deferred_links.len() * 2 * size_of::<(LinkId, Value)>();
+        self.active.memory_bytes() + footprint_bytes + link_bytes + self.deferred_writes.as_ref().map_or(0, Vec::len)
     }
 
     /// About the number of deletions that the next checkpoint would write. It takes linear time.
@@ -194,11 +226,12 @@ impl Table {
     }
 
     pub(crate) fn first_log_position(&self) -> Option<LogPosition> {
-        let footprint_positions = self.deferred_footprints.values().filter_map(|value| match value {
+        let links = self.deferred_links.iter().map(|(_, value)| value);
+        let deferred_positions = self.deferred_footprints.values().chain(links).filter_map(|value| match value {
             Value::Logged(value) => Some(value.slice.position),
             Value::Inline(_) => None,
         });
-        self.iter_memtables().filter_map(Memtable::first_log_position).chain(footprint_positions).min()
+        self.iter_memtables().filter_map(Memtable::first_log_position).chain(deferred_positions).min()
     }
 
     pub(crate) fn read(&self) -> TableReader<'_> {

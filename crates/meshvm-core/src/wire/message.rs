@@ -150,7 +150,8 @@ pub(crate) enum CustodyMessage {
         state: OfferedState,
         may_divert: bool,
     },
-    /// A state that is not committed yet, from which the receiver learns what to request of its input.
+    /// A state that is not committed yet, from which the receiver learns what to request of its input. Its offer is
+    /// a `Probe`.
     Preview {
         program: ProgramKey,
         input_hash: InputHash,

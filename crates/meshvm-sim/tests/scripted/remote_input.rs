@@ -78,4 +78,6 @@ fn previews_request_most_parts_and_survive_the_failure_of_their_sender() {
     });
     let counters = check_scenarios(scenarios, &["elected"]);
     assert!(counters["input_parts_prefetched"] > counters["input_parts_requested"], "{counters:?}");
+    // A state that was sent as a preview is not sent again with its token.
+    assert!(4 * counters["states_sent"] < 5 * counters["stops_committed"], "{counters:?}");
 }

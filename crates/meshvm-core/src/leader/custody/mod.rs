@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::arrival::{Arrival, Origin};
 pub(crate) use self::collector::LinkCollector;
 pub(crate) use self::inbox::Inbox;
-use self::outbox::{Outbox, OutboxKey};
+use self::outbox::Outbox;
 use self::rebuild::Rebuilder;
 pub(crate) use self::stop_record::{FinishedStop, propose_result, propose_stop};
 use super::payloads::PayloadRequests;
@@ -24,7 +24,7 @@ use super::services::LeaderServices;
 use super::tail::{Completion, Tail};
 use crate::context::Context;
 use crate::io::{Timestamp, find_earliest};
-use crate::state::{Command, Shard};
+use crate::state::{Command, OutboxKey, Shard};
 use crate::token::FencingToken;
 use crate::wire::{Body, CommittedStop, PayloadId};
 

@@ -15,7 +15,7 @@ use crate::flow::Reservation;
 use crate::io::{Timestamp, find_earliest};
 use crate::leader::services::LeaderServices;
 use crate::placement::{Destination, offer_state, send_state};
-use crate::state::Shard;
+use crate::state::{OutboxKey, Shard};
 use crate::token::{FencingToken, Transfer, TransferId, measure_state};
 use crate::wire::{Body, CommittedStop, CustodyMessage, DelegateMessage};
 
@@ -28,9 +28,6 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 const TOKENS_PER_PROBE_MAX: usize = 1024;
 /// Acknowledgements are logged with other commands, or alone after this long.
 const ACKNOWLEDGEMENT_LOG_DELAY: Duration = Duration::from_millis(200);
-
-/// The destination shard and the sequence number.
-pub(crate) type OutboxKey = (ShardId, u64);
 
 struct Ghost {
     state: State,
@@ -110,13 +107,9 @@ pub(crate) struct Outbox {
 impl Outbox {
     /// Revives the transfers of earlier leaders. Their destinations get tokens, and request the states they lack.
     pub(crate) fn revive(shard: &Shard, epoch: Epoch, services: &mut LeaderServices, context: &mut Context) -> Self {
-        let mut unacknowledged = FxHashMap::default();
-        for (&destination, queue) in &shard.ledger.outbox {
-            for (&sequence, &transfer) in &queue.unacknowledged {
-                let outbound = Outbound::without_ghost(transfer, 0, context.now);
-                unacknowledged.insert((destination, sequence), outbound);
-            }
-        }
+        let transfers = shard.ledger.outbox.unacknowledged.iter();
+        let unacknowledged: FxHashMap<_, _> =
+            transfers.map(|(&key, &transfer)| (key, Outbound::without_ghost(transfer, 0, context.now))).collect();
         context.counters.transfers_revived += unacknowledged.len() as u64;
         let mut outbox = Self {
             shard: shard.id,
@@ -167,6 +160,7 @@ impl Outbox {
         key: OutboxKey,
         transfer: Transfer,
         state: State,
+        preview_node: Option<NodeId>,
         services: &mut LeaderServices,
         context: &mut Context,
     ) {
@@ -175,7 +169,8 @@ impl Outbox {
             self.delegate(key, transfer, None, context);
             return services.delegate.begin_fetch(destination, token, state, &mut services.runtime, context);
         }
-        let has_sent_state = offer_state(Destination::new(destination), token, &state, &mut services.runtime, context);
+        let receiver = Destination::new(destination).with_preview_at(preview_node);
+        let has_sent_state = offer_state(receiver, token, &state, &mut services.runtime, context);
         let ghost = Ghost::try_keep(state, !has_sent_state, context);
         let awaits_turn = awaits_turn(destination, &transfer, context);
         let probe_factor = if has_sent_state { FIRST_PROBE_FACTOR << u32::from(awaits_turn) } else { PROBE_FACTOR_MAX };

@@ -10,11 +10,12 @@ use meshvm_protocol::{INPUT_BYTES_MAX, ShardId, unpack};
 use meshvm_vm::State;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::outbox::{Outbox, OutboxKey};
+use super::outbox::Outbox;
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::payloads::PayloadRequests;
+use crate::state::OutboxKey;
 use crate::state::link::{apply_link, get_previous_link};
 use crate::store::LinkId;
 use crate::token::{InputHash, InputReference, LinkLocation, Transfer, hash_state};

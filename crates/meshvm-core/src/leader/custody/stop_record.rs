@@ -34,7 +34,7 @@ pub(crate) fn propose_stop(
     let PreparedStop { destination, mut outbound, link, superseded_link } = stop;
     outbound.clock = tail.get_cuts().clock.max(inbound.map_or(0, |inbound| inbound.clock));
     context.counters.link_bytes_proposed += link.len() as u64;
-    let state_bytes = if let Successor::Local(state) = &successor { measure_state(state) } else { 0 };
+    let state_bytes = if let Successor::Local(state, _) = &successor { measure_state(state) } else { 0 };
     let write_bytes = 2 * writes.memory_bytes() + footprint.as_ref().map_or(0, Bytes::len);
     let held_bytes = size_of::<Completion>() + state_bytes + link.len() + write_bytes;
     let reservation = Some(context.memory.uncommitted_stops.reserve(held_bytes));
@@ -85,7 +85,9 @@ impl Custody {
         let key = (stop.destination, sequence);
         let is_delegated = matches!(stop.successor, Successor::Delegate(_));
         match stop.successor {
-            Successor::Local(state) => self.outbox.offer(key, stop.outbound, state, services, context),
+            Successor::Local(state, preview_node) => {
+                self.outbox.offer(key, stop.outbound, state, preview_node, services, context)
+            }
             Successor::Delegate(Inbound { id, holder, .. }) => {
                 context.counters.fetched_stops_committed += 1;
                 let token = self.outbox.delegate(key, stop.outbound, Some((holder, id)), context);

@@ -1,41 +1,43 @@
 //! Requests the part of an input that a stop will read while the stop before it is still committing
 //! (journal/input-previews.md).
 //!
-//! The previous shard sends a copy of the state, without a token. A trial run on it finds the part. The run has no effect,
-//! and the input is immutable, so a preview that is lost, late or never committed costs only time.
+//! The previous shard sends the state at once, and the token alone after the commit. A trial run on the state finds the part.
+//! The run has no effect, the input is immutable, and the token names the hashes of both. So a preview that is lost, late or
+//! never committed costs only time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::ShardId;
+use meshvm_protocol::{NodeId, ShardId};
 use meshvm_vm::{InputPart, State};
 use rustc_hash::FxHashMap;
 
 use super::StopRunner;
 use crate::context::Context;
 use crate::error::Result;
-use crate::flow::Reservation;
+use crate::flow::{Pool, Reservation};
 use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Origin};
-use crate::placement::choose_input_range;
+use crate::placement::{choose_input_range, pack_state};
 use crate::state::{Shard, strip_trace};
 use crate::stop::{RunningStop, STOP_OVERHEAD_GAS};
-use crate::token::{InputHash, InputReference, ProgramKey, Transfer, TransferKind, measure_state};
-use crate::wire::{Body, CustodyMessage, OfferedState, PayloadId};
+use crate::token::{InputHash, InputReference, ProgramKey, Transfer, TransferKind, hash_state, measure_state};
+use crate::wire::{Body, CustodyMessage, PayloadId};
 
-/// Sending a larger image twice costs more than the wait.
+/// The receiver holds a preview outside its inbox, whose limits would protect it from larger ones.
 const IMAGE_BYTES_MAX: usize = 8 << 10;
 /// A preview is kept for one to two of these intervals.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
 enum Progress {
-    Queued(State),
+    Queued,
     Requested(PayloadId),
     Received(InputPart),
 }
 
 struct Preview {
+    state: State,
     input_hash: InputHash,
     progress: Progress,
     is_old: bool,
@@ -51,12 +53,19 @@ pub(crate) struct Previews {
 }
 
 impl Previews {
-    pub(crate) fn insert(&mut self, program: ProgramKey, input_hash: InputHash, state: State, context: &Context) {
-        if let Some(reservation) = context.memory.previews.try_reserve(size_of::<Preview>() + measure_state(&state)) {
-            let preview = Preview { input_hash, progress: Progress::Queued(state), is_old: false, reservation };
+    pub(crate) fn insert(&mut self, program: ProgramKey, input_hash: InputHash, state: State, pool: &Pool) {
+        if let Some(reservation) = pool.try_reserve(size_of::<Preview>() + measure_state(&state)) {
+            let preview = Preview { state, input_hash, progress: Progress::Queued, is_old: false, reservation };
             self.programs.insert((program.home, program.serial), preview);
             self.queue.push_back(program);
         }
+    }
+
+    /// Returns the state that `transfer` names, if its preview has arrived.
+    pub(crate) fn find_state(&self, transfer: &Transfer) -> Option<State> {
+        let Preview { state, input_hash, .. } = self.programs.get(&(transfer.program.home, transfer.program.serial))?;
+        let has_same_input = transfer.get_input() == InputReference::AtHome(*input_hash);
+        (has_same_input && hash_state(state) == transfer.state_hash).then(|| state.clone())
     }
 
     pub(super) fn store_part(&mut self, payload: PayloadId, bytes: &Bytes) {
@@ -64,7 +73,7 @@ impl Previews {
             && let Some(preview) = self.programs.get_mut(&(home, serial))
             && matches!(preview.progress, Progress::Requested(requested) if requested == payload)
         {
-            preview.reservation.resize(size_of::<Preview>() + bytes.len());
+            preview.reservation.grow(bytes.len());
             preview.progress = Progress::Received(InputPart::new(start as usize, bytes.clone()));
         }
     }
@@ -83,13 +92,14 @@ impl Previews {
 }
 
 /// Sends a preview of `state`, which the stop of `arrival` has produced, if the next stop will probably need a part.
+/// Returns its receiver.
 pub(super) fn send_preview(
     arrival: &Arrival,
     destination: ShardId,
     outbound: &Transfer,
     state: &State,
     context: &mut Context,
-) {
+) -> Option<NodeId> {
     if context.router.has_relays()
         && let TransferKind::Hop { input: InputReference::AtHome(input_hash) } = outbound.kind
         && (arrival.input_request_count > 0 || matches!(arrival.origin, Origin::Launch(_)))
@@ -97,12 +107,14 @@ pub(super) fn send_preview(
         && context.assignments.get(destination, outbound.queue).is_none()
         && !context.congestion.contains(outbound.queue)
     {
-        let state = State { image: strip_trace(&state.image), ..state.clone() };
-        let state = OfferedState::new(state, context.config.spans_hosts && context.config.compresses_transfers);
+        let receiver = context.get_presumed_leader(destination);
+        let state = pack_state(state.clone(), receiver, context);
         // A preview has no answer, so it starts no search for another leader.
         let message = CustodyMessage::Preview { program: outbound.program, input_hash, state };
-        context.send(context.get_presumed_leader(destination), Body::Custody(destination, message));
+        context.send(receiver, Body::Custody(destination, message));
+        return Some(receiver);
     }
+    None
 }
 
 impl StopRunner<'_> {
@@ -112,10 +124,11 @@ impl StopRunner<'_> {
         let runtime = &mut self.services.runtime;
         let mut gas = 0;
         if let Some(preview) = self.executor.previews.programs.get_mut(&(home, serial))
-            && let Progress::Queued(state) = &preview.progress
+            && matches!(preview.progress, Progress::Queued)
             && let Some(job) = runtime.modules.find_job(job, shard)?
             && job.long_stop_counts.iter().all(|count| count.get() == 0)
-            && let Ok(mut stop) = RunningStop::resume(&job, state, runtime)
+            && let state = (State { image: strip_trace(&preview.state.image), ..preview.state.clone() })
+            && let Ok(mut stop) = RunningStop::resume(&job, &state, runtime)
         {
             let reader = self.tail.read_partition(&stop.partition_prefix, job.scanned_bytes.get(), shard, context)?;
             stop.run_slice(reader, None, context)?;
@@ -148,8 +161,43 @@ impl StopRunner<'_> {
                 self.executor.remote_inputs.wait_for_part(payload, arrival, self.payloads, context);
                 return None;
             }
-            Some(Progress::Queued(_)) | None => {}
+            Some(Progress::Queued) | None => {}
         }
         Some(arrival)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::JobNumber;
+
+    use super::*;
+    use crate::token::ChainSize;
+
+    /// A deposed leader's run of the same stop may have sent the preview.
+    #[test]
+    fn token_takes_only_the_preview_that_has_its_hashes() {
+        let program = ProgramKey { job: JobNumber(1), home: ShardId(2), serial: 3 };
+        let [state, other_state] = ["image", "imagE"].map(|image| State { image: image.into(), ..State::default() });
+        let [input_hash, other_hash] = [b"input", b"inpuT"].map(|input| InputHash::compute(input));
+        let transfer = Transfer {
+            program,
+            attempt: 0,
+            stop_index: 1,
+            kind: TransferKind::Hop { input: InputReference::AtHome(input_hash) },
+            queue: program.get_queue_key(),
+            state_hash: hash_state(&state),
+            state_bytes: 5,
+            chain: ChainSize::default(),
+            link_index: 9,
+            clock: 0,
+        };
+        let (mut previews, pool) = (Previews::default(), Pool::new(1 << 20));
+        for (preview_state, preview_hash, expected) in
+            [(&other_state, input_hash, None), (&state, other_hash, None), (&state, input_hash, Some(&state))]
+        {
+            previews.insert(program, preview_hash, preview_state.clone(), &pool);
+            assert_eq!(previews.find_state(&transfer).as_ref(), expected);
+        }
     }
 }

@@ -331,10 +331,10 @@ impl StopRunner<'_> {
         };
         let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context, running_us };
         let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
-        send_preview(&arrival, stop.destination, &stop.outbound, &state, context);
+        let preview_node = send_preview(&arrival, stop.destination, &stop.outbound, &state, context);
         let image_bytes = state.image.len();
         propose_stop(
-            FinishedStop { inbound, stop, writes, footprint, successor: Successor::Local(state) },
+            FinishedStop { inbound, stop, writes, footprint, successor: Successor::Local(state, preview_node) },
             self.tail,
             shard,
             context,

@@ -73,7 +73,7 @@ pub(crate) fn handle_cut_request(
 /// Whether the shard has committed a clock of at least `clock`, and all decisions before it are acknowledged.
 fn has_delivered_decisions(shard: &Shard, clock: u32) -> Result<bool> {
     let committed = shard.table.read().get_inline(&keys::encode_cuts())?.map(decode::<Cuts>).transpose()?;
-    let mut transfers = shard.ledger.outbox.values().flat_map(|queue| queue.unacknowledged.values());
+    let mut transfers = shard.ledger.outbox.unacknowledged.values();
     Ok(committed.is_some_and(|cuts| cuts.clock >= clock)
         && !transfers
             .any(|transfer| transfer.kind == TransferKind::Decision { commits: true } && transfer.clock < clock))

@@ -139,10 +139,7 @@ fn list_running(job: JobNumber, shard: &Shard) -> Result<Vec<String>> {
 }
 
 fn find_transfer(job: JobNumber, home: ShardId, serials: &[u64], shard: &Shard) -> Option<TransferLocation> {
-    let queues = shard.ledger.outbox.iter();
-    let transfers =
-        queues.flat_map(|(&destination, queue)| queue.unacknowledged.iter().map(move |entry| (destination, entry)));
-    let locations = transfers.filter_map(|(destination, (&sequence, transfer))| {
+    let locations = shard.ledger.outbox.unacknowledged.iter().filter_map(|(&(destination, sequence), transfer)| {
         let program = transfer.program;
         let is_match = (program.job, program.home) == (job, home) && serials.contains(&program.serial);
         (is_match && !matches!(transfer.kind, TransferKind::Decision { .. })).then_some(TransferLocation {

@@ -27,7 +27,8 @@ impl Inbound {
 
 /// Who has the state that a stop produced.
 pub(crate) enum Successor {
-    Local(State),
+    /// With the node that was sent a preview of it.
+    Local(State, Option<NodeId>),
     /// The holder of the stop's inbound transfer.
     Delegate(Inbound),
 }
