@@ -161,7 +161,8 @@ impl Host for OverlayHost<'_> {
         }
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
+        let mut visit = |key: &[u8], value: &[u8]| visitor.visit_record(key, value);
         let source = (self.client, self.partition, &mut self.failure);
         let mut stored = iterate_records(source, prefix, start_after, FIRST_PAGE_RECORD_COUNT).peekable();
         let start = start_after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);

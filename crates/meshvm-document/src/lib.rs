@@ -16,6 +16,7 @@
 //! ```
 
 mod error;
+mod fields;
 mod from_json;
 mod merge;
 mod reader;
@@ -24,11 +25,11 @@ mod validate;
 mod writer;
 
 pub use error::DocumentError;
+pub use fields::{KeyOffsets, list_key_offsets, locate_field};
 pub use from_json::{encode_json, encode_json_fields, encode_json_scalar_fields};
 pub use merge::merge_maps;
 pub use reader::{
-    Item, ItemCounts, MapEntries, Reader, are_bytes_equal, find_field, locate_field, read_int, read_item, read_map,
-    read_str,
+    Item, ItemCounts, MapEntries, Reader, are_bytes_equal, find_field, read_int, read_item, read_map, read_str,
 };
 pub use to_json::{write_json, write_json_string};
 pub use validate::validate;

@@ -45,7 +45,7 @@ pub struct ItemCounts {
 }
 
 /// The length of a value by its first byte, or zero if that does not determine it.
-static FIXED_LENGTHS: [u8; 256] = {
+pub(crate) const FIXED_LENGTHS: [u8; 256] = {
     let (mut lengths, mut marker) = ([0; 256], 0);
     while marker < 256 {
         lengths[marker] = match marker as u8 {
@@ -263,40 +263,12 @@ pub fn find_field<'a>(document: &'a [u8], key: &str) -> Result<Option<&'a [u8]>,
     Ok(None)
 }
 
-/// A faster [`find_field`] for a map that has been validated, which skips the other entries unread. Returns the offset
-/// of the value of `key`, or the length of `document` if there is none. `None` if a key has 32 bytes or more.
-#[inline(always)]
-pub fn locate_field(document: &[u8], key: &[u8]) -> Option<usize> {
-    let mut offset = match *document.first()? {
-        0x80..=0x8f => 1,
-        0xde => 3,
-        _ => return None,
-    };
-    while let Some(marker) = document.get(offset) {
-        let key_length = usize::from(marker ^ 0xa0);
-        let value_offset = offset + 1 + key_length;
-        let value_marker = *document.get(value_offset).filter(|_| key_length < 32)?;
-        if key_length == key.len() && are_bytes_equal(&document[offset + 1..value_offset], key) {
-            return Some(value_offset);
-        }
-        offset = match FIXED_LENGTHS[usize::from(value_marker)] {
-            0 => find_value_end(document, value_offset)?,
-            length => value_offset + usize::from(length),
-        };
-    }
-    (offset == document.len()).then_some(offset)
-}
-
-#[cold]
-fn find_value_end(document: &[u8], offset: usize) -> Option<usize> {
-    Some(offset + Reader::at_offset(document, offset).read_value().ok()?.len())
-}
-
 /// `left == right`, without a call of `memcmp` for the short strs that keys and statuses are.
 #[inline(always)]
 pub fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
+    #[inline(always)]
     fn are_ends_equal<const N: usize>(left: &[u8], right: &[u8]) -> bool {
-        left.first_chunk::<N>() == right.first_chunk() && left.last_chunk::<N>() == right.last_chunk()
+        left[..N] == right[..N] && left[left.len() - N..] == right[right.len() - N..]
     }
     match left.len() {
         length if length != right.len() => false,

@@ -188,6 +188,11 @@ impl Heap {
         Ok(span)
     }
 
+    #[inline(always)]
+    pub(crate) fn get_heap_bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.words)
+    }
+
     #[inline]
     pub(crate) fn get_heap_bytes_mut(&mut self) -> &mut [u8] {
         bytemuck::cast_slice_mut(&mut self.words)
@@ -196,7 +201,7 @@ impl Heap {
     #[inline(always)]
     pub(crate) fn try_read_span(&self, span: Span) -> Option<&[u8]> {
         let range = span.offset..span.offset + span.length;
-        if span.is_in_input { self.input.get(range) } else { bytemuck::cast_slice(&self.words).get(range) }
+        if span.is_in_input { self.input.get(range) } else { self.get_heap_bytes().get(range) }
     }
 
     /// Like `get_bytes(value)?.len()`, without reading the input.

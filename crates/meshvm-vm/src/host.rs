@@ -3,6 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
+use meshvm_document::KeyOffsets;
+
+use crate::fault::Result;
+use crate::heap::Heap;
+use crate::objects::RecordWriter;
+use crate::value::Value;
+
 /// The maximum length of a partition name, in UTF-8 bytes.
 pub const PARTITION_BYTES_MAX: usize = 512;
 /// The maximum length of a record key, in UTF-8 bytes.
@@ -10,8 +17,48 @@ pub const KEY_BYTES_MAX: usize = 1024;
 /// The maximum length of an encoded record value.
 pub const RECORD_BYTES_MAX: usize = 4 << 20;
 
-/// Receives the UTF-8 key and the encoded value of each record of a scan.
-pub type RecordVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+/// Receives the records of a scan.
+pub struct RecordVisitor<'a> {
+    writer: RecordWriter<'a>,
+    records: &'a mut Vec<Value>,
+    limit: usize,
+    end_before: Option<&'a str>,
+    result: Result<()>,
+}
+
+impl<'a> RecordVisitor<'a> {
+    pub(crate) fn new(
+        heap: &'a mut Heap,
+        records: &'a mut Vec<Value>,
+        limit: usize,
+        end_before: Option<&'a str>,
+    ) -> Self {
+        Self { writer: RecordWriter::new(heap), records, limit, end_before, result: Ok(()) }
+    }
+
+    /// Takes the UTF-8 key and the encoded value of the next record.
+    pub fn visit_record(&mut self, key: &[u8], value: &[u8]) -> ControlFlow<()> {
+        self.visit_indexed_record(key, value, &KeyOffsets::default())
+    }
+
+    /// Like [`Self::visit_record`], for a host that keeps `list_key_offsets(value)`. Fields are then found sooner, with
+    /// the same results and gas.
+    #[inline(always)]
+    pub fn visit_indexed_record(&mut self, key: &[u8], value: &[u8], key_offsets: &KeyOffsets) -> ControlFlow<()> {
+        if self.end_before.is_some_and(|end| key >= end.as_bytes()) {
+            return ControlFlow::Break(());
+        }
+        match self.writer.write_record(key, value, key_offsets) {
+            Ok(record) => self.records.push(record),
+            Err(fault) => (self.result, self.limit) = (Err(fault), 0),
+        }
+        if self.records.len() < self.limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    }
+
+    pub(crate) fn finish(self) -> Result<()> {
+        self.result
+    }
+}
 
 /// The records of the current partition. Values are documents (see `meshvm-document`).
 ///
@@ -21,9 +68,9 @@ pub trait Host {
     /// Calls `visit` with the value of `key` if the record exists.
     fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8]));
 
-    /// Calls `visit`, in key order and until it breaks, for each record whose key starts with `prefix` and is
+    /// Passes to `visitor`, in key order and until it breaks, each record whose key starts with `prefix` and is
     /// greater than `start_after`.
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>);
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>);
 
     fn put(&mut self, key: &str, value: &[u8]);
 
@@ -48,11 +95,11 @@ impl Host for BTreeMap<String, Vec<u8>> {
         }
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
         let start = start_after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
         let mut records =
             self.range::<str, _>((start, Bound::Unbounded)).take_while(|(key, _)| key.starts_with(prefix));
-        let _ = records.try_for_each(|(key, value)| visit(key.as_bytes(), value));
+        let _ = records.try_for_each(|(key, value)| visitor.visit_record(key.as_bytes(), value));
     }
 
     fn put(&mut self, key: &str, value: &[u8]) {

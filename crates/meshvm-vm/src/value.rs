@@ -149,6 +149,7 @@ static KIND_BY_LOW_BYTE: [Kind; 256] = {
 };
 
 impl Kind {
+    #[inline]
     const fn get_tag(self) -> u8 {
         (self as u8) << 2 | 3
     }
@@ -201,6 +202,7 @@ impl Value {
     }
 
     /// An int that is a length, an index or a count, and so fits in 63 bits.
+    #[inline]
     pub(crate) const fn from_usize(value: usize) -> Self {
         Self((value as u64) << 1)
     }

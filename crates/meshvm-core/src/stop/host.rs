@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use meshvm_document::KeyOffsets;
 use meshvm_vm::{Host, KEY_BYTES_MAX, RecordVisitor};
 
 use super::panics::enter_vm;
@@ -22,12 +23,13 @@ pub(super) struct StopHost<'a, 'r> {
 }
 
 /// Visits the records of a partition by record key, for any lengths of `key_prefix` and `start_after`.
+#[inline]
 pub(crate) fn scan_partition(
     reader: &TableReader<'_>,
     partition_prefix: &[u8],
     key_prefix: &str,
     start_after: Option<&str>,
-    mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    mut visit: impl FnMut(&[u8], &[u8], &KeyOffsets) -> ControlFlow<()>,
 ) -> Result<()> {
     if key_prefix.len() > KEY_BYTES_MAX {
         return Ok(());
@@ -36,9 +38,14 @@ pub(crate) fn scan_partition(
     let start_after =
         start_after.map(|key| keys::extend(partition_prefix, &key.as_bytes()[..key.len().min(KEY_BYTES_MAX)]));
     let first_key = start_after.map(|key| keys::get_successor(&key)).unwrap_or_default();
-    reader.scan(&keys::extend(partition_prefix, key_prefix.as_bytes()), &first_key, |key, value| {
-        Ok(visit(&key[partition_prefix.len()..], value.expect_inline()))
-    })
+    let prefix = keys::extend(partition_prefix, key_prefix.as_bytes());
+    let Some(mut records) = reader.iter_copy(&prefix, &first_key) else {
+        return reader.scan(&prefix, &first_key, |key, value| {
+            Ok(visit(&key[partition_prefix.len()..], value.expect_inline(), &KeyOffsets::default()))
+        });
+    };
+    let _ = records.try_for_each(|(key, value, key_offsets)| visit(&key[partition_prefix.len()..], value, key_offsets));
+    Ok(())
 }
 
 impl Host for StopHost<'_, '_> {
@@ -60,12 +67,12 @@ impl Host for StopHost<'_, '_> {
         }
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
         let reader = self.reader.overlay([&*self.writes]).with_gap_cache(self.gaps);
         let mut range = self.reads.as_ref().map(|_| get_prefix_range(prefix.as_bytes()));
-        let visit = |key: &[u8], value: &[u8]| {
+        let visit = |key: &[u8], value: &[u8], key_offsets: &KeyOffsets| {
             self.scanned_bytes += key.len() + value.len();
-            let flow = enter_vm(|| visit(key, value));
+            let flow = enter_vm(|| visitor.visit_indexed_record(key, value, key_offsets));
             if flow.is_break()
                 && let Some(range) = &mut range
             {

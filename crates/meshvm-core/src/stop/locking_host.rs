@@ -166,18 +166,18 @@ impl Host for LockingHost<'_, '_> {
         self.read_record(key, visit);
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
         let (footprints, partition_prefix) =
             ([self.earlier, Some(&self.tracker.footprint)], self.records.partition_prefix);
         let has_adds = footprints.iter().flatten().any(|footprint| !footprint.adds.is_empty());
         let (writes, mut last) = (&*self.records.writes, None);
         let reader = self.records.reader.overlay([writes]).with_gap_cache(self.records.gaps);
-        let result = super::scan_partition(&reader, partition_prefix, prefix, start_after, |key, document| {
+        let result = super::scan_partition(&reader, partition_prefix, prefix, start_after, |key, document, _| {
             let table_key = has_adds.then(|| keys::extend(partition_prefix, key));
             let committed_key = table_key.filter(|table_key| writes.get(table_key).is_none());
             let sum = committed_key.and_then(|table_key| apply_adds(footprints, &table_key, document));
             self.records.scanned_bytes += key.len() + document.len();
-            let flow = enter_vm(|| visit(key, sum.as_deref().unwrap_or(document)));
+            let flow = enter_vm(|| visitor.visit_record(key, sum.as_deref().unwrap_or(document)));
             if flow.is_break() {
                 last = Some(keys::extend(partition_prefix, key));
             }

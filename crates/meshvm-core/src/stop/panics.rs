@@ -56,8 +56,8 @@ impl<H: Host> Host for GuardedHost<'_, H> {
         leave_vm(|| self.0.get(key, &mut |value| enter_vm(|| visit(value))));
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
-        leave_vm(|| self.0.scan(prefix, start_after, visit));
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
+        leave_vm(|| self.0.scan(prefix, start_after, visitor));
     }
 
     fn put(&mut self, key: &str, value: &[u8]) {

@@ -185,8 +185,8 @@ impl Host for WorkerHost<'_> {
         self.access_records(|host| host.get(key, visit));
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
-        self.access_records(|host| host.scan(prefix, start_after, visit));
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
+        self.access_records(|host| host.scan(prefix, start_after, visitor));
     }
 
     fn put(&mut self, key: &str, value: &[u8]) {

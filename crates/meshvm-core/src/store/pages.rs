@@ -81,7 +81,11 @@ impl<'a> PageCache<'a> {
         let end = keys::get_prefix_end(prefix);
         std::iter::from_fn(move || {
             let page = if next_key < end { self.get_page(&next_key)? } else { return None };
-            Some(page.records.iter(prefix, &std::mem::replace(&mut next_key, page.range.end.clone())))
+            Some(
+                page.records
+                    .iter(prefix, &std::mem::replace(&mut next_key, page.range.end.clone()))
+                    .map(|(key, value, _)| (key, value)),
+            )
         })
         .flatten()
     }

@@ -6,19 +6,23 @@
 use std::hint::black_box;
 use std::ops::{ControlFlow, Range};
 
+use meshvm_document::{KeyOffsets, list_key_offsets};
 use smallvec::SmallVec;
 
 use super::TableReader;
 use crate::error::Result;
 
 type KeyLength = u16;
-const HEADER_BYTES: usize = size_of::<KeyLength>();
+const HEADER_BYTES: usize = size_of::<KeyOffsets>() + size_of::<KeyLength>();
 const CACHE_LINE_BYTES: usize = 64;
 const PREFETCH_BYTES_MAX: usize = 16 << 10;
 
+/// A table key, its value, and the offsets that `RecordVisitor::visit_indexed_record` takes.
+pub(crate) type IndexedRecord<'a> = (&'a [u8], &'a [u8], &'a KeyOffsets);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PartitionCopy {
-    /// In key order: the length of the table key, the key, the value.
+    /// In key order: the offsets of the value's keys or zeros, the length of the table key, the key, the value.
     records: Vec<u8>,
     ends: SmallVec<[u32; 20]>,
 }
@@ -40,7 +44,7 @@ impl PartitionCopy {
             if !fits {
                 return Ok(ControlFlow::Break(()));
             }
-            scratch.push_record(key, value);
+            scratch.push_indexed_record(key, value, &list_key_offsets(value));
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(fits.then(|| {
@@ -51,8 +55,13 @@ impl PartitionCopy {
         }))
     }
 
-    /// `key` must follow all others.
+    /// For a record that is read once. `key` must follow all others.
     pub(super) fn push_record(&mut self, key: &[u8], value: &[u8]) {
+        self.push_indexed_record(key, value, &KeyOffsets::default());
+    }
+
+    fn push_indexed_record(&mut self, key: &[u8], value: &[u8], key_offsets: &KeyOffsets) {
+        self.records.extend_from_slice(key_offsets);
         self.records.extend_from_slice(&(key.len() as KeyLength).to_le_bytes());
         self.records.extend_from_slice(key);
         self.records.extend_from_slice(value);
@@ -93,9 +102,12 @@ impl PartitionCopy {
     }
 
     #[inline]
-    fn get_record(&self, index: usize) -> (&[u8], &[u8]) {
-        let (length, rest) = self.records[self.get_range(index)].split_first_chunk().expect("a record has a header");
-        rest.split_at(KeyLength::from_le_bytes(*length).into())
+    fn get_record(&self, index: usize) -> IndexedRecord<'_> {
+        let (header, rest) =
+            self.records[self.get_range(index)].split_first_chunk::<HEADER_BYTES>().expect("a record has a header");
+        let [key_offsets @ .., low, high] = header;
+        let (key, value) = rest.split_at(KeyLength::from_le_bytes([*low, *high]).into());
+        (key, value, key_offsets)
     }
 
     /// Returns the first index from `start` on whose key fails `is_before`.
@@ -123,7 +135,7 @@ impl PartitionCopy {
         &'a self,
         prefix: &[u8],
         first_key: &[u8],
-    ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+    ) -> impl Iterator<Item = IndexedRecord<'a>> + use<'a> {
         let start = self.search(0, |key| key < first_key);
         (start..self.search(start, |key| key.starts_with(prefix))).map(|index| self.get_record(index))
     }
@@ -144,7 +156,9 @@ impl PartitionCopy {
         }
         if let Some(value) = value {
             let (header, rest) = self.records[start..new_end].split_at_mut(HEADER_BYTES);
-            header.copy_from_slice(&(key.len() as KeyLength).to_le_bytes());
+            let (key_offsets, key_length) = header.split_at_mut(size_of::<KeyOffsets>());
+            key_offsets.copy_from_slice(&list_key_offsets(value));
+            key_length.copy_from_slice(&(key.len() as KeyLength).to_le_bytes());
             rest[..key.len()].copy_from_slice(key);
             rest[key.len()..].copy_from_slice(value);
             self.ends.insert(index, new_end as u32);

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::gaps::{GapFinder, Jump, LayerGaps};
 use super::pages::PageCache;
+use super::partition_copy::IndexedRecord;
 use super::{GapCache, Memtable, PartitionCopy, TableId, ValueRef, keys};
 use crate::error::Result;
 use crate::io::StoreView;
@@ -93,6 +94,18 @@ impl<'a> TableReader<'a> {
         Ok(self.get(key)?.map(ValueRef::expect_inline))
     }
 
+    /// What [`Self::scan`] would visit, if that is a part of a copy in which no layer has a key.
+    pub(crate) fn iter_copy(
+        &self,
+        prefix: &[u8],
+        first_key: &[u8],
+    ) -> Option<impl Iterator<Item = IndexedRecord<'a>> + use<'a>> {
+        let (Base::Copy(copy), first_key) = (self.base, first_key.max(prefix)) else { return None };
+        let has_key =
+            |layer: &&Memtable| layer.iter_from(first_key).next().is_some_and(|(key, _)| key.starts_with(prefix));
+        (!self.layers.iter().any(has_key)).then(|| copy.iter(prefix, first_key))
+    }
+
     /// Visits, in order, the keys that start with `prefix` and are not less than `first_key`.
     pub(crate) fn scan(
         &self,
@@ -124,7 +137,7 @@ impl<'a> TableReader<'a> {
                     self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
                 }
                 Base::Copy(copy) => {
-                    let mut records = copy.iter(prefix, base_key);
+                    let mut records = copy.iter(prefix, base_key).map(|(key, value, _)| (key, value));
                     self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
                 }
             };

@@ -26,10 +26,10 @@ impl Host for ReferencePartition {
         }
     }
 
-    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visit: &mut RecordVisitor<'_>) {
+    fn scan(&mut self, prefix: &str, start_after: Option<&str>, visitor: &mut RecordVisitor<'_>) {
         let records = self.0.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
         let mut records = records.filter(|(key, _)| start_after < Some(key));
-        records.any(|(key, value)| visit(key.as_bytes(), value).is_break());
+        records.any(|(key, value)| visitor.visit_record(key.as_bytes(), value).is_break());
     }
 
     fn put(&mut self, key: &str, value: &[u8]) {

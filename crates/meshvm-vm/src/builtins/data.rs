@@ -1,19 +1,19 @@
 //! The functions that access the records of the current partition, and `print`.
 
-use std::ops::ControlFlow;
+use meshvm_document::KeyOffsets;
 
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception, new_overflow_error};
 use crate::heap::Heap;
-use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX};
+use crate::host::{Host, KEY_BYTES_MAX, RECORD_BYTES_MAX, RecordVisitor};
 use crate::library;
 use crate::limits::{OUTPUT_BYTES_MAX, STOP_WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::native::Arguments;
+use crate::objects::RecordWriter;
 use crate::value::{Kind, Value};
 
-/// The cost of a request to the host, and of each record that a scan returns, besides their bytes.
+/// The cost of a request to the host, besides the records that it returns.
 const ACCESS_GAS: usize = 100;
-const SCANNED_RECORD_GAS: usize = 10;
 const TRUNCATION_MARKER: &str = "\n[output truncated]\n";
 
 pub(crate) type StopFunction = fn(&mut Heap, &mut Stop, &mut dyn Host, &Arguments) -> Result<Value>;
@@ -110,13 +110,10 @@ fn decode_record(
     get_key(heap, "key", key)?.clone_into(&mut stop.key_buffer);
     let mut record = None;
     read(stop, &mut |document| {
-        record = Some(
-            heap.new_record(stop.key_buffer.as_bytes(), document)
-                .and_then(|pair| heap.read_fields(pair))
-                .map(|[_, value]| value),
-        );
+        record =
+            Some(RecordWriter::new(heap).write_record(stop.key_buffer.as_bytes(), document, &KeyOffsets::default()));
     });
-    record.transpose()
+    record.map(|pair| heap.read_fields(pair?).map(|[_, value]| value)).transpose()
 }
 
 /// Returns a list with the record, or `None`, of each key.
@@ -143,29 +140,14 @@ fn scan_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, arguments
     let limit = if limit.is_missing_or_none() { i64::MAX } else { heap.get_int(limit)? };
     let limit =
         usize::try_from(limit).map_err(|_| exception!(ValueError, "limit must not be negative, but is {limit}"))?;
-    let (records, mut result) = (&mut stop.record_buffer, Ok(()));
+    let records = &mut stop.record_buffer;
     records.clear();
     if limit > 0 {
-        host.scan(&stop.key_buffer, start_after.as_deref(), &mut |key, document| {
-            if end_before.as_ref().is_some_and(|end| key >= end.as_bytes()) {
-                return ControlFlow::Break(());
-            }
-            match new_scanned_record(heap, key, document) {
-                Ok(record) => records.push(record),
-                Err(fault) => result = Err(fault),
-            }
-            if result.is_ok() && records.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
+        let mut visitor = RecordVisitor::new(heap, records, limit, end_before.as_deref());
+        host.scan(&stop.key_buffer, start_after.as_deref(), &mut visitor);
+        visitor.finish()?;
     }
-    result?;
     heap.new_list(records)
-}
-
-/// The tuple `(key, value)`.
-#[inline]
-fn new_scanned_record(heap: &mut Heap, key: &[u8], document: &[u8]) -> Result<Value> {
-    heap.charge(SCANNED_RECORD_GAS)?;
-    heap.new_record(key, document)
 }
 
 /// Raises `ConflictError` if an earlier stop read `value` from the record `key`, which has changed since.

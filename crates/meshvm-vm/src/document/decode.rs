@@ -5,11 +5,13 @@ use meshvm_document::{Item, Reader, locate_field};
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::Heap;
-use crate::objects::Number;
+use crate::module::ConstantText;
+use crate::objects::{Field, Number};
 use crate::value::{Block, Kind, Span, Value};
 
 /// The length of the largest encoded dict that is searched instead of decoded.
 const SEARCH_BYTES_MAX: usize = 512;
+const SEARCHED_BYTES_PER_GAS: usize = 64;
 /// A str up to this length is not checked for ASCII until an operation depends on it.
 const UNCHECKED_STR_BYTES_MAX: usize = 32;
 
@@ -96,27 +98,56 @@ impl Heap {
         self.set_entries(dict, entries, entries.length / 2)
     }
 
-    /// Looks `key` up in the encoded dict `document`, without allocating. Returns unbound for a missing key, and `None` if
-    /// the dict has to be decoded: for example, a container field must have one identity.
+    /// [`Self::find_field`] for the encoded dict `document`. It does not allocate, and so returns `None` for a field that
+    /// is a container, which must have one identity.
     #[inline(never)]
-    pub(crate) fn find_encoded_field(&self, document: Value, key: Value) -> Option<Value> {
-        let (document, key) = (document.to_span(), key.to_span());
-        if document.length > SEARCH_BYTES_MAX {
-            return None;
+    pub(crate) fn find_encoded_field(&self, document: Value, key: Value) -> Option<Field> {
+        let span = Some(document.to_span()).filter(|span| span.length <= SEARCH_BYTES_MAX && key.has_tag(Kind::Str))?;
+        let bytes = self.try_read_span(span)?;
+        match locate_field(bytes, self.try_read_span(key.to_span())?)? {
+            offset if offset == span.length => Some(Field::new(Value::UNBOUND, offset / SEARCHED_BYTES_PER_GAS)),
+            offset => self.read_field(bytes, offset, document),
         }
-        let bytes = self.try_read_span(document)?;
-        let offset = locate_field(bytes, self.try_read_span(key)?)?;
-        match bytes[offset..] {
-            [] => Some(Value::UNBOUND),
+    }
+
+    /// [`Self::find_field`] for a constant key, with the same result and gas.
+    #[inline(always)]
+    pub(crate) fn find_named_field(&self, dict: Value, key: Value, name: &ConstantText) -> Option<Field> {
+        let [_, storage, origin] = self.try_read_fields(dict)?;
+        if let Some((key_offsets, bytes)) = self.read_key_offsets(storage, origin)
+            && storage.to_span().length <= SEARCH_BYTES_MAX
+            && let Some(offset) = name.locate_value(key_offsets, bytes)
+        {
+            return self.read_field(bytes, offset, storage);
+        }
+        self.find_field(dict, key)
+    }
+
+    /// The field at `offset` of `bytes`, which start as `document` does.
+    #[inline(always)]
+    fn read_field(&self, bytes: &[u8], offset: usize, document: Value) -> Option<Field> {
+        let value = match *bytes.get(offset..)? {
             // The most common values need no reader.
-            [int @ ..0x80, ..] => Some(Value::from_usize(int.into())),
-            [marker @ 0xa0..0xc0, ref rest @ ..] => {
-                let length = rest.get(..usize::from(marker & 0x1f))?.len();
-                let span = Span { offset: document.offset + offset + 1, length, is_known_ascii: false, ..document };
-                Some(Value::from_span(Kind::Str, span))
+            [int @ ..0x80, ..] => Value::from_usize(int.into()),
+            [marker @ 0xa0..0xc0, ..] => {
+                let (span, length) = (document.to_span(), usize::from(marker & 0x1f));
+                Value::from_span(
+                    Kind::Str,
+                    Span { offset: span.offset + offset + 1, length, is_known_ascii: false, ..span },
+                )
             }
-            [0xcd, high @ 1..=0xff, low, ..] => Some(Value::from_usize(u16::from_be_bytes([high, low]).into())),
-            _ => read_immediate(bytes, offset, document),
+            [0xcd, high, low, ..] => Value::from_usize(usize::from(high) << 8 | usize::from(low)),
+            _ => self.read_immediate(document, offset)?,
+        };
+        Some(Field::new(value, offset / SEARCHED_BYTES_PER_GAS))
+    }
+
+    #[inline(never)]
+    fn read_immediate(&self, document: Value, offset: usize) -> Option<Value> {
+        let bytes = self.try_read_span(document.to_span())?;
+        match read_element(&mut Reader::at_offset(bytes, offset), document.to_span())? {
+            Element::Immediate(value) => Some(value),
+            Element::Number(_) | Element::Container { .. } => None,
         }
     }
 }
@@ -152,12 +183,4 @@ fn read_element(reader: &mut Reader<'_>, document: Span) -> Option<Element> {
         Item::Array(length) => Element::Container { kind: Kind::List, length },
         Item::Map(length) => Element::Container { kind: Kind::Dict, length },
     })
-}
-
-#[inline(never)]
-fn read_immediate(bytes: &[u8], offset: usize, document: Span) -> Option<Value> {
-    match read_element(&mut Reader::at_offset(bytes, offset), document)? {
-        Element::Immediate(value) => Some(value),
-        Element::Number(_) | Element::Container { .. } => None,
-    }
 }

@@ -3,9 +3,9 @@
 use smallvec::SmallVec;
 
 use super::attribute::find_method;
-use super::fast_path::get_callee;
 use super::instruction::{expect_kind, read_operand};
 use super::native_call::bind_native_arguments;
+use super::shortcuts::get_callee;
 use super::{FRAME_HEADER_LENGTH, Flow, Frame, Interpreter, WINDOW_LENGTH};
 use crate::Host;
 use crate::bytecode::{Instruction, ParameterDefault, Register};

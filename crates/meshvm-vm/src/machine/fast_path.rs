@@ -1,110 +1,50 @@
 //! The inner loop of the interpreter, which executes [`Operation`](crate::module::specialize::Operation)s.
 
+use std::hint::{black_box, cold_path};
+
 use super::attribute::find_instance_method;
 use super::instruction::{build_collection, execute_instruction};
 use super::native_call::try_call_native;
+use super::shortcuts::{
+    add, compute, compute_ints, get_callee, get_character, get_length, get_substring, locate_item, multiply, read_pair,
+    subtract, test_equality, test_less, test_text_equality, test_truth, to_exact_float,
+};
 use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGTH};
 use crate::fault::{Result, new_corruption_error};
-use crate::heap::Heap;
 use crate::limits::CALL_DEPTH_MAX;
-use crate::module::Module;
-use crate::module::specialize::{COLLECTIONS, IF_EQUAL, IF_GREATER, IF_LESS, Opcode};
-use crate::objects::{FIELD_SEARCH_GAS, IteratorMode, are_bytes_equal};
-use crate::subscript::resolve_index;
+use crate::module::specialize::{COLLECTIONS, Opcode};
+use crate::module::{Function, Module, SMALL_REGISTER_COUNT_MAX};
 use crate::value::{Kind, Value, copy_values};
 
-/// The longest strs that are compared for the cost of one instruction.
-const FREE_COMPARISON_BYTES_MAX: usize = 64;
+const SMALL_ARGUMENT_COUNT_MAX: usize = 4;
 
-/// The number of slots that a call clears without a loop.
-const SMALL_FRAME_LENGTH: usize = 16;
-
+/// In all but the last two cases, the current instruction is paid for.
 pub(super) enum Exit {
-    /// The current instruction is paid for, and changes the call stack or needs the host.
+    /// The instruction changes the call stack or needs the host.
     Control,
+    /// The instruction is a `ForNext` of this pending generator.
+    Resume(Value),
+    Yield(Value),
     HeapFull,
     SliceEnd,
 }
 
-/// Applies `on_ints` to the doubled values of two immediate ints, or `on_floats` to other immediate numbers.
-#[inline(always)]
-fn compute(
-    left: Value,
-    right: Value,
-    on_ints: impl FnOnce(i64, i64) -> Option<i64>,
-    on_floats: impl FnOnce(f64, f64) -> Option<f64>,
-) -> Option<Value> {
-    match left.to_doubled_ints(right) {
-        Some((left, right)) => on_ints(left, right).map(Value::from_doubled_int),
-        None => Value::from_immediate_float(on_floats(to_exact_float(left)?, to_exact_float(right)?)?),
-    }
-}
-
-#[inline(always)]
-fn compute_ints(left: Value, right: Value, on_ints: impl FnOnce(i64, i64) -> Option<i64>) -> Option<Value> {
-    left.to_doubled_ints(right).and_then(|(left, right)| on_ints(left, right)).map(Value::from_doubled_int)
-}
-
-/// The value of an immediate float, which is never NaN, or of an int that converts without rounding.
-#[inline(always)]
-fn to_exact_float(value: Value) -> Option<f64> {
-    let convert_int = || value.to_small_int().filter(|int| int.unsigned_abs() < 1 << 53).map(|int| int as f64);
-    value.to_immediate_float().or_else(convert_int)
-}
-
-#[inline(always)]
-fn get_ordering_bit<T: PartialOrd>((left, right): (T, T)) -> u8 {
-    if left < right {
-        IF_LESS
-    } else if left > right {
-        IF_GREATER
-    } else {
-        IF_EQUAL
-    }
-}
-
-#[inline(always)]
-fn test_equality(heap: &Heap, left: Value, right: Value) -> Option<bool> {
-    if left.to_doubled_ints(right).is_some() {
-        return Some(left == right);
-    }
-    if !left.has_tag(Kind::Str) || !right.has_tag(Kind::Str) {
-        return None;
-    }
-    let (left, right) = (left.to_span(), right.to_span());
-    if left.length != right.length {
-        return Some(false);
-    }
-    (left.length <= FREE_COMPARISON_BYTES_MAX).then_some(())?;
-    Some(are_bytes_equal(heap.try_read_span(left)?, heap.try_read_span(right)?))
-}
-
-#[inline(always)]
-fn test_truth(heap: &Heap, value: Value) -> Option<bool> {
-    match value {
-        Value::TRUE => Some(true),
-        Value::FALSE | Value::NONE | Value::ZERO => Some(false),
-        _ if value.to_small_int().is_some() => Some(true),
-        _ if value.has_tag(Kind::Str) => Some(value.to_span().length != 0),
-        _ => heap.try_get_item_block(value).map(|items| items.length != 0),
-    }
-}
-
-/// The heap offset of `sequence[index]`.
-#[inline(always)]
-fn locate_item(heap: &Heap, sequence: Value, index: Value) -> Option<usize> {
-    let items = heap.try_get_item_block(sequence)?;
-    Some(items.offset + resolve_index(index.to_small_int()?, items.length)?)
-}
-
-/// The function index and the closure values of a bytecode function.
-#[inline(always)]
-pub(super) fn get_callee(heap: &Heap, callee: Value) -> Option<(usize, &[Value])> {
-    if callee.has_tag(Kind::Function) {
-        return Some((callee.to_payload() as usize, &[]));
-    }
-    let fields = heap.words.get(callee.to_block().to_range()).filter(|_| callee.has_tag(Kind::Closure))?;
-    fields.split_first().map(|(index, values)| (index.to_usize(), values))
+/// Writes the header and the registers of a frame at the start of `slots`. The number of `arguments`, with the receiver,
+/// is among `Function::plain_argument_counts`.
+#[inline(never)]
+fn fill_frame(
+    slots: &mut [Value],
+    callee: &Function,
+    receiver: Option<Value>,
+    arguments: &[Value],
+    captures: &[Value],
+) {
+    slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
+    let (registers, first_index) = (&mut slots[FRAME_HEADER_LENGTH..], usize::from(receiver.is_some()));
+    copy_values(registers, receiver.as_slice());
+    copy_values(&mut registers[first_index..], arguments);
+    copy_values(&mut registers[first_index + arguments.len()..], &callee.defaults[first_index + arguments.len()..]);
+    copy_values(&mut registers[callee.defaults.len()..], captures);
 }
 
 impl Interpreter {
@@ -115,11 +55,25 @@ impl Interpreter {
         let mut slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
         let mut frame = *frames.last().ok_or_else(new_corruption_error)?;
         let mut address = frame.address;
+        let mut function = &module.functions[frame.function];
         let exit = 'frames: loop {
-            let function = &module.functions[frame.function];
             let operations = function.operations.as_slice();
+            // The operations after the current one.
+            let mut upcoming = operations[address..].iter();
             let (globals, window) = stack.split_at_mut(frame.base);
             let registers: &mut [Value; WINDOW_LENGTH] = window.first_chunk_mut().ok_or_else(new_corruption_error)?;
+            macro_rules! get_next_address {
+                () => {
+                    operations.len() - upcoming.len()
+                };
+            }
+            /// Leaves the loop within the current operation.
+            macro_rules! exit {
+                ($exit:expr) => {{
+                    address = get_next_address!() - 1;
+                    break 'frames $exit;
+                }};
+            }
             /// Calls a heap method that charges gas, and may fail or allocate. `check_heap!` has to follow.
             macro_rules! call_heap {
                 ($call:expr) => {{
@@ -128,35 +82,52 @@ impl Interpreter {
                     slice_gas = heap.gas_remaining.get() as i64 - slice_end as i64;
                     match result {
                         Ok(value) => value,
-                        Err(fault) => break 'frames Err(fault),
+                        Err(fault) => exit!(Err(fault)),
                     }
                 }};
             }
+            macro_rules! charge {
+                ($gas:expr) => {
+                    if slice_gas >= $gas as i64 {
+                        slice_gas -= $gas as i64;
+                    } else {
+                        cold_path();
+                        call_heap!(heap.charge($gas));
+                    }
+                };
+            }
+            /// Ends an operation that may have allocated.
             macro_rules! check_heap {
                 () => {
                     if heap.words.len() > *collection_threshold {
+                        cold_path();
+                        address = get_next_address!();
                         break 'frames Ok(Exit::HeapFull);
                     }
                 };
             }
             'operations: loop {
-                if slice_gas <= 0 {
+                slice_gas -= 1;
+                if slice_gas < 0 {
+                    cold_path();
+                    // Without `black_box`, the loop would keep the previous value in a second register.
+                    (slice_gas, address) = (black_box(slice_gas) + 1, get_next_address!());
                     break 'frames Ok(Exit::SliceEnd);
                 }
-                slice_gas -= 1;
-                let operation = &operations[address];
-                macro_rules! left {
-                    () => {
-                        registers[usize::from(operation.left)]
+                let operation = upcoming.next().expect("a verified function ends with a terminator");
+                macro_rules! register {
+                    ($field:ident) => {
+                        registers[usize::from(operation.$field)]
                     };
                 }
                 macro_rules! right {
                     () => {
-                        if operation.constant == Value::UNBOUND {
-                            registers[usize::from(operation.right)]
-                        } else {
-                            operation.constant
-                        }
+                        if operation.constant == Value::UNBOUND { register!(right) } else { operation.constant }
+                    };
+                }
+                macro_rules! arguments {
+                    () => {
+                        &registers[operation.left.into()..][..operation.target.into()]
                     };
                 }
                 /// Unwraps an option, or leaves the instruction to the generic path.
@@ -164,264 +135,347 @@ impl Interpreter {
                     ($option:expr) => {
                         match $option {
                             Some(value) => value,
-                            None => break 'operations,
+                            None => {
+                                cold_path();
+                                break 'operations;
+                            }
                         }
                     };
+                }
+                // Each of the next four macros ends the operation.
+                macro_rules! jump {
+                    ($address:expr) => {{
+                        upcoming = operations[usize::from($address)..].iter();
+                        continue 'operations;
+                    }};
                 }
                 macro_rules! assign {
                     ($option:expr) => {{
-                        registers[usize::from(operation.destination)] = require!($option);
-                        address += 1;
+                        register!(destination) = require!($option);
+                        continue 'operations;
+                    }};
+                }
+                macro_rules! assign_and_check_heap {
+                    ($value:expr) => {{
+                        register!(destination) = $value;
+                        check_heap!();
+                        continue 'operations;
                     }};
                 }
                 macro_rules! branch {
-                    ($condition:expr) => {
-                        address = usize::from(if $condition { operation.target } else { operation.next })
-                    };
-                }
-                /// Enters `callee` with the array `receivers` before the arguments of the operation.
-                macro_rules! call_function {
-                    ($callee:expr, $receivers:expr) => {{
-                        let receivers: &[Value] = &$receivers;
-                        let (callee_index, captures) = require!(get_callee(heap, $callee));
-                        let (callee, argument_count) =
-                            (require!(module.functions.get(callee_index)), usize::from(operation.target));
-                        let is_plain = callee.plain_argument_count == receivers.len() + argument_count
-                            && callee.closure_length == captures.len();
-                        require!((is_plain && frames.len() < CALL_DEPTH_MAX).then_some(()));
-                        let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
-                        if stack.len() < base + WINDOW_LENGTH {
-                            stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
+                    ($condition:expr) => {{
+                        if $condition {
+                            // Without this, the address would depend on the condition, instead of being predicted.
+                            black_box(());
+                            jump!(operation.target)
                         }
-                        let (caller_slots, slots) = stack[frame.base..].split_at_mut(function.register_count);
-                        if callee.register_count <= SMALL_FRAME_LENGTH - FRAME_HEADER_LENGTH {
-                            slots[..SMALL_FRAME_LENGTH].fill(Value::UNBOUND);
-                        } else {
-                            call_heap!(heap.charge(callee.register_count / 4));
-                            slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
-                        }
-                        copy_values(&mut slots[FRAME_HEADER_LENGTH..], receivers);
-                        let slots = &mut slots[FRAME_HEADER_LENGTH + receivers.len()..];
-                        copy_values(slots, &caller_slots[operation.left.into()..][..argument_count]);
-                        copy_values(&mut slots[argument_count..], captures);
-                        let depth = frames.len();
-                        let caller = &mut frames[depth - 1];
-                        (caller.address, caller.result_register) = (address, operation.destination.into());
-                        (frame, address) = (Frame { function: callee_index, address: 0, base, result_register: 0 }, 0);
-                        frames.push(frame);
-                        continue 'frames;
+                        jump!(operation.next)
                     }};
                 }
-                match operation.opcode {
+                /// `dict.get(key)`, as an option. `check_heap!` has to follow.
+                macro_rules! get_dict_item {
+                    ($dict:expr, $key:expr) => {
+                        match heap.find_field($dict, $key) {
+                            Some(field) => {
+                                charge!(field.gas());
+                                field.value.to_option()
+                            }
+                            None => call_heap!(heap.get_nested_dict_item($dict, $key, 0)),
+                        }
+                    };
+                }
+                macro_rules! call_native {
+                    ($builtin:expr, $receiver:expr) => {
+                        match call_heap!(try_call_native(heap, module, require!($builtin), $receiver, arguments!())) {
+                            Some(result) => assign_and_check_heap!(result),
+                            None => exit!(Ok(Exit::Control)),
+                        }
+                    };
+                }
+                /// Follows a `ForNext` whose iterator has no shortcut to an item.
+                macro_rules! end_iteration {
+                    () => {{
+                        let is_at_head = usize::from(operation.next) == get_next_address!();
+                        if is_at_head && heap.is_pending_generator(register!(left)).unwrap_or(false) {
+                            exit!(Ok(Exit::Resume(register!(left))))
+                        }
+                        if heap.try_finish_iterator(register!(left)).is_some() {
+                            jump!(operation.target)
+                        } else if is_at_head {
+                            break 'operations;
+                        }
+                        jump!(operation.next - 1)
+                    }};
+                }
+                let (callee, receiver) = match operation.opcode {
                     Opcode::Generic => break 'operations,
-                    Opcode::Move => assign!(Some(right!())),
+                    Opcode::Move => assign!(Some(register!(right))),
+                    Opcode::MoveConstant => assign!(Some(operation.constant)),
                     Opcode::LoadGlobal => assign!(globals[GLOBALS_START + usize::from(operation.target)].to_option()),
                     Opcode::StoreGlobal => {
                         globals[GLOBALS_START + usize::from(operation.target)] = right!();
-                        address += 1;
+                        continue 'operations;
                     }
                     Opcode::LoadCell => {
-                        let cell = require!(left!().has_tag(Kind::Cell).then_some(left!()));
-                        assign!(heap.try_read_fields(cell).and_then(|[value]| value.to_option()));
+                        let cell = require!(register!(left).has_tag(Kind::Cell).then_some(register!(left)));
+                        assign!(heap.try_read_fields(cell).and_then(|[value]| value.to_option()))
                     }
                     Opcode::CheckBound => {
-                        require!(left!().to_option());
-                        address += 1;
+                        require!(register!(left).to_option());
+                        continue 'operations;
                     }
                     Opcode::CheckKind => {
-                        require!((left!().kind() == operation.constant.kind()).then_some(()));
-                        address += 1;
+                        require!((register!(left).kind() == operation.constant.kind()).then_some(()));
+                        continue 'operations;
                     }
-                    Opcode::Negate => assign!(compute(left!(), Value::ZERO, |a, _| a.checked_neg(), |a, _| Some(-a))),
-                    Opcode::Add => assign!(compute(left!(), right!(), i64::checked_add, |a, b| Some(a + b))),
-                    Opcode::Subtract => assign!(compute(left!(), right!(), i64::checked_sub, |a, b| Some(a - b))),
-                    Opcode::SubtractFrom => assign!(compute(right!(), left!(), i64::checked_sub, |a, b| Some(a - b))),
-                    Opcode::Multiply => {
-                        assign!(compute(left!(), right!(), |a, b| a.checked_mul(b >> 1), |a, b| Some(a * b)))
+                    Opcode::Not => assign!(test_truth(heap, register!(left)).map(|truth| Value::from_bool(!truth))),
+                    Opcode::Negate => assign!(compute(register!(left), Value::ZERO, |a, _| a.checked_neg(), |a, _| -a)),
+                    Opcode::Absolute => {
+                        assign!(compute(register!(left), Value::ZERO, |a, _| a.checked_abs(), |a, _| a.abs()))
                     }
+                    Opcode::Minimum | Opcode::Maximum => {
+                        let (first, second) = (register!(left), register!(right));
+                        let is_minimum = operation.opcode == Opcode::Minimum;
+                        let (lesser, greater) = if is_minimum { (second, first) } else { (first, second) };
+                        assign!(test_less(heap, lesser, greater).map(|is_less| if is_less { second } else { first }))
+                    }
+                    Opcode::Add => assign!(add(register!(left), register!(right))),
+                    Opcode::AddConstant => assign!(add(register!(left), operation.constant)),
+                    Opcode::Subtract => assign!(subtract(register!(left), register!(right))),
+                    Opcode::SubtractConstant => assign!(subtract(register!(left), operation.constant)),
+                    Opcode::SubtractFrom => assign!(subtract(operation.constant, register!(left))),
+                    Opcode::Multiply => assign!(multiply(register!(left), register!(right))),
+                    Opcode::MultiplyConstant => assign!(multiply(register!(left), operation.constant)),
                     Opcode::Divide => {
                         // A division by zero yields an infinity or NaN, neither of which is immediate.
-                        let quotient = require!(to_exact_float(left!())) / require!(to_exact_float(right!()));
-                        assign!(Value::from_immediate_float(quotient));
+                        let quotient = require!(to_exact_float(register!(left))) / require!(to_exact_float(right!()));
+                        assign!(Value::from_immediate_float(quotient))
                     }
                     Opcode::FloorDivide => {
-                        assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.div_euclid(b) * 2)))
+                        assign!(compute_ints(register!(left), right!(), |a, b| (b > 0).then(|| a.div_euclid(b) * 2)))
                     }
-                    Opcode::Modulo => assign!(compute_ints(left!(), right!(), |a, b| (b > 0).then(|| a.rem_euclid(b)))),
-                    Opcode::ShiftLeft => assign!(compute_ints(left!(), right!(), |a, b| {
+                    Opcode::Modulo => {
+                        assign!(compute_ints(register!(left), right!(), |a, b| (b > 0).then(|| a.rem_euclid(b))))
+                    }
+                    Opcode::ShiftLeft => assign!(compute_ints(register!(left), right!(), |a, b| {
                         (0..124).contains(&b).then(|| a.checked_mul(1 << (b / 2)))?
                     })),
-                    Opcode::ShiftRight => {
-                        assign!(compute_ints(left!(), right!(), |a, b| (0..128)
-                            .contains(&b)
-                            .then(|| a >> (b / 2) & !1)));
-                    }
-                    Opcode::And => assign!(compute_ints(left!(), right!(), |a, b| Some(a & b))),
-                    Opcode::Or => assign!(compute_ints(left!(), right!(), |a, b| Some(a | b))),
-                    Opcode::Xor => assign!(compute_ints(left!(), right!(), |a, b| Some(a ^ b))),
-                    Opcode::Jump => address = operation.target.into(),
-                    Opcode::Branch => branch!(require!(test_truth(heap, right!()))),
-                    Opcode::BranchOnOrder => {
-                        let ordering_bit = match left!().to_doubled_ints(right!()) {
-                            Some(ints) => get_ordering_bit(ints),
-                            None => get_ordering_bit(require!(to_exact_float(left!()).zip(to_exact_float(right!())))),
+                    Opcode::ShiftRight => assign!(compute_ints(register!(left), right!(), |a, b| {
+                        (0..128).contains(&b).then(|| a >> (b / 2) & !1)
+                    })),
+                    Opcode::And => assign!(compute_ints(register!(left), right!(), |a, b| Some(a & b))),
+                    Opcode::Or => assign!(compute_ints(register!(left), right!(), |a, b| Some(a | b))),
+                    Opcode::Xor => assign!(compute_ints(register!(left), right!(), |a, b| Some(a ^ b))),
+                    Opcode::Less | Opcode::Greater | Opcode::Equal => {
+                        let result = match operation.opcode {
+                            Opcode::Less => test_less(heap, register!(left), right!()),
+                            Opcode::Greater => test_less(heap, right!(), register!(left)),
+                            _ => test_equality(heap, register!(left), right!()),
                         };
-                        branch!(ordering_bit & operation.destination != 0);
+                        assign!(result.map(|result| Value::from_bool(result == (operation.target != 0))))
                     }
-                    Opcode::BranchOnEqual => branch!(require!(test_equality(heap, left!(), right!()))),
-                    Opcode::BranchOnSingleton => branch!(left!() == operation.constant),
-                    Opcode::BranchOnMember => {
-                        require!(
-                            matches!(left!().kind(), Kind::Dict | Kind::Set | Kind::List | Kind::Tuple).then_some(())
-                        );
-                        branch!(call_heap!(heap.contains(left!(), right!())));
+                    Opcode::Jump => jump!(operation.target),
+                    Opcode::Branch => branch!(require!(test_truth(heap, register!(left)))),
+                    Opcode::BranchOnLess => branch!(require!(test_less(heap, register!(left), right!()))),
+                    Opcode::BranchOnGreater => branch!(require!(test_less(heap, right!(), register!(left)))),
+                    Opcode::BranchOnEqual => branch!(require!(test_equality(heap, register!(left), right!()))),
+                    Opcode::BranchOnText => {
+                        let text =
+                            &module.texts[usize::from(u16::from_le_bytes([operation.destination, operation.right]))];
+                        branch!(require!(test_text_equality(heap, register!(left), operation.constant, text)))
+                    }
+                    Opcode::BranchOnSingleton => branch!(register!(left) == operation.constant),
+                    Opcode::BranchOnMember | Opcode::BranchOnMemberOfConstant => {
+                        let (container, item) = match operation.opcode {
+                            Opcode::BranchOnMember => (register!(left), right!()),
+                            _ => (operation.constant, register!(left)),
+                        };
+                        let is_member = match container.kind() {
+                            Kind::Dict | Kind::Set | Kind::FrozenSet
+                                if let Some(field) = heap.find_field(container, item) =>
+                            {
+                                charge!(field.gas());
+                                field.value != Value::UNBOUND
+                            }
+                            Kind::Dict | Kind::Set | Kind::List | Kind::Tuple | Kind::Str => {
+                                call_heap!(heap.contains(container, item))
+                            }
+                            _ => break 'operations,
+                        };
+                        upcoming =
+                            operations[usize::from(if is_member { operation.target } else { operation.next })..].iter();
                         check_heap!();
+                        continue;
                     }
                     Opcode::ForNext => {
-                        let Some(item) = heap.try_advance_iterator(left!()) else {
-                            require!(heap.try_finish_iterator(left!()));
-                            address = operation.target.into();
-                            continue;
+                        let Some(item) = heap.try_advance_iterator(register!(left)) else { end_iteration!() };
+                        register!(destination) = item;
+                        jump!(operation.next)
+                    }
+                    Opcode::ForNextPair => {
+                        let pair = match heap.try_advance_in_sequence(register!(left)) {
+                            Some(item) if let Some(pair) = read_pair(heap, item) => pair,
+                            Some(item) => {
+                                register!(destination) = item;
+                                jump!(operation.next)
+                            }
+                            None if let Some(pair) = heap.try_advance_to_pair(register!(left)) => {
+                                charge!(2);
+                                pair
+                            }
+                            None => end_iteration!(),
                         };
-                        registers[usize::from(operation.destination)] = item;
-                        address = operation.next.into();
+                        [register!(right), registers[usize::from(operation.right.wrapping_add(1))]] = pair;
+                        jump!(usize::from(operation.next) + 1)
                     }
-                    Opcode::GetIterator => {
-                        require!(matches!(right!().kind(), Kind::List | Kind::Tuple).then_some(()));
-                        assign!(Some(call_heap!(heap.new_iterator(
-                            IteratorMode::Sequence,
-                            right!(),
-                            Value::ZERO,
-                            Value::ZERO
-                        ))));
-                        check_heap!();
-                    }
+                    Opcode::GetIterator => assign_and_check_heap!(call_heap!(heap.get_iterator(right!()))),
                     Opcode::Build => {
-                        let items = &registers[operation.left.into()..][..operation.target.into()];
-                        assign!(Some(call_heap!(build_collection(
-                            heap,
-                            COLLECTIONS[usize::from(operation.next)],
-                            items
-                        ))));
-                        check_heap!();
+                        let collection = COLLECTIONS[usize::from(operation.next)];
+                        assign_and_check_heap!(call_heap!(build_collection(heap, collection, arguments!())))
                     }
                     Opcode::Unpack => {
                         let items = heap
-                            .try_get_item_block(left!())
+                            .try_get_item_block(register!(left))
                             .filter(|items| items.length == usize::from(operation.target));
                         let items = require!(items.and_then(|items| heap.words.get(items.to_range())));
-                        for (index, item) in items.iter().enumerate() {
-                            registers[usize::from(operation.destination.wrapping_add(index as u8))] = *item;
-                        }
-                        address += 1;
+                        copy_values(&mut registers[operation.destination.into()..], items);
+                        continue 'operations;
                     }
-                    Opcode::GetItem
-                        if left!().has_tag(Kind::Dict)
-                            && let Some(field) = heap.find_field(left!(), right!())
-                            && slice_gas >= FIELD_SEARCH_GAS as i64 =>
-                    {
-                        slice_gas -= FIELD_SEARCH_GAS as i64;
-                        assign!(field.to_option());
-                    }
-                    Opcode::GetItem if left!().has_tag(Kind::Dict) => {
-                        assign!(call_heap!(heap.get_dict_item(left!(), right!())));
-                        check_heap!();
+                    Opcode::GetField => {
+                        require!(register!(left).has_tag(Kind::Dict).then_some(()));
+                        let name = &module.texts[usize::from(operation.target)];
+                        let field = require!(heap.find_named_field(register!(left), operation.constant, name));
+                        charge!(field.gas());
+                        assign!(field.value.to_option())
                     }
                     Opcode::GetItem => {
-                        assign!(locate_item(heap, left!(), right!()).and_then(|offset| heap.words.get(offset)).copied())
+                        let (object, key) = (register!(left), right!());
+                        if object.has_tag(Kind::Dict) {
+                            assign_and_check_heap!(require!(get_dict_item!(object, key)))
+                        }
+                        match locate_item(heap, object, key) {
+                            Some(offset) => assign!(heap.words.get(offset).copied()),
+                            None => assign!(get_character(heap, object, key)),
+                        }
+                    }
+                    Opcode::GetSlice => {
+                        let stop = usize::from(operation.target);
+                        let stop = if operation.next == 0 { registers[stop] } else { module.constants[stop] };
+                        charge!(2);
+                        assign!(get_substring(heap, register!(left), right!(), stop))
                     }
                     Opcode::SetItem | Opcode::SetItemToConstant => {
-                        let (object, register) = (left!(), registers[usize::from(operation.destination)]);
-                        let (key, value) = if operation.opcode == Opcode::SetItem {
-                            (right!(), register)
-                        } else {
-                            (register, operation.constant)
+                        let (key, value) = match operation.opcode {
+                            Opcode::SetItem => (right!(), register!(destination)),
+                            _ => (register!(destination), operation.constant),
                         };
-                        if object.has_tag(Kind::Dict) {
-                            call_heap!(heap.set_dict_item(object, key, value));
-                        } else {
-                            let offset =
-                                require!(locate_item(heap, object, key).filter(|_| object.has_tag(Kind::List)));
-                            require!(heap.store(offset, value).ok());
+                        let object = register!(left);
+                        if object.has_tag(Kind::List) {
+                            require!(heap.store(require!(locate_item(heap, object, key)), value).ok());
+                            continue 'operations;
                         }
-                        address += 1;
+                        require!(object.has_tag(Kind::Dict).then_some(()));
+                        call_heap!(heap.set_dict_item(object, key, value));
                         check_heap!();
+                        continue;
                     }
                     Opcode::GetOrDefault => {
-                        require!(left!().has_tag(Kind::Dict).then_some(()));
-                        let has_default = operation.target == 2;
-                        let default = if has_default {
-                            registers[usize::from(operation.right.wrapping_add(1))]
-                        } else {
-                            Value::NONE
-                        };
-                        assign!(call_heap!(heap.get_dict_item(left!(), right!())).or(Some(default)));
-                        check_heap!();
+                        require!(register!(left).has_tag(Kind::Dict).then_some(()));
+                        assign_and_check_heap!(match get_dict_item!(register!(left), register!(right)) {
+                            Some(value) => value,
+                            None if operation.target == 2 => registers[usize::from(operation.right.wrapping_add(1))],
+                            None => Value::NONE,
+                        })
                     }
                     Opcode::Append => {
-                        require!(heap.try_append_item(left!(), right!()));
-                        address += 1;
+                        require!(heap.try_append_item(register!(left), right!()));
+                        continue 'operations;
                     }
-                    Opcode::CallAppend => assign!(heap.try_append_item(left!(), right!()).map(|()| Value::NONE)),
-                    Opcode::Length if left!().has_tag(Kind::Str) && left!().to_span().is_known_ascii => {
-                        assign!(Some(Value::from_usize(left!().to_span().length)));
+                    Opcode::CallAppend => {
+                        require!(register!(left).has_tag(Kind::List).then_some(()));
+                        if heap.try_append_item(register!(left), register!(right)).is_none() {
+                            call_heap!(heap.append_item(register!(left), register!(right)));
+                        }
+                        assign_and_check_heap!(Value::NONE)
                     }
-                    Opcode::Length => {
-                        assign!(heap.try_get_item_block(left!()).map(|items| Value::from_usize(items.length)))
-                    }
-                    Opcode::Call => call_function!(right!(), []),
-                    Opcode::CallMethod if !registers[usize::from(operation.right)].has_tag(Kind::Instance) => {
-                        let receiver = registers[usize::from(operation.right)];
-                        require!((!heap.is_object(receiver)).then_some(()));
-                        let method = require!(find_instance_method(heap, module, receiver, operation.next));
-                        let arguments = &registers[operation.left.into()..][..operation.target.into()];
-                        let Some(result) = call_heap!(try_call_native(heap, module, method, Some(receiver), arguments))
-                        else {
-                            break 'frames Ok(Exit::Control);
-                        };
-                        assign!(Some(result));
-                        check_heap!();
+                    Opcode::Length => assign!(get_length(heap, register!(left)).map(Value::from_usize)),
+                    Opcode::Call => (right!(), None),
+                    Opcode::CallMethod if register!(right).has_tag(Kind::Instance) => {
+                        let receiver = register!(right);
+                        (require!(call_heap!(heap.try_find_method(receiver, operation.constant))), Some(receiver))
                     }
                     Opcode::CallMethod => {
-                        let receiver = registers[usize::from(operation.right)];
-                        let method = require!(call_heap!(heap.try_find_method(receiver, operation.constant)));
-                        call_function!(method, [receiver])
+                        let receiver = register!(right);
+                        require!((!heap.is_object(receiver)).then_some(()));
+                        call_native!(find_instance_method(heap, module, receiver, operation.next), Some(receiver))
                     }
+                    Opcode::CallNative => call_native!(module.builtins[usize::from(operation.next)], None),
                     Opcode::GetAttribute => {
-                        assign!(call_heap!(heap.try_get_attribute(left!(), operation.constant)));
-                        check_heap!();
+                        let attribute = call_heap!(heap.try_get_attribute(register!(left), operation.constant));
+                        assign_and_check_heap!(require!(attribute))
                     }
                     Opcode::SetAttribute => {
-                        let value = registers[usize::from(operation.destination)];
-                        require!(call_heap!(heap.try_set_attribute(left!(), operation.constant, value)));
-                        address += 1;
+                        let value = register!(destination);
+                        require!(call_heap!(heap.try_set_attribute(register!(left), operation.constant, value)));
                         check_heap!();
+                        continue;
                     }
-                    Opcode::CallNative => {
-                        let builtin = require!(module.builtins[usize::from(operation.next)]);
-                        let arguments = &registers[operation.left.into()..][..operation.target.into()];
-                        let Some(result) = call_heap!(try_call_native(heap, module, builtin, None, arguments)) else {
-                            break 'frames Ok(Exit::Control);
-                        };
-                        assign!(Some(result));
-                        check_heap!();
-                    }
-                    Opcode::Control => break 'frames Ok(Exit::Control),
+                    Opcode::Control => exit!(Ok(Exit::Control)),
+                    Opcode::Yield => exit!(Ok(Exit::Yield(right!()))),
                     Opcode::Return => {
                         let result = right!();
                         frame = *require!(frames.get(frames.len().wrapping_sub(2)));
                         frames.pop();
                         globals[frame.base + frame.result_register] = result;
-                        address = frame.address + 1;
+                        (function, address) = (&module.functions[frame.function], frame.address + 1);
                         continue 'frames;
                     }
+                };
+                let (callee_index, captures) = require!(get_callee(heap, callee));
+                let callee = require!(module.functions.get(callee_index));
+                let (receiver_count, argument_count) = (usize::from(receiver.is_some()), usize::from(operation.target));
+                require!((frames.len() < CALL_DEPTH_MAX && callee.closure_length == captures.len()).then_some(()));
+                let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
+                let first_argument = usize::from(operation.left);
+                if callee.small_argument_count == Some((receiver_count + argument_count) as u8)
+                    && argument_count <= SMALL_ARGUMENT_COUNT_MAX
+                    && let Some(&arguments) = registers[first_argument..].first_chunk::<SMALL_ARGUMENT_COUNT_MAX>()
+                    && let Some(slots) = stack.get_mut(base - FRAME_HEADER_LENGTH..base + WINDOW_LENGTH)
+                {
+                    // Copies of constant length take no branches. Each overwrites the excess of the one before.
+                    let (header, slots) = slots.split_at_mut(FRAME_HEADER_LENGTH);
+                    header.fill(Value::UNBOUND);
+                    slots[0] = receiver.unwrap_or(Value::UNBOUND);
+                    slots[receiver_count..][..SMALL_ARGUMENT_COUNT_MAX].copy_from_slice(&arguments);
+                    slots[receiver_count + argument_count..][..SMALL_REGISTER_COUNT_MAX].fill(Value::UNBOUND);
+                } else {
+                    if !callee.plain_argument_counts.contains(&(receiver_count + argument_count)) {
+                        exit!(Ok(Exit::Control));
+                    }
+                    // A small call arrives here if the stack must grow, which its gas must not depend on.
+                    charge!(callee.register_count.saturating_sub(SMALL_REGISTER_COUNT_MAX) / 4);
+                    if stack.len() < base + WINDOW_LENGTH {
+                        stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
+                    }
+                    let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
+                    let arguments = &caller_slots[frame.base + first_argument..][..argument_count];
+                    fill_frame(slots, callee, receiver, arguments, captures);
                 }
+                if let Some(caller) = frames.last_mut() {
+                    (caller.address, caller.result_register) = (get_next_address!() - 1, operation.destination.into());
+                }
+                frame = Frame { function: callee_index, address: 0, base, result_register: 0 };
+                frames.push(frame);
+                (function, address) = (callee, 0);
+                continue 'frames;
             }
-            match call_heap!(execute_instruction(heap, module, function, globals, window, address)) {
+            match call_heap!(execute_instruction(heap, module, function, globals, window, get_next_address!() - 1)) {
                 Some(next_address) => address = next_address,
-                None => break Ok(Exit::Control),
+                None => exit!(Ok(Exit::Control)),
             }
-            check_heap!();
+            if heap.words.len() > *collection_threshold {
+                break Ok(Exit::HeapFull);
+            }
         };
         heap.gas_remaining.set(slice_end.wrapping_add_signed(slice_gas));
         self.get_frame_mut().address = address;

@@ -8,6 +8,7 @@ mod generator;
 mod image;
 mod instruction;
 mod native_call;
+mod shortcuts;
 mod suspend;
 mod top_level;
 mod unwind;
@@ -270,6 +271,10 @@ impl Interpreter {
             }
             let flow = match self.run_fast_paths(module, slice_end) {
                 Ok(fast_path::Exit::Control) => self.execute_control_instruction(module, host),
+                Ok(fast_path::Exit::Resume(generator)) => {
+                    self.resume_generator(module, generator).map(|()| Flow::Continue)
+                }
+                Ok(fast_path::Exit::Yield(item)) => self.yield_item(module, item).map(|()| Flow::Continue),
                 Ok(fast_path::Exit::HeapFull) => continue,
                 Ok(fast_path::Exit::SliceEnd) if self.heap.gas_remaining.get() == 0 => {
                     self.heap.release_gas(1);

@@ -1,5 +1,6 @@
 //! Loading: decoding, verification, and the analyses that the interpreter relies on.
 
+mod constant_text;
 mod constants;
 mod liveness;
 mod name;
@@ -18,10 +19,14 @@ use crate::heap::Symbols;
 use crate::registry::{self, Attributes, Builtin, REGISTRY, Registry};
 use crate::signature::Signature;
 use crate::value::Value;
+pub(crate) use constant_text::ConstantText;
 use liveness::Liveness;
 pub(crate) use name::QualifiedName;
 use snapshot::Snapshot;
 use specialize::Operation;
+
+/// The number of registers that a call clears without a loop.
+pub(crate) const SMALL_REGISTER_COUNT_MAX: usize = 14;
 
 /// Why bytes are not a valid module.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -60,6 +65,8 @@ pub struct Module {
     pub(crate) attributes: Vec<&'static Attributes>,
     /// For each constant, the builtin that it is.
     pub(crate) builtins: Vec<Option<&'static Builtin>>,
+    /// For each constant, its content if it is a short str.
+    pub(crate) texts: Vec<ConstantText>,
     pub(crate) global_names: Vec<String>,
     /// The index of the function that replaces a builtin.
     pub(crate) fallbacks: FxHashMap<Value, usize>,
@@ -72,8 +79,13 @@ pub(crate) struct Function {
     /// The fast path of each instruction.
     pub operations: Vec<Operation>,
     pub register_count: usize,
-    /// The number of arguments with which a call only has to copy them and the captures; `usize::MAX` if there is none.
-    pub plain_argument_count: usize,
+    /// The numbers of positional arguments with which a call only has to copy them, `defaults` and the captures.
+    pub plain_argument_counts: std::ops::Range<usize>,
+    /// The number of parameters, if calls with that many arguments are plain, there are no captures, and there are at most
+    /// `SMALL_REGISTER_COUNT_MAX` registers.
+    pub small_argument_count: Option<u8>,
+    /// For each parameter, its constant default or unbound.
+    pub defaults: Box<[Value]>,
     /// The number of values of `MakeFunction`.
     pub closure_length: usize,
     pub signature: Signature,
@@ -131,14 +143,23 @@ impl Module {
             let liveness = Liveness::compute(&code, &mut work_budget);
             let liveness = liveness.ok_or_else(|| LoadError::TooComplex { function: code.name.clone() })?;
             let signature = build_signature(&code);
-            let is_plain = signature.positional_count == signature.get_slot_count()
-                && get_closure_length(&code) == usize::from(code.capture_count)
+            let is_plain = get_closure_length(&code) == usize::from(code.capture_count)
                 && code.register_count <= u8::MAX.into()
                 && !code.is_generator;
+            let get_default = |parameter: &bytecode::Parameter| match parameter.default {
+                ParameterDefault::Constant(index) => pool.values[usize::from(index)],
+                ParameterDefault::Required | ParameterDefault::Computed => Value::UNBOUND,
+            };
+            let plain_argument_counts = if is_plain { signature.get_plain_argument_counts() } else { 0..0 };
+            let is_small = plain_argument_counts.contains(&code.parameters.len())
+                && code.capture_count == 0
+                && usize::from(code.register_count) <= SMALL_REGISTER_COUNT_MAX;
             functions.push(Function {
                 operations: specialize::specialize(&code, &liveness, &program.constants, &pool.values),
                 register_count: code.register_count.into(),
-                plain_argument_count: if is_plain { signature.positional_count } else { usize::MAX },
+                plain_argument_counts,
+                small_argument_count: is_small.then_some(code.parameters.len() as u8),
+                defaults: code.parameters.iter().map(get_default).collect(),
                 closure_length: get_closure_length(&code),
                 signature,
                 code,
@@ -150,6 +171,7 @@ impl Module {
             is_atomic: program.is_atomic,
             functions,
             attributes: program.constants.iter().map(get_attributes).collect(),
+            texts: program.constants.iter().map(|constant| ConstantText::new(constant).unwrap_or_default()).collect(),
             builtins: pool.values.iter().map(|value| REGISTRY.get_builtin(*value)).collect(),
             constants: pool.values,
             shared_words: pool.words,

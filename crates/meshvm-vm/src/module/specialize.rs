@@ -4,30 +4,27 @@
 //! instructions that follow. For any other types the interpreter executes the original instruction, so a fast path
 //! never defines semantics and needs no addresses of its own.
 
+use super::ConstantText;
 use super::liveness::Liveness;
 use crate::bytecode::{
     BinaryOperator, Collection, CompareOperator, Constant, Function, Instruction, Operand, UnaryOperator, Window,
 };
 use crate::native::get_builtin_value;
 use crate::objects::get_kind_name;
-use crate::registry::{REGISTRY, get_attributes};
+use crate::registry::{Implementation, REGISTRY, get_attributes};
 use crate::value::{Kind, Value};
-
-/// The bits of [`Operation::destination`] that make a comparison jump.
-pub(crate) const IF_LESS: u8 = 1;
-pub(crate) const IF_EQUAL: u8 = 2;
-pub(crate) const IF_GREATER: u8 = 4;
-const IF_ANY: u8 = IF_LESS | IF_EQUAL | IF_GREATER;
 
 pub(crate) const COLLECTIONS: [Collection; 4] =
     [Collection::List, Collection::Tuple, Collection::Set, Collection::Dict];
 
-/// In these comments, `left` is a register and `right` is the register or the constant of the operation.
+/// In these comments, `left` is a register and `right` is the register or the constant of the operation. Where an opcode
+/// has a variant named `..Constant`, only that variant has a constant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Opcode {
     Generic,
     /// `destination = right`.
     Move,
+    MoveConstant,
     /// `destination = globals[target]`.
     LoadGlobal,
     /// `globals[target] = right`.
@@ -36,12 +33,21 @@ pub(crate) enum Opcode {
     CheckBound,
     /// Checks that `left` has the kind of `constant`, which has the attribute.
     CheckKind,
+    Not,
     Negate,
+    /// `destination = abs(left)`.
+    Absolute,
+    /// `destination = min(left, right)`.
+    Minimum,
+    Maximum,
     Add,
+    AddConstant,
     Subtract,
+    SubtractConstant,
     /// `destination = right - left`.
     SubtractFrom,
     Multiply,
+    MultiplyConstant,
     Divide,
     FloorDivide,
     Modulo,
@@ -50,25 +56,40 @@ pub(crate) enum Opcode {
     And,
     Or,
     Xor,
+    /// `destination = left < right`, or its negation if `target` is zero.
+    Less,
+    Greater,
+    Equal,
     Jump,
-    /// Continues at `target` if `right` is true, and otherwise at `next`.
+    /// Continues at `target` if `left` is true, and otherwise at `next`.
     Branch,
-    /// Continues at `target` if the ordering of `left` and `right` is among the bits of `destination`, else at `next`.
-    BranchOnOrder,
+    /// Continues at `target` if `left < right`, and otherwise at `next`.
+    BranchOnLess,
+    BranchOnGreater,
     /// Continues at `target` if `left == right`, and otherwise at `next`.
     BranchOnEqual,
+    /// `BranchOnEqual` with the `ConstantText` whose index has the bytes `destination` and `right`.
+    BranchOnText,
     /// Continues at `target` if `left` is the singleton `right`, and otherwise at `next`.
     BranchOnSingleton,
-    /// Continues at `target` if the dict or set `left` contains `right`, and otherwise at `next`.
+    /// Continues at `target` if `left` contains `right`, and otherwise at `next`.
     BranchOnMember,
+    /// Like `BranchOnMember`, if `constant` contains `left`.
+    BranchOnMemberOfConstant,
     GetIterator,
     /// `destination` is the collection number `next` of `COLLECTIONS`, of `target` registers from `left` on.
     Build,
     /// Advances the iterator `left`, and continues at `next`, or at `target` if it has ended.
     ForNext,
+    /// `ForNext`, and the instruction at `next`, which unpacks the item into two registers from `right` on.
+    ForNextPair,
     /// Unpacks `left` into `target` registers from `destination` on.
     Unpack,
     GetItem,
+    /// `GetItem` with the `ConstantText` number `target`.
+    GetField,
+    /// `destination = left[right:stop]`, where `stop` is the register `target` if `next` is zero, and otherwise that constant.
+    GetSlice,
     /// `left[right] = destination`.
     SetItem,
     /// `left[destination] = right`.
@@ -90,7 +111,8 @@ pub(crate) enum Opcode {
     /// Like `Call`, for the builtin that is the constant `next`.
     CallNative,
     Return,
-    /// An instruction that always changes the call stack.
+    Yield,
+    /// A call that always leaves the inner loop.
     Control,
 }
 
@@ -136,10 +158,20 @@ pub(super) fn specialize(
         addresses.clone().map(|address| specializer.select(address).unwrap_or(GENERIC)).collect();
     for address in addresses {
         // The jump at the end of a loop does the work of the loop's head, if that cannot raise an exception.
-        use Opcode::{Branch, BranchOnEqual, BranchOnOrder, BranchOnSingleton, ForNext};
+        use Opcode::*;
         if let Instruction::Jump { target } = function.instructions[address]
             && let head = operations[target as usize]
-            && matches!(head.opcode, ForNext | Branch | BranchOnOrder | BranchOnEqual | BranchOnSingleton)
+            && matches!(
+                head.opcode,
+                ForNext
+                    | ForNextPair
+                    | Branch
+                    | BranchOnLess
+                    | BranchOnGreater
+                    | BranchOnEqual
+                    | BranchOnText
+                    | BranchOnSingleton
+            )
         {
             operations[address] = head;
         }
@@ -154,6 +186,14 @@ impl Specializer<'_> {
             Operand::Register(register) => (register.try_into().ok()?, Value::UNBOUND),
             Operand::Constant(index) => (0, self.values[usize::from(index)]),
         };
+        let opcode = match opcode {
+            _ if constant == Value::UNBOUND => opcode,
+            Opcode::Move => Opcode::MoveConstant,
+            Opcode::Add => Opcode::AddConstant,
+            Opcode::Subtract => Opcode::SubtractConstant,
+            Opcode::Multiply => Opcode::MultiplyConstant,
+            _ => opcode,
+        };
         Some(Operation {
             opcode,
             destination: destination.try_into().ok()?,
@@ -162,6 +202,12 @@ impl Specializer<'_> {
             constant,
             ..GENERIC
         })
+    }
+
+    /// The index of the constant `operand`, if it is a [`ConstantText`].
+    fn find_short_text(&self, operand: Operand) -> Option<u16> {
+        let Operand::Constant(index) = operand else { return None };
+        ConstantText::new(&self.constants[usize::from(index)]).map(|_| index)
     }
 
     fn select(&self, address: usize) -> Option<Operation> {
@@ -192,6 +238,9 @@ impl Specializer<'_> {
             Instruction::Unary { operator: UnaryOperator::Negate, destination, source } => {
                 self.build(Opcode::Negate, destination, source, UNUSED)
             }
+            Instruction::Unary { operator: UnaryOperator::Not, destination, source } => {
+                self.build(Opcode::Not, destination, source, UNUSED)
+            }
             Instruction::Binary { operator, destination, left, right, .. } => {
                 self.select_binary(operator, destination, left, right)
             }
@@ -202,7 +251,7 @@ impl Specializer<'_> {
                 Some(Operation { opcode: Opcode::Jump, target: target.try_into().ok()?, ..GENERIC })
             }
             Instruction::JumpIf { condition, expected, target } => {
-                set_branch_targets(self.build(Opcode::Branch, 0, UNUSED, condition)?, expected, target, address + 1)
+                set_branch_targets(self.build(Opcode::Branch, 0, condition, UNUSED)?, expected, target, address + 1)
             }
             Instruction::GetIterator { destination, source } => {
                 self.build(Opcode::GetIterator, destination, UNUSED, source)
@@ -214,7 +263,20 @@ impl Specializer<'_> {
                 Some(Operation { target: items.count, next, ..operation })
             }
             Instruction::ForNext { destination, iterator, exit } => {
-                let operation = self.build(Opcode::ForNext, destination, Register(iterator), UNUSED)?;
+                let (opcode, first_target) = match self.function.instructions[address + 1] {
+                    Instruction::Unpack {
+                        targets: Window { first: first @ ..255, count: 2 },
+                        source,
+                        starred: None,
+                    } if source == Register(destination)
+                        && ((first..first + 2).contains(&destination)
+                            || !self.liveness.is_live(address + 2, destination.into())) =>
+                    {
+                        (Opcode::ForNextPair, first)
+                    }
+                    _ => (Opcode::ForNext, 0),
+                };
+                let operation = self.build(opcode, destination, Register(iterator), Register(first_target))?;
                 Some(Operation { target: exit.try_into().ok()?, next: (address + 1).try_into().ok()?, ..operation })
             }
             Instruction::Unpack { targets, source, starred: None }
@@ -222,7 +284,19 @@ impl Specializer<'_> {
             {
                 with_target(self.build(Opcode::Unpack, targets.first, source, UNUSED), targets.count)
             }
+            Instruction::GetItem { destination, object, key } if let Some(index) = self.find_short_text(key) => {
+                with_target(self.build(Opcode::GetField, destination, object, key), index)
+            }
             Instruction::GetItem { destination, object, key } => self.build(Opcode::GetItem, destination, object, key),
+            Instruction::GetSlice { destination, object, start, stop, step: Operand::Constant(step) }
+                if self.values[usize::from(step)] == Value::NONE =>
+            {
+                let (target, next) = match stop {
+                    Register(register) => (u8::try_from(register).ok()?.into(), 0),
+                    Operand::Constant(index) => (index, 1),
+                };
+                Some(Operation { target, next, ..self.build(Opcode::GetSlice, destination, object, start)? })
+            }
             Instruction::SetItem { object, key, source: Register(source) } => {
                 self.build(Opcode::SetItem, source, Register(object), key)
             }
@@ -233,12 +307,20 @@ impl Specializer<'_> {
             Instruction::Call { destination, callee, arguments, keywords: None } if arguments.to_range().end <= 256 => {
                 let operation =
                     self.build(Opcode::Call, destination, Register(arguments.to_range().start as u16), callee)?;
-                let (opcode, next) = match (callee, REGISTRY.get_builtin(operation.constant)) {
-                    (_, Some(builtin)) if builtin.name == "len" && arguments.count == 1 => (Opcode::Length, 0),
-                    (Operand::Constant(index), Some(_)) => (Opcode::CallNative, index),
-                    _ => (Opcode::Call, 0),
+                let (Operand::Constant(index), Some(builtin)) = (callee, REGISTRY.get_builtin(operation.constant))
+                else {
+                    return Some(Operation { target: arguments.count, ..operation });
                 };
-                Some(Operation { opcode, target: arguments.count, next, ..operation })
+                let opcode = match (builtin.name, arguments.count) {
+                    ("len", 1) => Opcode::Length,
+                    ("abs", 1) => Opcode::Absolute,
+                    ("min", 2) => Opcode::Minimum,
+                    ("max", 2) => Opcode::Maximum,
+                    _ if matches!(builtin.implementation, Implementation::Function(_)) => Opcode::CallNative,
+                    _ => Opcode::Control,
+                };
+                let right = operation.left.wrapping_add(1);
+                Some(Operation { opcode, right, target: arguments.count, next: index, ..operation })
             }
             Instruction::CallMethod {
                 destination,
@@ -274,7 +356,10 @@ impl Specializer<'_> {
             Instruction::Return { source } if !self.function.is_generator && !self.function.is_initializer() => {
                 self.build(Opcode::Return, 0, UNUSED, source)
             }
-            Instruction::Yield { .. } => Some(Operation { opcode: Opcode::Control, ..GENERIC }),
+            Instruction::Yield { source } => self.build(Opcode::Yield, 0, UNUSED, source),
+            Instruction::Call { keywords: Some(_), .. } | Instruction::CallMethod { keywords: Some(_), .. } => {
+                Some(Operation { opcode: Opcode::Control, ..GENERIC })
+            }
             _ => None,
         }
     }
@@ -304,7 +389,7 @@ impl Specializer<'_> {
         self.build(opcode, destination, left, right).or_else(|| self.build(swapped_opcode?, destination, right, left))
     }
 
-    /// Fuses a comparison with the `JumpIf` that is the only reader of its result.
+    /// Fuses a comparison with a `JumpIf` that is the only reader of its result.
     fn select_comparison(
         &self,
         address: usize,
@@ -314,30 +399,43 @@ impl Specializer<'_> {
         right: Operand,
     ) -> Option<Operation> {
         use CompareOperator::*;
-        let Instruction::JumpIf { condition, expected, target } = self.function.instructions[address + 1] else {
-            return None;
+        // The fast paths accept no NaN, so `<=` is the negation of `>`.
+        let is_negated = matches!(operator, NotEqual | LessEqual | GreaterEqual | IsNot | NotIn);
+        let build_either = |opcode, swapped_opcode| {
+            self.build(opcode, result, left, right).or_else(|| self.build(swapped_opcode, result, right, left))
         };
         let is_read_at = |address: usize| self.liveness.is_live(address, result.into());
-        if condition != Operand::Register(result) || is_read_at(target as usize) || is_read_at(address + 2) {
-            return None;
+        if let Instruction::JumpIf { condition, expected, target } = self.function.instructions[address + 1]
+            && condition == Operand::Register(result)
+            && !is_read_at(target as usize)
+            && !is_read_at(address + 2)
+        {
+            let operation = match operator {
+                Less | GreaterEqual => build_either(Opcode::BranchOnLess, Opcode::BranchOnGreater),
+                Greater | LessEqual => build_either(Opcode::BranchOnGreater, Opcode::BranchOnLess),
+                Equal | NotEqual if let Some(index) = self.find_short_text(right) => {
+                    let [low, high] = index.to_le_bytes();
+                    let operation = self.build(Opcode::BranchOnText, low.into(), left, right);
+                    operation.map(|operation| Operation { right: high, ..operation })
+                }
+                Equal | NotEqual => build_either(Opcode::BranchOnEqual, Opcode::BranchOnEqual),
+                Is | IsNot => self
+                    .build(Opcode::BranchOnSingleton, 0, left, right)
+                    .filter(|operation| [Value::NONE, Value::TRUE, Value::FALSE].contains(&operation.constant)),
+                In | NotIn if matches!(right, Operand::Constant(_)) => {
+                    self.build(Opcode::BranchOnMemberOfConstant, 0, left, right)
+                }
+                In | NotIn => self.build(Opcode::BranchOnMember, 0, right, left),
+            };
+            return set_branch_targets(operation?, expected != is_negated, target, address + 2);
         }
-        let build_order = |mask: u8| {
-            let swapped_mask = if mask & IF_EQUAL == 0 { mask ^ IF_ANY ^ IF_EQUAL } else { mask ^ IF_ANY | IF_EQUAL };
-            let operation = self.build(Opcode::BranchOnOrder, mask.into(), left, right);
-            operation.or_else(|| self.build(Opcode::BranchOnOrder, swapped_mask.into(), right, left))
-        };
         let operation = match operator {
-            Less => build_order(IF_LESS),
-            LessEqual => build_order(IF_LESS | IF_EQUAL),
-            Greater => build_order(IF_GREATER),
-            GreaterEqual => build_order(IF_GREATER | IF_EQUAL),
-            Equal | NotEqual => self.build(Opcode::BranchOnEqual, 0, left, right),
-            Is | IsNot => self
-                .build(Opcode::BranchOnSingleton, 0, left, right)
-                .filter(|operation| [Value::NONE, Value::TRUE, Value::FALSE].contains(&operation.constant)),
-            In | NotIn => self.build(Opcode::BranchOnMember, 0, right, left),
+            Less | GreaterEqual => build_either(Opcode::Less, Opcode::Greater),
+            Greater | LessEqual => build_either(Opcode::Greater, Opcode::Less),
+            Equal | NotEqual => build_either(Opcode::Equal, Opcode::Equal),
+            Is | IsNot | In | NotIn => None,
         };
-        set_branch_targets(operation?, expected != matches!(operator, NotEqual | IsNot | NotIn), target, address + 2)
+        Some(Operation { target: (!is_negated).into(), ..operation? })
     }
 }
 

@@ -231,7 +231,10 @@ impl Heap {
             (Kind::List | Kind::Tuple, _) => Ok(self.find_item(container, item, 0..usize::MAX)?.is_some()),
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => {
                 self.charge(4 + (container.to_span().length + item.to_span().length) / 4)?;
-                Ok(memchr::memmem::find(self.get_bytes(container)?, self.get_bytes(item)?).is_some())
+                Ok(match (self.get_bytes(container)?, self.get_bytes(item)?) {
+                    (text, [byte]) => text.contains(byte),
+                    (text, part) => memchr::memmem::find(text, part).is_some(),
+                })
             }
             _ if self.is_object(container) => self.search_object(container, item),
             (Kind::Iterator | Kind::Generator, _) if self.has_classes() => Err(Fault::NeedsFallback.into()),
@@ -286,6 +289,16 @@ impl Heap {
             Some(int) => Ok(mix_hash(int as u64)),
             None => self.hash_nested_value(value, 0),
         }
+    }
+
+    /// [`Self::hash_value`] of an immediate int or a short str, which needs no gas of its own.
+    #[inline(always)]
+    pub(super) fn hash_simple_key(&self, key: Value) -> Option<u64> {
+        if let Some(int) = key.to_small_int() {
+            return Some(mix_hash(int as u64));
+        }
+        (key.has_tag(Kind::Str) && key.to_span().length <= super::FIELD_NAME_BYTES_MAX).then_some(())?;
+        self.try_read_span(key.to_span()).map(XxHash3_64::oneshot)
     }
 
     pub(crate) fn hash_nested_value(&mut self, value: Value, depth: usize) -> Result<u64> {

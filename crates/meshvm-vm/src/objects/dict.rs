@@ -5,6 +5,8 @@
 //! At a hop, the collector *packs* each small dict with str keys: it keeps only its values, and shares the tuple of its
 //! keys with similar dicts. Adding or removing a key unpacks it.
 
+use std::num::NonZeroUsize;
+
 use crate::fault::{Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::value::{Block, Kind, Value};
@@ -19,7 +21,28 @@ const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
 const MODIFICATION_COUNT_MASK: usize = (1 << 14) - 1;
 pub(crate) const FIELD_NAME_BYTES_MAX: usize = 64;
 const BUCKET_BYTES: usize = 4;
-pub(crate) const FIELD_SEARCH_GAS: usize = 6;
+const SEARCH_GAS: usize = 2;
+/// The buckets that a search may read for `SEARCH_GAS`.
+const PROBE_COUNT_MAX: usize = 8;
+
+/// The result of a search, and the gas that the caller must charge for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Field {
+    /// Unbound for a missing key.
+    pub value: Value,
+    gas: NonZeroUsize,
+}
+
+impl Field {
+    #[inline(always)]
+    pub(crate) fn new(value: Value, extra_gas: usize) -> Self {
+        Self { value, gas: const { NonZeroUsize::new(SEARCH_GAS).unwrap() }.saturating_add(extra_gas) }
+    }
+
+    pub(crate) fn gas(self) -> usize {
+        self.gas.get()
+    }
+}
 
 /// The fields of a decoded dict.
 #[derive(Clone, Copy)]
@@ -36,6 +59,12 @@ impl Table {
     fn get_bucket_count(self) -> usize {
         (self.index.to_span().length / BUCKET_BYTES).saturating_sub(1)
     }
+}
+
+/// Whether `key` is a str, an immediate int or removed. Two such keys of different kinds are never equal.
+#[inline(always)]
+fn is_simple_key(key: Value) -> bool {
+    key.has_tag(Kind::Str) || key.to_small_int().is_some() || key == Value::UNBOUND
 }
 
 fn get_bucket_tag(hash: u64) -> usize {
@@ -103,18 +132,15 @@ impl Heap {
         Ok(self.new_object(Kind::Storage, entries[..capacity].as_flattened())?.to_block())
     }
 
-    /// The key and the value of the entry `index`, which may have been removed.
-    #[inline]
-    pub(super) fn get_entry(&mut self, dict: Value, index: usize) -> Result<Option<[Value; 2]>> {
-        if let Some([keys, values]) = self.get_packed_blocks(self.read_fields(dict)?) {
-            return Ok(self
-                .read(keys)?
-                .get(index)
-                .zip(self.read(values)?.get(index))
-                .map(|(key, value)| [*key, *value]));
+    /// The key and the value of the entry `index`, which may have been removed, of the decoded dict with `fields`.
+    #[inline(always)]
+    pub(super) fn get_entry(&self, fields @ [counts, storage, _]: [Value; 3], index: usize) -> Option<[Value; 2]> {
+        if let Some([keys, values]) = self.get_packed_blocks(fields) {
+            let get_word = |block: Block| self.words.get(block.to_range())?.get(index).copied();
+            return Some([get_word(keys)?, get_word(values)?]);
         }
-        let entries = self.get_entry_block(dict)?;
-        Ok(self.read(entries)?.as_chunks().0.get(index).copied())
+        let entries = Block { offset: storage.to_block().offset, length: get_used_entry_words(counts) };
+        self.words.get(entries.to_range())?.as_chunks().0.get(index).copied()
     }
 
     fn replace_storage(&mut self, dict: Value, entries: Block, index: Value) -> Result<()> {
@@ -288,55 +314,95 @@ impl Heap {
     #[inline(never)]
     pub(crate) fn get_dict_item(&mut self, dict: Value, key: Value) -> Result<Option<Value>> {
         let Some(field) = self.find_field(dict, key) else { return self.get_nested_dict_item(dict, key, 0) };
-        self.charge(FIELD_SEARCH_GAS)?;
-        Ok(field.to_option())
+        self.charge(field.gas())?;
+        Ok(field.value.to_option())
     }
 
-    /// `dict.get(key)` for the common cases of a str key, at the cost of `FIELD_SEARCH_GAS`, which the caller charges.
-    /// Returns unbound for a missing key, and `None` in any other case.
+    /// `dict.get(key)` for the common cases. `None` means that this needs the general search.
     #[inline(always)]
-    pub(crate) fn find_field(&self, dict: Value, key: Value) -> Option<Value> {
-        let fields @ [_, storage, _] = self.try_read_fields(dict).filter(|_| key.has_tag(Kind::Str))?;
+    pub(crate) fn find_field(&self, dict: Value, key: Value) -> Option<Field> {
+        let [_, storage] = self.try_read_fields(dict)?;
         if storage.has_tag(Kind::Document) {
-            return self.find_encoded_field(storage, key);
+            self.find_encoded_field(storage, key)
+        } else {
+            self.find_decoded_field(dict, key)
         }
-        self.find_decoded_field(fields, key)
     }
 
     #[inline(never)]
-    fn find_decoded_field(&self, fields: [Value; 3], key: Value) -> Option<Value> {
-        self.locate_field(fields, key)?.map_or(Some(Value::UNBOUND), |offset| self.words.get(offset).copied())
+    fn find_decoded_field(&self, dict: Value, key: Value) -> Option<Field> {
+        let value = self.locate_field(dict, key)?.map_or(Some(&Value::UNBOUND), |offset| self.words.get(offset))?;
+        Some(Field::new(*value, 0))
     }
 
-    /// The heap offset of the value of the str `key` in the decoded dict with `fields`, if it has one. The outer `None`
-    /// means that this needs the general search.
+    /// The heap offset of the value of `key`, if `dict` has one. The outer `None` means that this needs the general search.
     #[inline(always)]
-    fn locate_field(&self, fields @ [counts, storage, _]: [Value; 3], key: Value) -> Option<Option<usize>> {
-        if let Some([keys, values]) = self.get_packed_blocks(fields) {
+    fn locate_field(&self, dict: Value, key: Value) -> Option<Option<usize>> {
+        let fields @ [counts, storage, metadata] = self.try_read_fields(dict)?;
+        if !storage.has_tag(Kind::Storage) {
+            let [keys, values] = self.get_packed_blocks(fields)?;
             return Some(self.find_key::<1>(keys, key)?.map(|index| values.offset + index));
         }
         let entries = Block { offset: storage.to_block().offset, length: get_used_entry_words(counts) };
-        (storage.has_tag(Kind::Storage) && entries.length <= 2 * LINEAR_SEARCH_CAPACITY_MAX).then_some(())?;
-        Some(self.find_key::<2>(entries, key)?.map(|index| entries.offset + 2 * index + 1))
+        let index = if entries.length <= 2 * LINEAR_SEARCH_CAPACITY_MAX {
+            self.find_key::<2>(entries, key)?
+        } else {
+            self.find_indexed_key(entries, metadata, key)?
+        };
+        Some(index.map(|index| entries.offset + 2 * index + 1))
     }
 
     /// Searches every `STRIDE`th word of `keys`. Keys from literals are identical, so that is tried first.
     #[inline(always)]
     fn find_key<const STRIDE: usize>(&self, keys: Block, key: Value) -> Option<Option<usize>> {
-        let keys = self.words.get(keys.to_range())?.as_chunks::<STRIDE>().0.iter().map(|entry| entry[0]);
-        if let Some(index) = keys.clone().position(|other| other == key) {
-            return Some(Some(index));
+        let keys = self.words.get(keys.to_range())?.as_chunks::<STRIDE>().0;
+        keys.iter()
+            .position(|entry| entry[0] == key)
+            .map_or_else(|| self.find_equal_key(keys, key), |index| Some(Some(index)))
+    }
+
+    /// Searches `keys`, none of which is identical to `key`.
+    #[inline(never)]
+    fn find_equal_key<const STRIDE: usize>(&self, keys: &[[Value; STRIDE]], key: Value) -> Option<Option<usize>> {
+        let mut keys = keys.iter().map(|entry| entry[0]);
+        if !key.has_tag(Kind::Str) {
+            return (is_simple_key(key) && keys.all(is_simple_key)).then_some(None);
         }
         let bytes = self.try_read_span(key.to_span()).filter(|bytes| bytes.len() <= FIELD_NAME_BYTES_MAX)?;
         for (index, other) in keys.enumerate() {
-            other.has_tag(Kind::Str).then_some(())?;
-            if other.to_span().length == bytes.len()
+            if !other.has_tag(Kind::Str) {
+                is_simple_key(other).then_some(())?;
+            } else if other.to_span().length == bytes.len()
                 && super::are_bytes_equal(self.try_read_span(other.to_span())?, bytes)
             {
                 return Some(Some(index));
             }
         }
         Some(None)
+    }
+
+    /// Searches `entries` through the hash index in `metadata`.
+    #[inline(never)]
+    fn find_indexed_key(&self, entries: Block, metadata: Value, key: Value) -> Option<Option<usize>> {
+        let index = self.get_key_index(metadata).ok()?.to_span();
+        let hash = self.hash_simple_key(key)?;
+        let buckets = &bytemuck::cast_slice::<_, u32>(&self.words);
+        let buckets = buckets.get(index.offset / BUCKET_BYTES + 1..(index.offset + index.length) / BUCKET_BYTES)?;
+        let mask = buckets.len().checked_sub(1)?;
+        for probe in 0..PROBE_COUNT_MAX {
+            let bucket = buckets[(hash as usize).wrapping_add(probe) & mask] as usize;
+            if bucket == 0 {
+                return Some(None);
+            }
+            let entry_index = (bucket ^ get_bucket_tag(hash)).wrapping_sub(1);
+            if entry_index < entries.length / 2 {
+                let other = *self.words.get(entries.offset + 2 * entry_index)?;
+                if other == key || self.find_equal_key(&[[other]], key)?.is_some() {
+                    return Some(Some(entry_index));
+                }
+            }
+        }
+        None
     }
 
     /// A dict of alternating keys and values.
@@ -357,27 +423,28 @@ impl Heap {
     }
 
     #[inline(never)]
-    pub(super) fn get_nested_dict_item(&mut self, dict: Value, key: Value, depth: usize) -> Result<Option<Value>> {
-        if let fields @ [_, values, _] = self.read_fields(dict)?
-            && values.has_tag(Kind::PackedValues)
-            && key.has_tag(Kind::Str)
-            && let Some(offset) = self.locate_field(fields, key)
-        {
-            self.charge(FIELD_SEARCH_GAS)?;
+    pub(crate) fn get_nested_dict_item(&mut self, dict: Value, key: Value, depth: usize) -> Result<Option<Value>> {
+        if let Some(offset) = self.locate_field(dict, key) {
+            self.charge(SEARCH_GAS)?;
             return offset.map(|offset| self.load(offset)).transpose();
         }
         let table = self.get_table(dict)?;
         self.find_entry(table, key, depth)?.map(|offset| self.load(offset + 1)).transpose()
     }
 
+    #[inline(never)]
     pub(crate) fn set_dict_item(&mut self, dict: Value, key: Value, value: Value) -> Result<()> {
-        if key.has_tag(Kind::Str)
-            && let Some(Some(offset)) = self.locate_field(self.read_fields(dict)?, key)
-        {
-            return self.charge(FIELD_SEARCH_GAS).and_then(|()| self.store(offset, value));
+        self.charge(SEARCH_GAS)?;
+        match self.locate_field(dict, key) {
+            Some(Some(offset)) => self.store(offset, value),
+            location => self.insert_entry(dict, key, value, location.is_some()),
         }
+    }
+
+    #[inline(never)]
+    fn insert_entry(&mut self, dict: Value, key: Value, value: Value, is_key_new: bool) -> Result<()> {
         let mut table = self.get_table(dict)?;
-        if let Some(offset) = self.find_entry(table, key, 0)? {
+        if !is_key_new && let Some(offset) = self.find_entry(table, key, 0)? {
             return self.store(offset + 1, value);
         }
         let capacity = table.entries.length / 2;

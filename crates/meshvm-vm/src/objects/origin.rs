@@ -8,18 +8,16 @@
 //! is a hash index, or the tuple of the keys of a packed dict.
 
 use bytemuck::{Pod, Zeroable};
-use meshvm_document::{Item, Reader};
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
-use crate::value::{Block, Kind, Span, Value};
+use crate::value::{Kind, Value};
 
 const METADATA_FIELD: usize = 2;
 /// A dict that is merged from more records keeps the origins of the first ones and of the last.
 const ORIGIN_COUNT_MAX: usize = 4;
-const KEY_LENGTH_BYTES: usize = size_of::<u16>();
 
 type Origins = SmallVec<[Value; ORIGIN_COUNT_MAX + 1]>;
 
@@ -50,46 +48,13 @@ impl Heap {
         Origin { location_hash: self.hash_location(key), content_hash: XxHash3_64::oneshot(document) }
     }
 
-    /// Copies a record of the current partition into the heap, and returns the tuple of its key and its value.
-    #[inline(always)]
-    pub(crate) fn new_record(&mut self, key: &[u8], document: &[u8]) -> Result<Value> {
-        // One allocation holds the tuple, the fields of a dict, and the bytes.
-        let document_start = KEY_LENGTH_BYTES + key.len();
-        let length = document_start + document.len();
-        let offset = self.allocate(5 + length.div_ceil(WORD_BYTES))?.offset;
-        let source = Span { offset: (offset + 5) * WORD_BYTES, length, is_in_input: false, is_known_ascii: false };
-        let (objects, words) = self.words[offset..].split_at_mut(5);
-        let (prefix, rest) = bytemuck::cast_slice_mut(words).split_at_mut(document_start);
-        prefix[..KEY_LENGTH_BYTES].copy_from_slice(&(key.len() as u16).to_le_bytes());
-        prefix[KEY_LENGTH_BYTES..].copy_from_slice(key);
-        rest[..document.len()].copy_from_slice(document);
-        let origin = Value::from_span(Kind::RecordSource, source);
-        let encoding = Span { offset: source.offset + document_start, length: document.len(), ..source };
-        objects[0] =
-            Value::from_span(Kind::Str, Span { offset: source.offset + KEY_LENGTH_BYTES, length: key.len(), ..source });
-        if let Ok(Item::Map(entry_count)) = Reader::new(document).read_item() {
-            let dict = Value::from_block(Kind::Dict, Block { offset: offset + 2, length: 3 });
-            objects[1..].copy_from_slice(&[
-                dict,
-                Value::from_usize(entry_count),
-                Value::from_span(Kind::Document, encoding),
-                origin,
-            ]);
-        } else {
-            self.words[offset + 1] = self.decode_with_origin(encoding, Some(origin))?;
-        }
-        Ok(Value::from_block(Kind::Tuple, Block { offset, length: 2 }))
-    }
-
     /// The hashes of a `RecordSource` or an `Origin`.
     pub(crate) fn read_origin(&self, origin: Value) -> Result<Origin> {
         let bytes = self.get_bytes(origin)?;
         if !origin.has_tag(Kind::RecordSource) {
             return bytemuck::try_pod_read_unaligned(bytes).map_err(|_| new_corruption_error());
         }
-        let (key, document) = (bytes.split_first_chunk())
-            .and_then(|(key_length, rest)| rest.split_at_checked(u16::from_le_bytes(*key_length).into()))
-            .ok_or_else(new_corruption_error)?;
+        let (key, document) = super::record::split_source(bytes).ok_or_else(new_corruption_error)?;
         Ok(self.compute_origin(key, document))
     }
 

@@ -6,6 +6,7 @@ mod conflicts;
 mod images;
 mod limits;
 mod mutation;
+mod records;
 mod snapshots;
 mod support;
 mod verifier;

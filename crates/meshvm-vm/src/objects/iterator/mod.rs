@@ -1,5 +1,7 @@
 //! Iterators. Each is the block `[mode, source, position, extra]`, so an iteration survives a hop.
 
+mod shortcuts;
+
 use super::IntRange;
 use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES};
@@ -129,41 +131,6 @@ impl Heap {
         Ok(items)
     }
 
-    /// The next item of an iterator over a range or a decoded sequence; `None` in any other case, the end included.
-    #[inline(always)]
-    pub(crate) fn try_advance_iterator(&mut self, iterator: Value) -> Option<Value> {
-        let [mode, source, position, step] =
-            self.try_read_fields(iterator).filter(|_| iterator.has_tag(Kind::Iterator))?;
-        let (offset, position) = (iterator.to_block().offset, position.to_usize());
-        // The writes below bypass the write barrier.
-        offset.checked_sub(self.patches.shared_length)?;
-        if mode == IteratorMode::Range.to_value() {
-            let (item, step) = source.to_doubled_ints(step)?;
-            let (next_item, remaining_count) = (item.checked_add(step)?, position.checked_sub(1)?);
-            self.words[offset + SOURCE_FIELD] = Value::from_doubled_int(next_item);
-            self.words[offset + POSITION_FIELD] = Value::from_usize(remaining_count);
-            return Some(source);
-        }
-        let items = self.try_get_item_block(source)?;
-        if mode != IteratorMode::Sequence.to_value() || position >= items.length {
-            return None;
-        }
-        let item = *self.words.get(items.offset + position)?;
-        self.words[offset + POSITION_FIELD] = Value::from_usize(position + 1);
-        Some(item)
-    }
-
-    /// Ends an iterator over a decoded sequence, if it has no more items.
-    #[inline]
-    pub(crate) fn try_finish_iterator(&mut self, iterator: Value) -> Option<()> {
-        let [mode, source, position] = self.try_read_fields(iterator).filter(|_| iterator.has_tag(Kind::Iterator))?;
-        let offset = Some(iterator.to_block().offset).filter(|offset| *offset >= self.patches.shared_length)?;
-        let has_ended =
-            mode == IteratorMode::Sequence.to_value() && position.to_usize() >= self.try_get_item_block(source)?.length;
-        has_ended
-            .then(|| self.words[offset..offset + 2].copy_from_slice(&[IteratorMode::Exhausted.to_value(), Value::ZERO]))
-    }
-
     /// `next(iterator, None)`.
     #[inline]
     pub(crate) fn advance_iterator(&mut self, iterator: Value) -> Result<Option<Value>> {
@@ -174,6 +141,9 @@ impl Heap {
         self.charge(2)?;
         if let Some(item) = self.try_advance_iterator(iterator) {
             return Ok(Some(item));
+        }
+        if let Some(pair) = self.try_advance_to_pair(iterator) {
+            return self.new_tuple(&pair).map(Some);
         }
         if depth > NESTING_MAX {
             return Err(exception!(RecursionError, "maximum recursion depth exceeded in nested iterators"));
@@ -188,13 +158,6 @@ impl Heap {
         }
         let [mode, source, position, extra] = self.read_fields(iterator)?;
         let index = position.to_usize();
-        if mode == IteratorMode::Enumerate.to_value()
-            && let Some(next_count) = position.to_small_int().and_then(|count| Value::from_small_int(count + 1))
-            && let Some(item) = self.try_advance_iterator(source)
-        {
-            self.store_field(iterator, POSITION_FIELD, next_count)?;
-            return self.new_tuple(&[position, item]).map(Some);
-        }
         let with_index = |(item, index)| (item, Value::from_usize(index));
         let step = match *MODES.get(mode.to_usize()).ok_or_else(new_corruption_error)? {
             IteratorMode::Sequence => self.get_optional_item(source, index)?.map(|item| with_index((item, index + 1))),
@@ -252,7 +215,7 @@ impl Heap {
         loop {
             self.charge(1)?;
             let entry_index = if is_reversed { position.wrapping_sub(1) } else { position };
-            let Some([key, value]) = self.get_entry(table, entry_index)? else { return Ok(None) };
+            let Some([key, value]) = self.get_entry(self.read_fields(table)?, entry_index) else { return Ok(None) };
             position = if is_reversed { entry_index } else { entry_index + 1 };
             let item = match table.kind() {
                 _ if key == Value::UNBOUND => continue,

@@ -1,0 +1,57 @@
+//! Finding the fields of a map that has been validated, without reading the others.
+
+use crate::reader::FIXED_LENGTHS;
+use crate::{Reader, are_bytes_equal};
+
+/// The offsets of the first keys of a map, followed by zeros. [`locate_field`] finds each of these keys too.
+///
+/// Only a walk over all earlier entries can tell a key from a value that has the same bytes. With these offsets, that
+/// walk is needed once per document instead of once per search.
+pub type KeyOffsets = [u8; 16];
+
+/// Returns only zeros if `document` is not a map.
+pub fn list_key_offsets(document: &[u8]) -> KeyOffsets {
+    let mut offsets = KeyOffsets::default();
+    let mut slots = offsets.iter_mut();
+    find_entry(document, |offset, _| {
+        slots.next().zip(u8::try_from(offset).ok()).map(|(slot, offset)| *slot = offset).is_none()
+    });
+    offsets
+}
+
+/// A faster [`find_field`](crate::find_field). Returns the offset of the value of `key`, or the length of `document` if
+/// there is none. `None` if it meets a key of 32 bytes or more.
+#[inline(always)]
+pub fn locate_field(document: &[u8], key: &[u8]) -> Option<usize> {
+    find_entry(document, |offset, length| {
+        length == key.len() && are_bytes_equal(&document[offset + 1..][..length], key)
+    })
+}
+
+/// Like [`locate_field`], for the first key whose offset and length satisfy `is_expected`.
+#[inline(always)]
+fn find_entry(document: &[u8], mut is_expected: impl FnMut(usize, usize) -> bool) -> Option<usize> {
+    let mut offset = match *document.first()? {
+        0x80..=0x8f => 1,
+        0xde => 3,
+        _ => return None,
+    };
+    while let Some(marker) = document.get(offset) {
+        let key_length = usize::from(marker ^ 0xa0);
+        let value_offset = offset + 1 + key_length;
+        let value_marker = *document.get(value_offset).filter(|_| key_length < 32)?;
+        if is_expected(offset, key_length) {
+            return Some(value_offset);
+        }
+        offset = match FIXED_LENGTHS[usize::from(value_marker)] {
+            0 => find_value_end(document, value_offset)?,
+            length => value_offset + usize::from(length),
+        };
+    }
+    (offset == document.len()).then_some(offset)
+}
+
+#[cold]
+fn find_value_end(document: &[u8], offset: usize) -> Option<usize> {
+    Some(offset + Reader::at_offset(document, offset).read_value().ok()?.len())
+}

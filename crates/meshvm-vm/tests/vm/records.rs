@@ -1,0 +1,117 @@
+use std::ops::ControlFlow;
+
+use meshvm_document::list_key_offsets;
+use meshvm_vm::{Host, Outcome, RecordVisitor, State, Step};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::support::{Partition, Runner, format_result, parse_json};
+
+/// Has prefixes of one another, and the lengths around those that fast paths depend on.
+const KEYS: [&str; 9] = [
+    "",
+    "a",
+    "zone",
+    "zones",
+    "zoné",
+    "eight_ch",
+    "sixteen_letters_",
+    "sixteen_letters_1",
+    "a_key_of_exactly_thirty_two_chars",
+];
+/// Some contain the encoding of a key.
+const VALUES: [&str; 14] = [
+    "0",
+    "127",
+    "200",
+    "42000",
+    "70000",
+    "-3",
+    "1.5",
+    "null",
+    "true",
+    r#""zone""#,
+    r#""äzone""#,
+    r#"{"zone": 9}"#,
+    "[1]",
+    r#""a str of more than thirty-one bytes, which has a longer header""#,
+];
+
+/// A partition that keeps the offsets of its records' keys.
+struct IndexedPartition(Partition);
+
+impl Host for IndexedPartition {
+    fn get(&mut self, key: &str, visit: &mut dyn FnMut(&[u8])) {
+        Host::get(&mut self.0, key, visit);
+    }
+
+    fn scan(&mut self, _: &str, _: Option<&str>, visitor: &mut RecordVisitor<'_>) {
+        let flow = (self.0.iter())
+            .try_for_each(|(key, value)| visitor.visit_indexed_record(key.as_bytes(), value, &list_key_offsets(value)));
+        assert_eq!(flow, ControlFlow::Continue(()));
+    }
+
+    fn put(&mut self, key: &str, value: &[u8]) {
+        self.0.put(key, value);
+    }
+
+    fn delete(&mut self, key: &str) {
+        self.0.delete(key);
+    }
+}
+
+fn run_on_host(runner: &mut Runner, host: &mut dyn Host) -> (Outcome, Vec<State>) {
+    let (Runner { machine, module, budget, .. }, mut states) = (runner, Vec::new());
+    machine.start(module, *budget, parse_json("null")).unwrap();
+    loop {
+        match machine.run(host, u64::MAX) {
+            Step::Hopped(state) => {
+                machine.resume(module, *budget, &state).unwrap();
+                states.push(state);
+            }
+            Step::Finished(outcome) => return (outcome, states),
+            Step::Yielded => unreachable!("the slice has no limit"),
+        }
+    }
+}
+
+#[test]
+fn key_offsets_change_neither_results_nor_gas_nor_images() {
+    let mut source = "from meshvm import hop, scan\ndef main(request):\n    hop('a')\n    columns = []\n".to_owned();
+    for key in KEYS {
+        source += &format!(
+            "
+    records, column = scan(), []
+    for _, record in records:
+        try:
+            column.append(record['{key}'])
+        except KeyError:
+            column.append('missing')
+    columns.append(column)
+    hop('a')
+    assert len(records) == len(column)
+"
+        );
+    }
+    let mut runner = Runner::new(&(source + "    return columns"));
+    for seed in 0..40 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (mut partition, mut columns) = (Partition::new(), KEYS.map(|_| Vec::new()));
+        for record_index in 10..40 {
+            let filler_count = *[0, 0, 0, 10, 30].choose(&mut rng).unwrap();
+            let mut entries: Vec<_> = (0..filler_count).map(|index| format!(r#""filler_{index}": 1"#)).collect();
+            for (key, column) in KEYS.iter().zip(&mut columns) {
+                let value = VALUES.choose(&mut rng).filter(|_| rng.random_bool(0.7));
+                entries.extend(value.map(|value| format!(r#""{key}": {value}"#)));
+                column.push(*value.unwrap_or(&r#""missing""#));
+            }
+            entries.shuffle(&mut rng);
+            partition.insert(record_index.to_string(), parse_json(&format!("{{{}}}", entries.join(","))).into());
+        }
+        let expected = parse_json(&format!("[[{}]]", columns.map(|column| column.join(",")).join("],[")));
+        let (outcome, states) = run_on_host(&mut runner, &mut partition);
+        assert_eq!(outcome.value.as_deref(), Some(&expected[..]), "seed {seed}: {}", format_result(&outcome));
+        assert_eq!(run_on_host(&mut runner, &mut IndexedPartition(partition)), (outcome, states), "seed {seed}");
+    }
+}
