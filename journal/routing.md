@@ -87,6 +87,31 @@ so the job follows their CPU time. With [previews](input-previews.md), phases of
 
 The length of a phase is tuned to these machines. It was not tried on a real network or on hosts with many cores.
 
+## What a packet costs
+
+`main` on another set of 400, with previews and without LTO; one cluster whose nodes changed their settings between jobs. Two jobs each, whose
+answers were not checked. The other columns are means over all nodes, 2 s into a job.
+
+| Variant | Time | Packets per second | Busy (%) | Crossing of the grid (ms) |
+|---|---|---|---|---|
+| Phases of 8 ms | 5.19, 5.70 | 1,015 | 58 | 28 |
+| 5 ms; 3 ms | 7.07, 5.26; 7.38, 7.35 | at 3 ms: 2,065 | 85 | 29 |
+| 8 ms, and 3 ms from 2.5 s on | 5.52, 5.94 | | | |
+| No schedule, rounds of up to 3 ms | 6.25, 6.05 | 2,450 | 90 | 40 |
+| 5 ms, forwarding before the stops run; the same with a second packet after them | 6.75, 6.44; 6.68, 7.46 | | | |
+| **8 ms, one packet per link and phase** | 5.10, 5.23 | 985 | 55 | 29 |
+| The same with 5 ms | 5.35, 5.33 | 1,470 | 70 | 26 |
+| The same on 4 x 5 x 5 x 4, 4 ms | 5.32, 6.18 | 1,100 | 69 | 30 |
+| The same on 4 x 4 x 3 x 3 x 3, 3 ms | 5.38, 5.17 | 1,025 | 67 | 30 |
+
+A packet costs its two machines about 0.3 ms, and needs 4 to 5 ms from the start of a phase to its receiver. In shorter phases it often misses the next one, so
+the crossing hardly gets shorter. Proposing in every phase (6.91), a 20 x 20 grid with 14 ms (6.02, 5.96) and a ping per second (5.29) gained nothing either.
+
+A commit within a phase used to send a second packet. With [run-ahead](run-ahead.md), one packet per link gave 4.41, 4.58 and 4.58 s against 4.75, 4.86 and 4.52 s, and
+phases of 7 and 9 ms gave 4.46, 4.60, 4.65 and 4.61, 4.55, 4.63 s. Leaving the schedule at 3,000 or 5,000 messages per second, syncing only on the log's thread, and 32 or 50
+gateways were within the spread, and 10 gateways cost 0.6 s. From the 20th job of that cluster on, the spread was 4.3 to 7.5 s, and one job took 9.9 s. In the three slow jobs that we examined,
+the late messages were those for the leader of the hottest partition, whose machine was slow and saturated.
+
 ## Faults
 
 - **Pings** accompany a link's traffic. After 150 ms without a pong, a message takes another dimension first. After two

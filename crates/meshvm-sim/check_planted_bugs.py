@@ -399,6 +399,12 @@ BUGS = {
         let payload = awaited.copied().unwrap_or(payload);
         let PayloadId::InputPart { range, .. } = payload""",
     ),
+    "predicted-parts-of-another-program": plant(
+        "stop/predicted_parts.rs",
+        "Some(self.predictions.remove(&stop)?.parts)",
+        """let stop = *self.predictions.keys().find(|other| other.stop_index == stop.stop_index)?;
+        Some(self.predictions.remove(&stop)?.parts)""",
+    ),
     "input-part-of-another-home": Bug(
         (
             Edit(

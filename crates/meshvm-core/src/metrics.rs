@@ -126,6 +126,10 @@ define_counters! {
     input_parts_requested,
     /// Parts that were requested for a preview of a stop.
     input_parts_prefetched,
+    /// Trial runs at a program's home, ahead of its real stops.
+    stops_run_ahead,
+    /// Stops for which such a run had sent the parts of the input.
+    stops_predicted,
     /// Inputs that were left at the home shard and then requested whole.
     inputs_requested,
     /// Stops whose state this node has kept as a delegate.

@@ -1,6 +1,6 @@
 //! The launch input, of which a machine may have only parts.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,6 +14,12 @@ const RETAINED_PART_BYTES_MAX: usize = 1024;
 /// A program that has not reused a part passes its parts on only at the end of its first stop, and of one in this many.
 /// The interval is odd, so that it meets both halves of a program that reads each part in two consecutive stops.
 const RETENTION_TRIAL_INTERVAL: u32 = 7;
+
+/// An observed stop that reads more than this misses its input.
+const OBSERVED_RANGE_COUNT_MAX: usize = 16;
+const OBSERVED_BYTES_MAX: usize = 4 << 10;
+/// Observed reads that are at most this far apart become one range.
+const OBSERVED_GAP_BYTES_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum PartOrigin {
@@ -38,6 +44,11 @@ impl InputPart {
     pub fn new(offset: usize, bytes: Bytes) -> Self {
         Self { offset, bytes, origin: PartOrigin::Requested }
     }
+
+    /// Whether no earlier stop has passed the part on.
+    pub fn is_new(&self) -> bool {
+        self.origin == PartOrigin::Requested
+    }
 }
 
 /// The first read of a stop that no single part could serve.
@@ -55,6 +66,9 @@ pub(crate) struct Input {
     /// Each with whether it has been read.
     parts: Vec<(InputPart, Cell<bool>)>,
     missing_bounds: Cell<Option<(usize, usize)>>,
+    /// Serves the reads that `parts` cannot, which `observed_ranges` then covers.
+    observed: Bytes,
+    observed_ranges: RefCell<Vec<Range<usize>>>,
 }
 
 impl From<Bytes> for Input {
@@ -87,10 +101,34 @@ impl Input {
             was_read.set(true);
             Some(bytes)
         });
+        let found = found.or_else(|| self.observed.get(range.clone()).filter(|_| self.record_read(range.clone())));
         if found.is_none() && self.missing_bounds.get().is_none() {
             self.missing_bounds.set(Some((range.start, range.end)));
         }
         found
+    }
+
+    /// Returns whether the observed reads are within their limits.
+    fn record_read(&self, read: Range<usize>) -> bool {
+        let mut ranges = self.observed_ranges.borrow_mut();
+        let is_near =
+            |range: &&mut Range<usize>| range.start.max(read.start) <= range.end.min(read.end) + OBSERVED_GAP_BYTES_MAX;
+        if let Some(range) = ranges.iter_mut().find(is_near) {
+            *range = range.start.min(read.start)..range.end.max(read.end);
+        } else if ranges.len() < OBSERVED_RANGE_COUNT_MAX {
+            ranges.push(read);
+        } else {
+            return false;
+        }
+        ranges.iter().map(Range::len).sum::<usize>() <= OBSERVED_BYTES_MAX
+    }
+
+    pub(crate) fn observe(&mut self, whole: Bytes) {
+        self.observed = whole;
+    }
+
+    pub(crate) fn take_observed_ranges(&mut self) -> Vec<Range<usize>> {
+        self.observed_ranges.take()
     }
 
     pub(crate) fn get_missing(&self) -> Option<MissingInput> {
@@ -117,7 +155,7 @@ impl Input {
     /// The image no longer refers to the input. A read that was missing before stays recorded.
     pub(crate) fn release(&mut self) {
         if self.missing_bounds.get().is_none() {
-            *self = Self::default();
+            *self = Self { observed_ranges: self.take_observed_ranges().into(), ..Self::default() };
         }
     }
 }
@@ -140,6 +178,20 @@ mod tests {
             retained_count += parts.len();
         }
         (requested_count, retained_count)
+    }
+
+    #[test]
+    fn observed_reads_are_merged_and_bounded() {
+        let mut input = Input::from_parts(100_000, &[InputPart::new(0, vec![1; 10].into())]);
+        input.observe(vec![1; 100_000].into());
+        for range in [2..8, 500..510, 9000..9001, 490..505, 540..550] {
+            assert_eq!(input.get(range.clone()), Some(&vec![1; range.len()][..]));
+        }
+        assert_eq!((input.get_missing(), input.take_observed_ranges()), (None, vec![490..550, 9000..9001]));
+        assert_eq!(input.get(100..101 + OBSERVED_BYTES_MAX), None);
+        input.take_observed_ranges();
+        assert_eq!((1..100).take_while(|index| input.get(index * 1000..index * 1000 + 1).is_some()).count(), 16);
+        assert!(input.get_missing().is_some());
     }
 
     #[test]

@@ -155,12 +155,12 @@ impl Context {
         self.respond(id, Response::Error(error));
     }
 
-    /// Appends the buffered messages, consensus first, and the buffered responses.
-    pub(crate) fn drain_outgoing(
-        &mut self,
-        messages: &mut Vec<(NodeId, PeerMessage)>,
-        responses: &mut Vec<(RequestId, Response)>,
-    ) {
+    pub(crate) fn drain_responses(&mut self, responses: &mut Vec<(RequestId, Response)>) {
+        responses.append(&mut self.outgoing.responses);
+    }
+
+    /// Appends the buffered messages that are due, consensus first.
+    pub(crate) fn drain_messages(&mut self, messages: &mut Vec<(NodeId, PeerMessage)>) {
         messages.append(&mut self.outgoing.messages);
         for (node, (batch, _)) in mem::take(&mut self.outgoing.consensus_batches) {
             if !batch.is_empty() {
@@ -168,6 +168,5 @@ impl Context {
             }
         }
         self.router.drain_due(messages, self.now);
-        responses.append(&mut self.outgoing.responses);
     }
 }

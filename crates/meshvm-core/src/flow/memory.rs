@@ -96,8 +96,12 @@ pub(crate) struct Memory {
     /// The leaders' lists of the keys that have changed since a delegate's copy.
     pub copy_versions: Pool,
     pub rebuilds: Pool,
-    /// Copies of uncommitted states, and the parts of inputs that were requested for them.
+    /// Copies of uncommitted states, and the parts of inputs that have arrived before their stops.
     pub previews: Pool,
+    /// The states of programs that this node runs ahead.
+    pub run_ahead: Pool,
+    /// Its copies of their partitions.
+    pub run_ahead_records: Pool,
     /// The unpacked inputs that programs have left at their home.
     pub resident_inputs: Pool,
     /// The leaders' copies of scanned partitions.
@@ -143,6 +147,8 @@ impl Memory {
             diverted_states: Pool::new(share(8)),
             copy_versions: Pool::new(share(64)),
             previews: Pool::new(share(16)),
+            run_ahead: Pool::new(share(64)),
+            run_ahead_records: Pool::new(share(256)),
             rebuilds: Pool::new(share(32)),
             partition_copies: Pool::new(share(16)),
             resident_inputs: Pool::new(share(4)),

@@ -38,6 +38,7 @@ mod requests;
 mod services;
 mod tail;
 
+use bytes::Bytes;
 use meshvm_protocol::{Epoch, JobNumber, JobProgress, NodeId, RequestError, Response};
 
 use self::atomic::{Coordinator, Participant};
@@ -55,6 +56,7 @@ use self::tail::{Completion, Tail};
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{LoadSequence, Timestamp, find_earliest};
+use crate::placement::encode_records;
 use crate::raft::Group;
 use crate::state::{Applied, Shard};
 use crate::stop::{PageRequest, StopTask, TaskResult};
@@ -239,6 +241,17 @@ impl Leader {
         self.participant.request_states(&mut self.custody.inbox, &self.tail, context);
         self.custody.finish_step(&mut self.tail, &mut self.payloads, context);
         self.tail.flush_batches(group, context);
+    }
+
+    /// Answers `RunAheadMessage::RecordsRequest`. The records include uncommitted writes, and only guide a prediction.
+    pub(crate) fn encode_records(
+        &mut self,
+        prefix: &[u8],
+        scanned_bytes: usize,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<Option<Bytes>> {
+        encode_records(&self.tail.read_partition(&prefix.into(), scanned_bytes, shard, context)?, prefix)
     }
 
     /// Tells the clients and custodians that wait for this leader to look for its successor.

@@ -3,7 +3,7 @@
 use super::finished_programs::FinishedPrograms;
 use crate::flow::{JobQuotas, WorkerScheduler};
 use crate::locks::Contention;
-use crate::placement::{Delegate, NodeLoad};
+use crate::placement::{Delegate, NodeLoad, RunAhead};
 use crate::stop::Runtime;
 
 #[derive(Default)]
@@ -12,6 +12,7 @@ pub(crate) struct LeaderServices {
     pub quotas: JobQuotas,
     pub workers: WorkerScheduler,
     pub delegate: Delegate,
+    pub run_ahead: RunAhead,
     pub node_load: NodeLoad,
     pub contention: Contention,
     pub finished_programs: FinishedPrograms,

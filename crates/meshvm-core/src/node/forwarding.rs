@@ -65,12 +65,11 @@ impl Node {
         }
     }
 
-    /// Replaces those of the responses in `effects` that are for other gateways with messages.
+    /// Moves the responses to `effects`, and sends those for other gateways as messages.
     pub(super) fn return_responses(&mut self, effects: &mut Effects) {
-        let messages = self.gateway.divert_responses(&mut effects.responses);
-        if !messages.is_empty() {
-            messages.into_iter().for_each(|(gateway, message)| self.context.send(gateway, Body::Gateway(message)));
-            self.context.router.drain_due(&mut effects.messages, self.context.now);
+        self.context.drain_responses(&mut effects.responses);
+        for (gateway, message) in self.gateway.divert_responses(&mut effects.responses) {
+            self.context.send(gateway, Body::Gateway(message));
         }
     }
 }

@@ -7,7 +7,9 @@ use super::prefetch::Delivery;
 use crate::error::FatalError;
 use crate::placement::divert_offer;
 use crate::replica::Replica;
-use crate::wire::{AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer};
+use crate::wire::{
+    AuditResponse, Body, GroupMessage, Lane, MembershipMessage, PeerMessage, RejoinAnswer, RunAheadMessage,
+};
 
 impl Node {
     /// Takes a message from the connection to `peer`, which is its source or a relay.
@@ -51,7 +53,12 @@ impl Node {
     }
 
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
-        if matches!(body, Body::PayloadRequest { .. } | Body::SnapshotRequest { .. }) {
+        if matches!(
+            body,
+            Body::PayloadRequest { .. }
+                | Body::SnapshotRequest { .. }
+                | Body::RunAhead(RunAheadMessage::RecordsRequest { .. })
+        ) {
             return self.deliver_when_resident(Delivery::Message(sender, body), 0);
         }
         self.dispatch_message(sender, body)
@@ -66,6 +73,7 @@ impl Node {
                 self.membership.redirect_sender(sender, shard, context)
             }
             Body::Gateway(message) => self.handle_gateway_message(sender, message)?,
+            Body::RunAhead(message) => self.handle_run_ahead_message(sender, message)?,
             Body::Ping(clock) => context.router.answer_ping(sender, clock, context.now),
             Body::Pong => context.router.record_pong(sender),
             Body::Membership(message) => {
@@ -186,6 +194,26 @@ impl Node {
                 if let Some(replica) = replicas.get_mut(&shard) {
                     replica.handle_snapshot_chunk(sender, chunk, &mut self.raft_services, context);
                 }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_run_ahead_message(&mut self, sender: NodeId, message: RunAheadMessage) -> Result<(), FatalError> {
+        let (services, context) = (&mut self.services, &mut self.context);
+        match message {
+            RunAheadMessage::RecordsRequest { shard, partition_prefix, scanned_bytes } => {
+                if let Some(Replica { leader: Some(leader), shard, .. }) = self.replicas.get_mut(&shard) {
+                    let records = leader.encode_records(&partition_prefix, scanned_bytes, shard, context)?;
+                    context.send(sender, Body::RunAhead(RunAheadMessage::Records { partition_prefix, records }));
+                }
+            }
+            RunAheadMessage::Records { partition_prefix, records } => {
+                services.run_ahead.store_records(&partition_prefix, records, context)?
+            }
+            RunAheadMessage::InputParts(stop, parts) => {
+                let score = services.runtime.modules.get(stop.program.job).map(|job| job.prediction_score);
+                services.runtime.predicted_parts.insert(stop, parts, score, context);
             }
         }
         Ok(())

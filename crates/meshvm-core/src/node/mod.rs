@@ -129,8 +129,8 @@ impl Node {
             effects.checkpoint = Some(checkpoint);
         }
         let has_lag_ended = self.checkpointer.update_lag(&mut self.replicas, context);
-        context.drain_outgoing(&mut effects.messages, &mut effects.responses);
         self.return_responses(effects);
+        self.context.drain_messages(&mut effects.messages);
 
         let work_deadline = (has_more_work || has_lag_ended || self.context.has_local_messages()).then_some(now);
         self.schedule_timers();
@@ -217,7 +217,7 @@ impl Node {
             if let Some(pause) = pause {
                 self.replicas.values_mut().for_each(|replica| replica.group.discount_pause(pause));
             }
-            self.context.router.advance_schedule(self.is_latency_critical(), now);
+            self.context.router.advance_schedule(self.context.config.spans_hosts && !self.is_latency_critical(), now);
         }
     }
 }

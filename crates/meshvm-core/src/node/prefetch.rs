@@ -7,8 +7,9 @@ use meshvm_protocol::{BATCH_BYTES, CutRequest, NodeId, RecordCursor, RecordQuery
 use super::Node;
 use crate::error::{Result, create_busy_error};
 use crate::io::{LoadSequence, RequestId};
+use crate::placement::RECORD_BYTES_MAX;
 use crate::store::{LOAD_COUNT_MAX, Table, keys};
-use crate::wire::{Body, PayloadId};
+use crate::wire::{Body, PayloadId, RunAheadMessage};
 
 /// Beyond this, requests are refused and messages are dropped. Their senders repeat them.
 const DELAYED_COUNT_MAX: usize = 8192;
@@ -93,6 +94,10 @@ impl Node {
     }
 
     fn prefetch_message(&mut self, sender: NodeId, body: &Body) -> Option<LoadSequence> {
+        if let Body::RunAhead(RunAheadMessage::RecordsRequest { shard, partition_prefix: prefix, .. }) = body {
+            let replica = self.replicas.get(shard).filter(|replica| replica.leader.is_some())?;
+            return replica.shard.table.prefetch_range(prefix, prefix, add_margin(RECORD_BYTES_MAX));
+        }
         let (Body::SnapshotRequest { shard, .. } | Body::PayloadRequest { shard, .. }) = body else { return None };
         let replica = self.replicas.get_mut(shard)?;
         let key = match *body {

@@ -49,6 +49,8 @@ impl Node {
                     gas += stop_gas;
                 }
             }
+            let turn_gas = LEADER_TURN_GAS.min(STEP_GAS.saturating_sub(gas));
+            gas += self.services.run_ahead.run_stops(turn_gas, &mut self.services.runtime, context)?;
             if gas == gas_before_round {
                 break;
             }
@@ -70,6 +72,7 @@ impl Node {
         let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
         Ok(has_started_programs
             || self.services.delegate.has_runnable_stops()
+            || self.services.run_ahead.has_runnable_stops()
             || (has_runnable_stops && context.memory.can_run_stop()))
     }
 

@@ -83,6 +83,8 @@ impl Node {
         context.routes.age_hop_latency();
         context.memory.link_count = self.replicas.values().map(|replica| replica.shard.ledger.count_links()).sum();
         self.services.quotas.remove_unused();
+        self.services.run_ahead.remove_expired(now);
+        self.services.runtime.predicted_parts.remove_expired(now);
         self.services.workers.remove_idle_jobs(&self.services.quotas);
         let led_replicas = self.replicas.values().filter(|replica| replica.leader.is_some());
         let homes = led_replicas.flat_map(|replica| replica.shard.ledger.link_counts.keys().copied());

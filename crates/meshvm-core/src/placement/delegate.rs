@@ -134,7 +134,12 @@ impl Delegate {
         }
     }
 
-    fn add_holding(&mut self, shard: ShardId, holding: Box<Holding>, runtime: &mut Runtime, context: &mut Context) {
+    fn add_holding(&mut self, shard: ShardId, mut holding: Box<Holding>, runtime: &mut Runtime, context: &mut Context) {
+        if let Some(parts) = runtime.predicted_parts.take_parts(&holding.token.transfer) {
+            holding.reservation.grow(parts.iter().map(|part| part.bytes.len()).sum());
+            holding.state.input_parts.extend(parts);
+            holding.input_request_count += 1;
+        }
         context.counters.fetches_started += 1;
         let (id, key) = (holding.token.id, (shard, holding.token.transfer.queue));
         let name = read_summary(split_trace(&holding.state.image).0).ok().map(|summary| summary.partition);

@@ -7,6 +7,7 @@
 //! | `holdings`, `record_cache` | A delegate's states and copies |
 //! | `partition`, `runs` | Its requests and its runs for one partition |
 //! | `delegate` | Its messages and timeouts |
+//! | `run_ahead` | Trial runs at the home, which find the parts of an input that later stops will read |
 
 mod delegate;
 mod holdings;
@@ -15,6 +16,7 @@ mod offers;
 mod partition;
 mod planner;
 mod record_cache;
+mod run_ahead;
 mod runs;
 
 pub(crate) use self::delegate::Delegate;
@@ -23,3 +25,4 @@ pub(crate) use self::offers::{Destination, divert_offer, offer_state, pack_state
 pub(crate) use self::planner::{
     PartitionLoad, choose_input_range, estimate_input_request_cost, estimate_stop_cost, get_copy_bytes_max,
 };
+pub(crate) use self::run_ahead::{RECORD_BYTES_MAX, RunAhead, encode_records};

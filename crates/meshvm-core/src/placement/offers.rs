@@ -5,7 +5,7 @@ use meshvm_vm::State;
 
 use crate::context::Context;
 use crate::stop::Runtime;
-use crate::token::{FencingToken, TransferKind};
+use crate::token::{FencingToken, ProgramKey, QueueKey, TransferKind};
 use crate::wire::{Body, CustodyMessage, DelegateMessage, OfferedState, PayloadId, RelayHeader};
 
 #[derive(Clone, Copy)]
@@ -95,16 +95,30 @@ pub(crate) fn pack_state(state: State, receiver: NodeId, context: &mut Context) 
     state
 }
 
-/// Prefers this node, and skips silent ones.
+/// Prefers this node.
 fn choose_delegate(shard: ShardId, token: &FencingToken, context: &Context) -> Option<NodeId> {
-    let assignment = context.assignments.get(shard, token.transfer.queue);
-    let delegates = &assignment.filter(|assignment| assignment.jobs.contains(&token.transfer.program.job))?.delegates;
+    let delegates = find_delegates(shard, token.transfer.queue, token.transfer.program, context)?;
     if delegates.is_empty() || delegates.contains(&context.node) {
         return Some(context.node).filter(|&node| node != context.get_presumed_leader(shard));
     }
-    let first_index = token.id.sequence.wrapping_add(token.id.source.0.into()) as usize % delegates.len();
+    choose_other_delegate(delegates, token.transfer.program, context)
+}
+
+fn find_delegates(shard: ShardId, queue: QueueKey, program: ProgramKey, context: &Context) -> Option<&[NodeId]> {
+    Some(&context.assignments.get(shard, queue).filter(|assignment| assignment.jobs.contains(&program.job))?.delegates)
+}
+
+/// Depends on the program alone, unless a delegate is silent.
+fn choose_other_delegate(delegates: &[NodeId], program: ProgramKey, context: &Context) -> Option<NodeId> {
+    let first_index = (program.serial.wrapping_add(program.home.0.into()) as usize).checked_rem(delegates.len())?;
     let mut candidates = delegates.iter().cycle().skip(first_index).take(delegates.len()).copied();
     candidates.find(|node| context.map.members.contains_key(node) && !context.router.is_silent(*node, context.now))
+}
+
+/// Returns the node to which most senders would offer a state of `program` for `queue`.
+pub(super) fn predict_stop_node(shard: ShardId, queue: QueueKey, program: ProgramKey, context: &Context) -> NodeId {
+    let delegates = find_delegates(shard, queue, program, context).unwrap_or_default();
+    choose_other_delegate(delegates, program, context).unwrap_or_else(|| context.get_presumed_leader(shard))
 }
 
 /// Lets a relay readdress an offer for a hot partition to a delegate, which may be the relay itself.

@@ -26,6 +26,8 @@ const PONG_TIMEOUT: Duration = Duration::from_millis(150);
 const DEFERRAL_TIME: Duration = Duration::from_millis(20);
 /// This many deferred messages are worth a packet.
 const DEFERRED_COUNT_MAX: usize = 16;
+/// The messages for which an empty link keeps room.
+const PENDING_CAPACITY_MAX: usize = 32;
 /// Allows the longest path and two detours. The last relay sends directly.
 const RELAY_COUNT_MAX: u8 = 5;
 /// A grid gets another dimension when its side would be longer than this.
@@ -50,6 +52,7 @@ struct Link {
     first_unanswered_ping: Option<Timestamp>,
 }
 
+#[derive(Default)]
 pub(crate) struct Router {
     node: NodeId,
     grid: Grid,
@@ -61,27 +64,13 @@ pub(crate) struct Router {
     /// The message rate from which the node uses `grid`.
     relaying_rate: f64,
     schedule: Schedule,
-    spans_hosts: bool,
     /// Whether the node follows `schedule` at present.
     is_scheduled: bool,
 }
 
 impl Router {
     pub(crate) fn new(node: NodeId, map: &ClusterMap, config: &Config) -> Self {
-        let (grid, links, due_links, deferred_links, message_rate, relaying_rate, schedule, spans_hosts, is_scheduled) =
-            Default::default();
-        let mut router = Self {
-            node,
-            grid,
-            links,
-            due_links,
-            deferred_links,
-            message_rate,
-            relaying_rate,
-            schedule,
-            spans_hosts,
-            is_scheduled,
-        };
+        let mut router = Self { node, ..Self::default() };
         router.update_members(map, config);
         router
     }
@@ -96,7 +85,6 @@ impl Router {
         };
         self.grid = Grid::new(map.members.keys().copied().collect(), dimension_count);
         self.relaying_rate = if is_large { 0.0 } else { BUSY_MESSAGE_RATE };
-        self.spans_hosts = config.spans_hosts;
         self.links.values_mut().for_each(|link| link.dimension = None);
         for &peer in map.members.keys().filter(|_| dimension_count > 1) {
             if let Some(dimension) = self.grid.find_dimension(self.node, peer) {
@@ -105,25 +93,21 @@ impl Router {
         }
     }
 
-    /// Call it when the clock has advanced. With `is_urgent`, no message waits for its phase.
-    pub(crate) fn advance_schedule(&mut self, is_urgent: bool, now: Timestamp) {
+    /// Call it when the clock has advanced. Without `may_wait`, no message waits for its phase.
+    pub(crate) fn advance_schedule(&mut self, may_wait: bool, now: Timestamp) {
         let is_busy = self.message_rate.get_messages_per_second(now) >= SCHEDULED_MESSAGE_RATE;
-        self.is_scheduled = is_busy && self.spans_hosts && self.has_relays() && !is_urgent;
+        self.is_scheduled = is_busy && may_wait && self.has_relays();
         self.schedule.advance(now);
     }
 
-    fn count_phases_until(&self, dimension: Option<usize>) -> u64 {
-        let dimension = dimension.filter(|_| self.is_scheduled);
+    fn count_phases_until(&self, link: &Link) -> u64 {
+        let dimension = link.dimension.filter(|_| self.is_scheduled);
         dimension.map_or(0, |dimension| self.schedule.count_phases_until(dimension, self.grid.count_dimensions()))
-    }
-
-    fn count_phases_until_link(&self, peer: NodeId) -> u64 {
-        self.count_phases_until(self.links.get(&peer).and_then(|link| link.dimension))
     }
 
     /// Leaders propose once per cycle, so that their entries share packets and syncs.
     pub(crate) fn may_propose(&self) -> bool {
-        self.count_phases_until(Some(0)) == 0
+        !self.is_scheduled || self.schedule.is_cycle_start(self.grid.count_dimensions())
     }
 
     /// Whether a busy node sends through relays.
@@ -170,7 +154,7 @@ impl Router {
             return None;
         }
         let mut next_nodes: SmallVec<[_; 4]> = self.grid.iter_next_nodes(self.node, header.destination).collect();
-        next_nodes.sort_by_key(|&node| self.count_phases_until_link(node));
+        next_nodes.sort_by_key(|node| self.links.get(node).map_or(0, |link| self.count_phases_until(link)));
         let mut least_silent = None;
         for next_node in next_nodes {
             let silence = self.probe_link(next_node, now);
@@ -259,13 +243,18 @@ impl Router {
             self.deferred_links.pop_front();
         }
         for peer in std::mem::take(&mut self.due_links) {
-            if self.count_phases_until_link(peer) > 0 && !self.links[&peer].has_urgent_message {
+            let link = &self.links[&peer];
+            if !link.has_urgent_message && self.count_phases_until(link) > 0 {
                 self.due_links.push(peer);
                 continue;
             }
             let link = self.links.get_mut(&peer).expect("links are never removed");
             link.has_urgent_message = false;
-            messages.extend(std::mem::take(&mut link.pending).into_iter().map(|message| (peer, message)));
+            messages.extend(link.pending.drain(..).map(|message| (peer, message)));
+            link.pending.shrink_to(PENDING_CAPACITY_MAX);
+        }
+        if self.is_scheduled {
+            self.schedule.use_phase();
         }
     }
 

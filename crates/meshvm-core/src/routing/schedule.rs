@@ -19,6 +19,8 @@ pub(super) struct Schedule {
     phase: u64,
     /// The phase before `phase` in which the node last ran.
     previous_phase: u64,
+    /// Whether the node has sent the messages of `phase`.
+    is_used: bool,
 }
 
 impl Schedule {
@@ -37,7 +39,7 @@ impl Schedule {
     pub(super) fn advance(&mut self, now: Timestamp) {
         let phase = self.compute_phase(now);
         if phase != self.phase {
-            (self.previous_phase, self.phase) = (self.phase, phase);
+            (self.previous_phase, self.phase, self.is_used) = (self.phase, phase, false);
         }
     }
 
@@ -46,10 +48,20 @@ impl Schedule {
         Timestamp(end - self.clock_offset)
     }
 
+    /// Later messages wait for the next phase, so that a link carries only one packet in this one.
+    pub(super) fn use_phase(&mut self) {
+        self.is_used = true;
+    }
+
+    /// Whether a cycle has begun since the phase in which the node last ran.
+    pub(super) fn is_cycle_start(&self, dimension_count: usize) -> bool {
+        self.phase / dimension_count as u64 != self.previous_phase / dimension_count as u64
+    }
+
     /// The phases until `dimension` has its turn. A node that has missed a phase makes up for it.
     pub(super) fn count_phases_until(&self, dimension: usize, dimension_count: usize) -> u64 {
         let (dimension, count) = (dimension as u64, dimension_count as u64);
-        let first_phase = self.previous_phase + 1;
+        let first_phase = if self.is_used { self.phase } else { self.previous_phase } + 1;
         (first_phase + (dimension + count - first_phase % count) % count).saturating_sub(self.phase)
     }
 }
@@ -70,7 +82,10 @@ mod tests {
                 schedule.advance(now);
                 assert_eq!([0, 1, 2].map(|dimension| schedule.count_phases_until(dimension, 3)), expected);
                 assert_eq!(schedule.get_phase_end(now), now + PHASE_DURATION);
+                assert_eq!(schedule.is_cycle_start(3), expected[0] == 0);
             }
         }
+        first.use_phase();
+        assert_eq!([0, 1, 2].map(|dimension| first.count_phases_until(dimension, 3)), [2, 3, 1]);
     }
 }

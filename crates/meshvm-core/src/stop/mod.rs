@@ -6,13 +6,16 @@ mod host;
 mod locking_host;
 mod modules;
 mod panics;
+mod predicted_parts;
 mod prepared;
 mod task;
 mod trace;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use bytes::Bytes;
 use meshvm_protocol::{INPUT_BYTES_MAX, unpack};
 use meshvm_vm::{Host, Machine, MissingInput, State, Step, read_summary};
 
@@ -24,6 +27,7 @@ use self::locking_host::{LockView, LockingHost};
 pub(crate) use self::modules::{LoadedJob, ModuleCache};
 pub use self::panics::install_panic_hook;
 use self::panics::{GuardedHost, catch_vm_panic};
+use self::predicted_parts::PredictedParts;
 pub(crate) use self::prepared::Ending;
 pub use self::task::{PageRequest, StopTask, TaskResult};
 pub(crate) use self::task::{RunEnd, StopRun};
@@ -45,7 +49,7 @@ const SPARE_MACHINE_BYTES_MAX: usize = 4 << 20;
 #[derive(Default)]
 pub(crate) struct Runtime {
     pub modules: ModuleCache,
-
+    pub predicted_parts: PredictedParts,
     /// Reused by the stops that finish within one slice.
     spare_machine: Option<Box<Machine>>,
 }
@@ -148,6 +152,15 @@ impl RunningStop {
     /// If there is any, the stop cannot continue, and must run again with it.
     pub(crate) fn get_missing_input(&self) -> Option<MissingInput> {
         self.machine.get_missing_input()
+    }
+
+    /// Lets a resumed stop read a few parts of its whole `input`, which `take_input_reads` then returns.
+    pub(crate) fn observe_input(&mut self, input: Bytes) {
+        self.machine.observe_input(input);
+    }
+
+    pub(crate) fn take_input_reads(&mut self) -> Vec<Range<usize>> {
+        self.machine.take_input_reads()
     }
 
     pub(crate) fn has_writes(&self) -> bool {

@@ -13,6 +13,7 @@ use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
 use super::offered_state::OfferedState;
 use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
+use super::run_ahead::RunAheadMessage;
 use crate::state::EntryId;
 use crate::store::LinkId;
 use crate::token::{AttemptId, FencingToken, InputHash, ProgramKey, QueueKey, TransferId};
@@ -118,6 +119,7 @@ pub(crate) enum Body {
     },
     AuditResponse(AuditResponse),
     Gateway(GatewayMessage),
+    RunAhead(RunAheadMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -255,6 +257,7 @@ impl Body {
                 Body::Membership(MembershipMessage::Map(map)) => map.data.len(),
                 Body::SnapshotChunk(_, chunk) => chunk.estimate_bytes(),
                 Body::Gateway(message) => message.estimate_bytes(),
+                Body::RunAhead(message) => message.estimate_bytes(),
                 Body::AuditResponse(response) => response.estimate_bytes(),
                 _ => 0,
             }
@@ -295,6 +298,7 @@ impl PeerMessage {
         matches!(
             self.body,
             Body::Gateway(_)
+                | Body::RunAhead(_)
                 | Body::Custody(_, CustodyMessage::Offer { .. })
                 | Body::Delegate(_, DelegateMessage::Offer(..))
         )
@@ -343,6 +347,7 @@ impl PeerMessage {
             Body::SnapshotRequest { .. } => "snapshot_request",
             Body::SnapshotChunk(..) => "snapshot_chunk",
             Body::Gateway(_) => "gateway",
+            Body::RunAhead(message) => message.get_kind(),
             Body::Membership(_) => "membership",
             Body::AuditRequest { .. } | Body::AuditResponse(..) => "audit",
         }

@@ -7,6 +7,7 @@ mod membership;
 mod message;
 mod offered_state;
 mod raft;
+mod run_ahead;
 
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
 pub(crate) use self::delegation::{
@@ -21,3 +22,4 @@ pub(crate) use self::message::{
 pub use self::message::{Lane, PeerMessage};
 pub(crate) use self::offered_state::OfferedState;
 pub(crate) use self::raft::{LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, SnapshotChunk};
+pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};

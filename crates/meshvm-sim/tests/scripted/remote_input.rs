@@ -2,8 +2,11 @@
 
 use meshvm_protocol::NodeId;
 use meshvm_sim::{Fault, FaultKind, ProgramInput, Scenario, Target};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
 
-use crate::{build_fault, build_programs, build_scenario, check_scenarios};
+use crate::{build_fault, build_programs, build_scenario, check_scenarios, get_time};
 
 const PROGRAM_COUNT: u32 = 150;
 
@@ -80,4 +83,43 @@ fn previews_request_most_parts_and_survive_the_failure_of_their_sender() {
     assert!(counters["input_parts_prefetched"] > counters["input_parts_requested"], "{counters:?}");
     // A state that was sent as a preview is not sent again with its token.
     assert!(4 * counters["states_sent"] < 5 * counters["stops_committed"], "{counters:?}");
+}
+
+/// Programs of 8 stops start 20 ms apart. Each visits `partition_count` partitions, from `stride` after its predecessor's.
+fn build_run_ahead_scenario(stride: u32, partition_count: u32, faults: impl IntoIterator<Item = Fault>) -> Scenario {
+    const PROGRAM_COUNT: u32 = 30;
+    let mut scenario = build_scenario(0, faults);
+    let build_batch = |(index, program): (u32, ProgramInput)| {
+        let padding = Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(index.into()), 200_000);
+        (
+            get_time(20 * index),
+            vec![ProgramInput { first_partition: index * stride, partition_count, padding, ..program }],
+        )
+    };
+    let programs = build_programs(PROGRAM_COUNT, ProgramInput { stop_count: 8, ..Default::default() });
+    scenario.jobs[0].batches = (0..).zip(programs).map(build_batch).collect();
+    scenario.partition_count = PROGRAM_COUNT * stride + partition_count;
+    scenario.config.relay_threshold = 3;
+    scenario
+}
+
+#[test]
+fn home_predicts_the_parts_of_programs_that_rarely_read_a_changed_record() {
+    let counters = check_scenarios([build_run_ahead_scenario(150, 150, [])], &["stops_run_ahead"]);
+    assert!(2 * counters["stops_predicted"] > counters["stops_committed"], "{counters:?}");
+    assert!(2 * counters["input_parts_requested"] < counters["stops_committed"], "{counters:?}");
+}
+
+/// Each offset and each hop depends on the tickets that other programs have taken.
+#[test]
+fn wrong_predictions_change_no_result_and_end_the_runs_ahead() {
+    let counters = check_scenarios([build_run_ahead_scenario(0, 1, [])], &["stops_predicted"]);
+    assert!(2 * counters["stops_run_ahead"] < counters["stops_committed"], "{counters:?}");
+}
+
+#[test]
+fn predicted_parts_are_right_whichever_node_fails() {
+    let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound];
+    let faults = (1..=4).flat_map(|node| kinds.map(|kind| build_fault(300, Target::Node(NodeId(node)), kind, 700)));
+    check_scenarios(faults.map(|fault| build_run_ahead_scenario(10, 20, [fault])), &["stops_predicted", "elected"]);
 }

@@ -13,6 +13,7 @@ mod suspend;
 mod top_level;
 mod unwind;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -49,6 +50,7 @@ const IDLE_BYTES_MAX: usize = 2 << 20;
 #[derive(Debug, Default)]
 pub struct Machine {
     missing_input: Option<MissingInput>,
+    input_reads: Vec<Range<usize>>,
     /// As of the end of the last stop.
     final_usage: Usage,
     /// Kept between stops, so that the next stop of the same module does not touch the shared reference count.
@@ -136,6 +138,16 @@ impl Machine {
             .inspect_err(|_| self.interpreter.frames.clear())
     }
 
+    /// After [`Machine::resume_with_parts`], lets the stop read a few kilobytes of its whole `input`.
+    pub fn observe_input(&mut self, input: Bytes) {
+        self.interpreter.heap.input.observe(input);
+    }
+
+    /// Returns the parts of the observed input with which the stop that has ended could run again.
+    pub fn take_input_reads(&mut self) -> Vec<Range<usize>> {
+        std::mem::take(&mut self.input_reads)
+    }
+
     /// If the last call of `run` needed input that it did not have, its step and writes are meaningless, and the stop
     /// must be run again with that part.
     pub fn get_missing_input(&self) -> Option<MissingInput> {
@@ -166,7 +178,7 @@ impl Machine {
     fn end_stop(&mut self) {
         self.final_usage = self.interpreter.get_usage();
         self.interpreter.frames.clear();
-        self.interpreter.heap.input = Input::default();
+        self.input_reads = std::mem::take(&mut self.interpreter.heap.input).take_observed_ranges();
         self.release_heap();
         if self.memory_bytes() > IDLE_BYTES_MAX {
             self.interpreter = Interpreter::default();

@@ -28,6 +28,8 @@ pub(crate) struct Arrival {
     pub input: InputReference,
     /// How often the stop has missed a part of an input that `state` does not carry.
     pub input_request_count: usize,
+    /// Whether the home runs the program ahead, and so sends the parts of the input by itself.
+    pub is_predicted: bool,
     /// How often a write has outdated a run of the stop on a worker.
     pub conflict_count: u8,
     /// How often the stop has waited for the disk.
@@ -47,6 +49,7 @@ impl Arrival {
                 Origin::Transfer { token, .. } => token.transfer.get_input(),
             },
             input_request_count: 0,
+            is_predicted: false,
             conflict_count: 0,
             load_count: 0,
             was_parked: false,
@@ -73,6 +76,17 @@ impl Arrival {
         self.reservation.grow(part.bytes.len());
         self.state.input_parts.push(part);
         self.input_request_count += 1;
+    }
+
+    pub(crate) fn add_predicted_parts(&mut self, parts: Vec<InputPart>) {
+        self.reservation.grow(parts.iter().map(|part| part.bytes.len()).sum());
+        self.state.input_parts.extend(parts);
+        self.is_predicted = true;
+    }
+
+    /// Whether the stop has needed a part of its input that the previous one did not pass on.
+    pub(crate) fn has_received_part(&self) -> bool {
+        self.state.input_parts.iter().any(InputPart::is_new)
     }
 
     pub(crate) fn set_input(&mut self, input: Bytes) {

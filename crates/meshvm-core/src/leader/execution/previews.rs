@@ -103,6 +103,7 @@ pub(super) fn send_preview(
     if context.router.has_relays()
         && let TransferKind::Hop { input: InputReference::AtHome(input_hash) } = outbound.kind
         && (arrival.input_request_count > 0 || matches!(arrival.origin, Origin::Launch(_)))
+        && !arrival.is_predicted
         && state.image.len() <= IMAGE_BYTES_MAX
         && context.assignments.get(destination, outbound.queue).is_none()
         && !context.congestion.contains(outbound.queue)
@@ -126,7 +127,7 @@ impl StopRunner<'_> {
         if let Some(preview) = self.executor.previews.programs.get_mut(&(home, serial))
             && matches!(preview.progress, Progress::Queued)
             && let Some(job) = runtime.modules.find_job(job, shard)?
-            && job.long_stop_counts.iter().all(|count| count.get() == 0)
+            && !job.has_long_stops()
             && let state = (State { image: strip_trace(&preview.state.image), ..preview.state.clone() })
             && let Ok(mut stop) = RunningStop::resume(&job, &state, runtime)
         {
@@ -146,10 +147,18 @@ impl StopRunner<'_> {
         Ok(STOP_OVERHEAD_GAS + gas)
     }
 
-    /// Gives `arrival` the part that its preview has requested. Returns `None` if it must wait for that part.
+    /// Gives `arrival` the parts that its home has predicted, or the one that its preview has requested. Returns `None`
+    /// if it must wait for that part.
     pub(super) fn apply_preview(&mut self, mut arrival: Arrival, context: &mut Context) -> Option<Arrival> {
         let ProgramKey { home, serial, .. } = arrival.get_program();
         let preview = self.executor.previews.programs.remove(&(home, serial));
+        if let Origin::Transfer { token, .. } = &arrival.origin
+            && let Some(parts) = self.services.runtime.predicted_parts.take_parts(&token.transfer)
+        {
+            context.counters.stops_predicted += 1;
+            arrival.add_predicted_parts(parts);
+            return Some(arrival);
+        }
         match preview
             .filter(|preview| {
                 arrival.input == InputReference::AtHome(preview.input_hash) && arrival.state.input.is_empty()

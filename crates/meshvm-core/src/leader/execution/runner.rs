@@ -27,8 +27,8 @@ use crate::stop::{
     Tracer,
 };
 use crate::store::{LOAD_COUNT_MAX, Memtable};
-use crate::token::{FencingToken, TransferKind};
-use crate::wire::PreparedStop;
+use crate::token::{FencingToken, InputReference, TransferKind};
+use crate::wire::{PredictedStop, PreparedStop};
 
 /// After this many long stops in a row, a job's next stop goes to a worker without a first slice.
 const LONG_STOP_COUNT_MAX: u32 = 4;
@@ -183,6 +183,9 @@ impl StopRunner<'_> {
     ) -> Result<usize> {
         // Before any wait for a lock, because atomic programs would wait for the input too.
         if let RunEnd::MissingInput(missing) = end {
+            if arrival.is_predicted {
+                job.prediction_score.record_misprediction();
+            }
             self.executor.request_input(arrival, missing, gas, tracker.is_some(), self.payloads, context);
             return Ok(0);
         }
@@ -226,8 +229,16 @@ impl StopRunner<'_> {
             return Ok(0);
         }
         if let (Origin::Launch(program), None, Ending::Hopped(state)) = (arrival.origin, &attempt, &mut ending) {
+            let input = state.input.clone();
             arrival.input =
                 self.executor.remote_inputs.leave_at_home(program, &mut state.input, self.services, shard, context);
+            if let InputReference::AtHome(input_hash) = arrival.input {
+                let first_stop = PredictedStop { program, input_hash, stop_index: 1 };
+                arrival.is_predicted =
+                    self.services.run_ahead.start_run(first_stop, &job, &state.image, &input, context);
+            }
+        } else if matches!(arrival.input, InputReference::AtHome(_)) {
+            job.prediction_score.record_stop(arrival.has_received_part());
         }
         self.propose_ending(arrival, attempt, footprint, (ending, running_us), shard, context)
     }

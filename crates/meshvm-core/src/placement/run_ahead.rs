@@ -1,0 +1,195 @@
+//! Runs a program at its home, ahead of its real stops, to find the parts of its input that those will read
+//! (journal/run-ahead.md).
+//!
+//! These runs use copies of the partitions that may be outdated, and their writes and results are discarded. Only parts of
+//! the input leave them, and the input is immutable. So a run that is lost, late or wrong costs only time.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::mem;
+use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meshvm_protocol::{pack_quickly, unpack};
+use meshvm_vm::{InputPart, State, read_summary};
+use rustc_hash::FxHashMap;
+
+use super::offers::predict_stop_node;
+use crate::context::Context;
+use crate::error::Result;
+use crate::flow::Reservation;
+use crate::io::Timestamp;
+use crate::stop::{DELEGATED_GAS_MAX, Ending, LoadedJob, RunningStop, Runtime, STOP_OVERHEAD_GAS};
+use crate::store::{Key, PartitionCopy, TableReader, encode_write, keys, visit_writes};
+use crate::token::QueueKey;
+use crate::wire::{Body, PredictedStop, RunAheadMessage};
+
+/// Copying a larger partition for each stop costs more than the wait for a part.
+pub(crate) const RECORD_BYTES_MAX: usize = 8 << 10;
+/// Nothing tells a run where its program is, so it ends before the two can be far apart.
+const STOP_COUNT_MAX: u32 = 64;
+/// A copy is used, and the answer to a request is awaited, for one to two of these intervals.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Run {
+    next_stop: PredictedStop,
+    job: LoadedJob,
+    input: Bytes,
+    state: State,
+    reservation: Reservation,
+}
+
+struct Records {
+    copy: PartitionCopy,
+    _reservation: Reservation,
+}
+
+enum Progress {
+    Requested(Vec<Run>),
+    Received(Rc<Records>),
+}
+
+#[derive(Default)]
+pub(crate) struct RunAhead {
+    /// By the table key prefix of the partition, each with whether the next sweep removes it.
+    partitions: FxHashMap<Key, (Progress, bool)>,
+    runnable: VecDeque<(Run, Rc<Records>)>,
+    next_sweep: Timestamp,
+}
+
+impl RunAhead {
+    /// Continues the `image` of stop 0 with `first_stop`, and returns `true`, if that is likely to help.
+    pub(crate) fn start_run(
+        &mut self,
+        first_stop: PredictedStop,
+        job: &LoadedJob,
+        image: &Bytes,
+        input: &Bytes,
+        context: &mut Context,
+    ) -> bool {
+        let is_useful = context.router.has_relays()
+            && job.prediction_score.is_positive()
+            && job.scanned_bytes.get() <= RECORD_BYTES_MAX
+            && !job.has_long_stops();
+        let Some(reservation) =
+            context.memory.run_ahead.try_reserve(size_of::<Run>() + image.len()).filter(|_| is_useful)
+        else {
+            return false;
+        };
+        let state = State { image: image.clone(), ..State::default() };
+        self.await_records(
+            Run { next_stop: first_stop, job: job.clone(), input: input.clone(), state, reservation },
+            context,
+        );
+        true
+    }
+
+    fn await_records(&mut self, run: Run, context: &mut Context) {
+        let Ok(summary) = read_summary(&run.state.image) else { return };
+        match self.partitions.entry(keys::encode_record(summary.partition, "")) {
+            Entry::Occupied(entry) => match &mut entry.into_mut().0 {
+                Progress::Requested(runs) => runs.push(run),
+                Progress::Received(records) => self.runnable.push_back((run, records.clone())),
+            },
+            Entry::Vacant(entry) => {
+                let shard = context.map.locate_partition(summary.partition);
+                let (partition_prefix, scanned_bytes) =
+                    (Bytes::copy_from_slice(entry.key()), run.job.scanned_bytes.get());
+                let request = RunAheadMessage::RecordsRequest { shard, partition_prefix, scanned_bytes };
+                context.send(context.get_presumed_leader(shard), Body::RunAhead(request));
+                entry.insert((Progress::Requested(vec![run]), false));
+            }
+        }
+    }
+
+    /// Takes the answer of `encode_records`. Without records, the runs that need them end.
+    pub(crate) fn store_records(&mut self, prefix: &[u8], records: Option<Bytes>, context: &Context) -> Result<()> {
+        let Some((prefix, (Progress::Requested(runs), _))) = self.partitions.remove_entry(prefix) else {
+            return Ok(());
+        };
+        let Some(records) = records.and_then(|records| unpack(&records, RECORD_BYTES_MAX).ok()) else { return Ok(()) };
+        let (mut copy, mut key) = (PartitionCopy::default(), prefix.clone());
+        visit_writes(&records, |suffix, value| {
+            key.truncate(prefix.len());
+            key.extend_from_slice(suffix);
+            copy.write(&key, value);
+        })?;
+        let pool = &context.memory.run_ahead_records;
+        let records = Rc::new(Records { _reservation: pool.reserve(copy.memory_bytes()), copy });
+        self.runnable.extend(runs.into_iter().map(|run| (run, records.clone())));
+        if pool.is_below_limit() {
+            self.partitions.insert(prefix, (Progress::Received(records), false));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_runnable_stops(&self) -> bool {
+        !self.runnable.is_empty()
+    }
+
+    /// Runs stops until they have done `gas_max` units of work, and returns that work.
+    pub(crate) fn run_stops(&mut self, gas_max: u64, runtime: &mut Runtime, context: &mut Context) -> Result<u64> {
+        let mut gas = 0;
+        while gas < gas_max
+            && let Some((run, records)) = self.runnable.pop_front()
+        {
+            gas += STOP_OVERHEAD_GAS + self.run_stop(run, &records.copy, runtime, context)?;
+        }
+        Ok(gas)
+    }
+
+    fn run_stop(
+        &mut self,
+        mut run: Run,
+        copy: &PartitionCopy,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) -> Result<u64> {
+        let Ok(mut stop) = RunningStop::resume(&run.job, &run.state, runtime) else { return Ok(0) };
+        stop.observe_input(run.input.clone());
+        let ending = stop.run_slice(TableReader::from_copy(copy), None, context)?;
+        let (ranges, gas) = (stop.take_input_reads(), stop.slice_gas_used);
+        stop.into_writes(runtime);
+        context.counters.stops_run_ahead += 1;
+        let (Some(ending), Ok(summary)) = (ending, read_summary(&run.state.image)) else { return Ok(gas) };
+        // Also without parts, so that the stop does not request what the next one will be sent.
+        let parts = ranges.into_iter().map(|range| InputPart::new(range.start, run.input.slice(range))).collect();
+        let (shard, queue) =
+            (context.map.locate_partition(summary.partition), QueueKey::hash(summary.partition.as_bytes()));
+        let node = predict_stop_node(shard, queue, run.next_stop.program, context);
+        context.send(node, Body::RunAhead(RunAheadMessage::InputParts(run.next_stop, parts)));
+        if let Ending::Hopped(state) = ending
+            && run.next_stop.stop_index < STOP_COUNT_MAX
+            && gas <= DELEGATED_GAS_MAX
+            && context.memory.run_ahead.is_below_limit()
+        {
+            run.next_stop.stop_index += 1;
+            run.reservation.resize(size_of::<Run>() + state.image.len());
+            self.await_records(Run { state, ..run }, context);
+        }
+        Ok(gas)
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: Timestamp) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            self.partitions.retain(|_, (_, is_old)| !mem::replace(is_old, true));
+        }
+    }
+}
+
+/// Returns the records with `prefix` for `RunAheadMessage::Records`.
+pub(crate) fn encode_records(reader: &TableReader<'_>, prefix: &[u8]) -> Result<Option<Bytes>> {
+    let (mut records, mut fits) = (Vec::with_capacity(RECORD_BYTES_MAX), true);
+    reader.scan(prefix, prefix, |key, value| {
+        let value = value.expect_inline();
+        fits = value.len() <= RECORD_BYTES_MAX && {
+            encode_write(&key[prefix.len()..], Some(value), &mut records);
+            records.len() <= RECORD_BYTES_MAX
+        };
+        Ok(if fits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+    })?;
+    Ok(fits.then(|| pack_quickly(&records)))
+}
