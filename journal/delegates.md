@@ -17,7 +17,7 @@ replace the input prefetch. The decisions inside it:
 | Grants and batches wake a node within its round, and a turn defers the node's other work for up to 40 ms | The partition stands still meanwhile. A turn's round trip is still 8 to 10 ms between one-core machines. |
 | The assignment is broadcast | First only the leader's neighbours knew it. With [phases](routing.md) any neighbour is the last relay, and its path to a delegate can lead through the leader. |
 | The assignment names jobs | A 0.15 s job beside a heavy one took 0.7 to 1.8 s in the delegates' queues, and 0.5 to 0.6 s at the leaders. The fix was not timed. |
-| Stops without writes run on any current copy | One write outdates about one round trip of them: 18% of the proposals of `reference-table` on one host. |
+| Read-mostly partitions get [caches](read-caches.md) instead | The leader logged each of their stops. |
 
 ## Measurements
 

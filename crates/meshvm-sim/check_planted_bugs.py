@@ -208,7 +208,9 @@ BUGS = {
         "current_ranges.push(range.clone());",
     ),
     "delegate-grant-omits-absences": plant("placement/record_cache.rs", "self.remove_records(range);", ""),
-    "delegate-cache-keeps-other-keys": plant("placement/record_cache.rs", "sequence != self.version.sequence", "false"),
+    "delegate-cache-keeps-other-keys": plant(
+        "placement/record_cache.rs", "any(|(_, &sequence)| sequence != self.version.sequence)", "any(|_| false)"
+    ),
     "delegate-cache-keeps-own-writes": Bug(
         (
             Edit("placement/record_cache.rs", "records: PartitionCopy,", "pub records: PartitionCopy,"),
@@ -252,6 +254,35 @@ BUGS = {
     "delegate-renewal-never-expires": plant("leader/delegation/renewals.rs", "transfer.expiry > now", "true"),
     "delegate-state-never-moves": plant(
         "placement/holdings.rs", "self.stops.remove(&key) else { return };", "None::<Box<Holding>> else { return };"
+    ),
+    "cache-used-without-refresh": plant(
+        "leader/execution/cached_stops.rs",
+        "cache.refreshed_sequence > progress.sequence;",
+        "cache.refreshed_sequence > 0;",
+    ),
+    "cache-refresh-serves-later-hops": plant(
+        "leader/execution/cached_stops.rs",
+        "self.executor.cached_stops.programs.insert((program.home, program.serial), progress);",
+        """let sequence = self.services.delegate.caches.get(key).map_or(0, |cache| cache.refreshed_sequence);
+        self.executor.cached_stops.programs.insert((program.home, program.serial), Progress { sequence, ..progress });""",
+    ),
+    "cache-response-before-commit": plant(
+        "leader/delegation/refreshes.rs", "self.tail.send_after_commit(sender, body, context);", "context.send(sender, body);"
+    ),
+    "cache-goes-back-to-earlier-version": plant(
+        "placement/record_cache.rs", "self.version = self.version.max(version);", "self.version = version;"
+    ),
+    "cache-takes-writing-stop": plant(
+        "leader/execution/cached_stops.rs", "is_current: true } if writes.is_empty()", "is_current: true }"
+    ),
+    "cache-request-lacks-cut-clock": plant(
+        "leader/delegation/refreshes.rs", "self.tail.advance_cut_clock(clock, context);", ""
+    ),
+    "cache-response-lacks-cut-clock": plant(
+        "leader/execution/cached_stops.rs", "self.tail.advance_cut_clock(cache.clock, context);", ""
+    ),
+    "cache-hop-runs-on-own-shard": plant(
+        "leader/execution/cached_stops.rs", "owner != shard.id", "false"
     ),
     "links-collected-early": plant(
         "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"

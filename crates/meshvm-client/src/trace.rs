@@ -103,7 +103,10 @@ impl ProgramTrace {
                 running_us: entry.running_us.unwrap_or(gas_used / GAS_PER_MICROSECOND).min(elapsed_us),
                 index: entry.stop_index,
                 partition: partition.map(str::to_owned),
-                shard: partition.map_or(self.home_shard, |partition| map.locate_partition(partition)),
+                shard: entry
+                    .caching_shard
+                    .or_else(|| Some(map.locate_partition(partition?)))
+                    .unwrap_or(self.home_shard),
                 epoch: entry.epoch,
                 node: entry.node,
                 gas_used,

@@ -140,9 +140,13 @@ define_counters! {
     fetched_stops_committed,
     /// Stops of batches that this leader has not proposed.
     delegated_stops_rejected,
-    /// Stops without writes that this delegate has proposed without a grant.
-    parallel_stops_proposed,
-    /// Runs of a stop by which this delegate has found the records that it accesses.
+    /// Stops that this leader has run on a cache of another shard's partition.
+    cached_stops_proposed,
+    /// Hops to such a cache that this leader has passed on to the shard of the partition.
+    cached_hops_forwarded,
+    /// Requests of caches, merged or not, that this leader has answered.
+    cache_refreshes_answered,
+    /// Runs of a stop on an outdated copy, which find the records and the input that it needs.
     trial_runs,
     /// Runs under a grant that lacked records or a part of their input.
     granted_stops_missed,

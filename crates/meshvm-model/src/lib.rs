@@ -9,7 +9,8 @@
 //! changes, so the delay of that read is not modelled.
 //!
 //! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits
-//! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, and [`delegates`] the stops that run on copies.
+//! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, [`delegates`] the stops that run on copies,
+//! and [`ReadCacheModel`] those that run on caches.
 
 mod atomic;
 mod confirmation;
@@ -17,6 +18,7 @@ pub mod delegates;
 mod fetch;
 mod properties;
 mod reachability;
+mod read_cache;
 mod recovery;
 mod rejoin;
 mod state;
@@ -30,6 +32,7 @@ pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
 };
 pub use reachability::{find_stuck_state, search_stuck_state};
+pub use read_cache::{CUTS_ARE_CONSISTENT, READ_IS_COMMITTED, READ_IS_FRESH, ReadCacheDefect, ReadCacheModel};
 pub use rejoin::{COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel};
 pub use state::{Action, Cluster};
 

@@ -36,6 +36,9 @@ pub struct TraceEntry<'a> {
     /// Measured only for long stops.
     #[serde(skip)]
     pub running_us: Option<u64>,
+    /// The shard that committed the stop, if it ran on a cache and so not at the shard of its partition.
+    #[serde(skip)]
+    pub caching_shard: Option<ShardId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,11 @@ pub enum StopExit<'a> {
     Store,
     /// Encodes the `running_us` of the next entry, so that other entries pay nothing. `read_trace` never yields it.
     RunningTime(u64),
+    /// The same for `caching_shard`.
+    CachingShard(ShardId),
+    /// A shard has passed the program on instead of running the next entry's stop on its cache. This entry has the
+    /// `source_epoch` of that stop, and `read_trace` never yields it.
+    Forward,
 }
 
 /// Appends `entry`, made at `unix_microseconds`, to the trace that is `buffer[start..]`, which may be empty.
@@ -58,8 +66,8 @@ pub fn append_trace_entry(buffer: &mut Vec<u8>, start: usize, unix_microseconds:
     let start_time = buffer[start..].first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
     // The clocks of two nodes differ, so the offset is signed.
     let offset = unix_microseconds.wrapping_sub(start_time) as i64 / MICROSECONDS_PER_TICK;
-    let prefix = entry.running_us.map(|running_us| TraceEntry { exit: StopExit::RunningTime(running_us), ..*entry });
-    for entry in prefix.iter().chain([entry]) {
+    let prefixes = [entry.running_us.map(StopExit::RunningTime), entry.caching_shard.map(StopExit::CachingShard)];
+    for entry in prefixes.into_iter().flatten().map(|exit| TraceEntry { exit, ..*entry }).chain([*entry]) {
         postcard::to_io(&(offset, entry), &mut *buffer).expect("an entry is serializable");
     }
     if buffer.len() - start > TRACE_BYTES_MAX {
@@ -103,12 +111,19 @@ pub fn read_trace(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>)> {
 fn iterate_entries(trace: &[u8]) -> impl Iterator<Item = (u64, TraceEntry<'_>, usize)> {
     let (start_time, mut rest) = trace.split_first_chunk().unwrap_or((&[0; START_TIME_BYTES], &[]));
     std::iter::from_fn(move || {
-        let ((offset, mut entry), mut after) = postcard::take_from_bytes::<(i64, TraceEntry<'_>)>(rest).ok()?;
-        if let StopExit::RunningTime(running_us) = entry.exit {
-            ((_, entry), after) = postcard::take_from_bytes::<(i64, TraceEntry<'_>)>(after).ok()?;
-            entry.running_us = Some(running_us);
-        }
-        rest = after;
+        let (mut running_us, mut caching_shard, mut source_epoch) = (None, None, None);
+        let (offset, entry) = loop {
+            let (offset, entry): (i64, TraceEntry<'_>);
+            ((offset, entry), rest) = postcard::take_from_bytes(rest).ok()?;
+            match entry.exit {
+                StopExit::RunningTime(time) => running_us = Some(time),
+                StopExit::CachingShard(shard) => caching_shard = Some(shard),
+                StopExit::Forward => source_epoch = Some(entry.source_epoch),
+                StopExit::Hop(_) | StopExit::Finish | StopExit::Store => break (offset, entry),
+            }
+        };
+        let source_epoch = source_epoch.unwrap_or(entry.source_epoch);
+        let entry = TraceEntry { running_us, caching_shard, source_epoch, ..entry };
         Some((
             u64::from_le_bytes(*start_time).wrapping_add_signed(offset.wrapping_mul(MICROSECONDS_PER_TICK)),
             entry,
@@ -225,6 +240,7 @@ mod tests {
                     write_count: 0,
                     exit,
                     running_us: (stop_index == 400).then_some(7),
+                    caching_shard: None,
                 };
                 append_trace_entry(&mut buffer, 5, get_time(stop_index), &entry);
                 assert!(buffer.len() - 5 <= TRACE_BYTES_MAX && buffer.starts_with(b"image"));

@@ -40,6 +40,8 @@ def main(request: dict[str, Any]) -> dict[str, Any]:
         if hop_index in request["read_only_hops"]:
             assert get("ticket") > last_tickets.get(partition_index, 0), "a read was stale"
             last_tickets[partition_index] = get("ticket") - 1
+            if "prints_reads" in request:
+                print(hop_index, request["first_partition"] + partition_index, get("ticket"))
             digest = (digest * 17 + get("constant")) % MODULUS
             continue
         tickets.append(take_ticket(request["id"], hop_index))

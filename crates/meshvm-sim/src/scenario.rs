@@ -285,13 +285,17 @@ impl Generator {
     fn add_hot_partitions(&mut self, scenario: &mut Scenario) {
         scenario.config.delegate_core_share = f64::from(self.draw_number(1..=1000)) * 1e-6;
         let (read_probability, partition_count) = ([0.15, 0.97][self.0.random_range(0..2)], self.draw_number(1..=2));
+        let message_kinds = if read_probability > 0.5 {
+            ["refresh", "refresh", "refresh_request", "assignment"]
+        } else {
+            ["batch", "grant", "grant_request", "committed"]
+        };
         let job = &mut scenario.jobs[0];
         job.placement = Placement::Auto;
         let launch_time = job.batches[0].0;
         for fault in scenario.faults.iter_mut().step_by(4).take(4) {
             fault.time = launch_time + self.draw_duration(50_000..=2_000_000);
-            fault.target =
-                Target::SenderOf { kind: ["batch", "grant", "grant_request", "committed"][self.0.random_range(0..4)] };
+            fault.target = Target::SenderOf { kind: message_kinds[self.0.random_range(0..4)] };
         }
         for (time, programs) in job.batches.iter_mut().take(3) {
             *time = launch_time;
@@ -322,6 +326,7 @@ impl Generator {
             spin_count: self.draw_number(100..=10_000),
             seed: self.0.random(),
             read_only_hops: (1..=stop_count).filter(|_| self.0.random_bool(0.15)).collect(),
+            prints_reads: true,
             transaction: None,
             padding: Alphanumeric.sample_string(&mut self.0, padding_length),
         }

@@ -65,6 +65,9 @@ pub struct ProgramInput {
     pub first_partition: u32,
     pub partition_count: u32,
     pub read_only_hops: Vec<u32>,
+    /// Those stops print what they have read, for `checks/order.rs`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub prints_reads: bool,
     /// The stop that loops `spin_count` times between two writes.
     pub long_hop: u32,
     pub spin_count: u32,

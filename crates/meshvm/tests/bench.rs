@@ -45,7 +45,7 @@ fn single_job_cases_give_right_answers() {
 #[test]
 fn delegates_of_hot_partitions_give_right_answers() {
     let cases =
-        [("hot", "grants_issued"), ("shared-partition", "trial_runs"), ("reference-table", "parallel_stops_proposed")];
+        [("hot", "grants_issued"), ("shared-partition", "trial_runs"), ("reference-table", "cached_stops_proposed")];
     for (case, counter) in cases {
         let options = "--nodes 8 --shared-partitions 1 --rate 500 -- --delegate-load 1";
         let report = run_case(&Sandbox::new(), case, 500, options);

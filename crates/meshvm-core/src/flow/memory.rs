@@ -91,7 +91,7 @@ pub(crate) struct Memory {
     pub waiting_ghosts: Pool,
     /// States that this node holds as a delegate, and of which the custodian has no ghost.
     pub delegated_states: Pool,
-    /// States for hot partitions that this node holds as a delegate, and its copies of partitions.
+    /// States for hot partitions that wait on this node for a grant or a refresh, and its copies of partitions.
     pub diverted_states: Pool,
     /// The leaders' lists of the keys that have changed since a delegate's copy.
     pub copy_versions: Pool,

@@ -196,6 +196,7 @@ impl Leader {
         context: &mut Context,
     ) -> Result<bool> {
         self.borrow_runner(services).finish_tasks(shard, context)?;
+        self.borrow_runner(services).resume_cached_stops(context);
         self.participant.release_locks(&mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.undos.resume_requests(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
@@ -268,7 +269,11 @@ impl Leader {
                 Completion::Stop(_) | Completion::Result(..) | Completion::Decision(_) => {
                     context.counters.fenced_stops += 1
                 }
-                Completion::Nothing | Completion::Wound(_) | Completion::NotCommitted(..) | Completion::Release(_) => {}
+                Completion::Nothing
+                | Completion::Send(..)
+                | Completion::Wound(_)
+                | Completion::NotCommitted(..)
+                | Completion::Release(_) => {}
             }
         }
         for request in requests {
@@ -294,6 +299,7 @@ impl Leader {
             match pair {
                 (Completion::Nothing, _) => {}
                 (Completion::Respond(request, response), _) => context.respond(request, response),
+                (Completion::Send(node, body), _) => context.send(node, *body),
                 (Completion::RespondWithProgress(request, job), _) => {
                     let progress =
                         JobProgress { lock_waits: self.participant.list_lock_waits(job), ..shard.read_progress(job)? };
@@ -373,7 +379,7 @@ impl Leader {
         self.participant.handle_timeouts(&mut self.custody.inbox, &self.tail, context);
         self.reads.handle_timeouts(&self.participant.locks, &self.tail, context);
         self.custody.handle_timeouts(services, context);
-        self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context)?;
+        self.borrow_delegation_server(shard).handle_timeouts(&services.node_load, context);
         self.collector.sweep_links(services, &mut self.tail, shard, context)?;
         self.tail.handle_timeouts(shard, context)?;
         self.calls.answer_due(shard, context)?;

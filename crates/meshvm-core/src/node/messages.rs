@@ -20,10 +20,10 @@ impl Node {
         }
         let sender = relay.map_or(peer, |header| header.source);
         if let Some(header) = relay.filter(|header| header.destination != context.node) {
-            if context.map.members.contains_key(&header.destination) {
-                context.forward(header, body);
-            } else {
+            if !context.map.members.contains_key(&header.destination) {
                 self.membership.observe_node(header.destination, context);
+            } else if let Some(body) = self.services.delegate.caches.merge_request(header, body, context) {
+                context.forward(header, body);
             }
         } else if context.map.members.contains_key(&sender) {
             // A message that a timer repeats does not show that its sender receives anything.

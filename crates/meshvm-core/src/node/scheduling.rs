@@ -34,9 +34,13 @@ impl Node {
         for (leader, shard) in &mut leaders {
             has_started_programs |= leader.start_programs(&mut self.services, shard, context)?;
         }
+        let led_shard = leaders.iter().map(|(_, shard)| shard.id).find(|&shard| shard != ShardId::METADATA);
         // At least one stop of a leader runs in each step.
-        let mut gas =
-            self.services.delegate.run_stops(STEP_GAS, &mut self.services.runtime, context)?.min(STEP_GAS - 1);
+        let mut gas = self
+            .services
+            .delegate
+            .run_stops(STEP_GAS, led_shard, &mut self.services.runtime, context)?
+            .min(STEP_GAS - 1);
         loop {
             let gas_before_round = gas;
             for (leader, shard) in &mut leaders {
@@ -69,6 +73,7 @@ impl Node {
             tasks.extend(leader.start_task(job, &mut self.services, shard, context)?);
         }
         leaders.iter_mut().try_for_each(|(leader, shard)| leader.issue_grants(shard, context))?;
+        self.services.delegate.caches.send_requests(context);
         let has_runnable_stops = leaders.iter().any(|(leader, _)| leader.has_runnable_stops(context));
         Ok(has_started_programs
             || self.services.delegate.has_runnable_stops()

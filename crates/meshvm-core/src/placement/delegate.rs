@@ -16,7 +16,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::holdings::{HOLDING_TIMEOUT, Holding, HoldingKey, Holdings, Phase, is_fenced};
 use super::offers::Destination;
 use super::partition::{Partition, send_request};
-use super::planner::Outcome;
+use super::planner::{Outcome, Planners};
+use super::read_caches::ReadCaches;
 use super::runs::{FAILURE_COUNT_MAX, PartitionRunner};
 use crate::context::Context;
 use crate::error::Result;
@@ -36,6 +37,7 @@ type PartitionKey = (ShardId, QueueKey);
 
 #[derive(Default)]
 pub(crate) struct Delegate {
+    pub caches: ReadCaches,
     holdings: Holdings,
     partitions: FxHashMap<PartitionKey, Partition>,
     /// The partitions that may have stops to run or requests to send.
@@ -46,6 +48,10 @@ pub(crate) struct Delegate {
 }
 
 impl Delegate {
+    pub(crate) fn get_planners(&mut self) -> &mut Planners {
+        &mut self.holdings.planners
+    }
+
     /// Asks the job's planner whether this node should keep the state of a committed transfer.
     pub(crate) fn plan_fetch(
         &mut self,
@@ -60,9 +66,8 @@ impl Delegate {
             && context.memory.delegated_states.is_below_limit()
             && self.holdings.planners.get(transfer.program.job, runtime, context.now).is_some_and(|planner| {
                 // The delegates of a hot partition wait for each other, so there must be few.
-                let assignment = context.assignments.get(shard, transfer.queue);
-                let is_contended =
-                    assignment.map_or(context.congestion.contains(transfer.queue), |hot| !hot.is_read_mostly);
+                let is_contended = context.assignments.get(shard, transfer.queue).is_some()
+                    || context.congestion.contains(transfer.queue);
                 planner.plan_fetch(transfer.state_bytes as usize, is_contended)
             })
     }
@@ -143,8 +148,8 @@ impl Delegate {
         context.counters.fetches_started += 1;
         let (id, key) = (holding.token.id, (shard, holding.token.transfer.queue));
         let name = read_summary(split_trace(&holding.state.image).0).ok().map(|summary| summary.partition);
-        // Of two partitions with one queue key, only the first gets a copy.
-        let partition = name.and_then(|name| {
+        // A hop to a cache needs no delegate. Of two partitions with one queue key, only the first gets a copy.
+        let partition = name.filter(|name| context.map.locate_partition(name) == shard).and_then(|name| {
             Some(self.partitions.entry(key).or_insert_with(|| Partition::new(shard, name, context)))
                 .filter(|partition| partition.name == name)
         });
@@ -198,6 +203,7 @@ impl Delegate {
                     self.due_partitions.insert(key);
                 }
             }
+            DelegateMessage::Refreshed(response) => self.caches.handle_response(sender, shard, *response, context),
             DelegateMessage::GrantRefused(queue) => {
                 let is_refused = |key: HoldingKey, holding: &Holding, _: &Context| {
                     (key.0, holding.token.transfer.queue) == (shard, queue)
@@ -292,19 +298,25 @@ impl Delegate {
     }
 
     /// Runs stops for about `gas_max`, and returns the work done. Turns come first, because other delegates wait for
-    /// them. The other runs leave half of `gas_max` to the node's leaders.
-    pub(crate) fn run_stops(&mut self, gas_max: u64, runtime: &mut Runtime, context: &mut Context) -> Result<u64> {
+    /// them. The trial runs leave half of `gas_max` to the node's leaders. `led_shard` is one of those.
+    pub(crate) fn run_stops(
+        &mut self,
+        gas_max: u64,
+        led_shard: Option<ShardId>,
+        runtime: &mut Runtime,
+        context: &mut Context,
+    ) -> Result<u64> {
         let (mut gas, holdings) = (0, &mut self.holdings);
         for key in &self.due_partitions {
             let Some(partition) = self.partitions.get_mut(key) else { continue };
-            PartitionRunner { partition, holdings, runtime, gas: &mut gas }.run_turn(gas_max, context)?;
+            PartitionRunner { partition, holdings, runtime, led_shard, gas: &mut gas }.run_turn(gas_max, context)?;
         }
         // The batch of a turn leaves when the step ends.
         gas = if gas > 0 { gas_max } else { 0 };
         for key in mem::take(&mut self.due_partitions) {
             let Some(partition) = self.partitions.get_mut(&key) else { continue };
-            PartitionRunner { partition, holdings, runtime, gas: &mut gas }
-                .run_ungranted_stops(gas_max / 2, context)?;
+            PartitionRunner { partition, holdings, runtime, led_shard, gas: &mut gas }
+                .run_trials(gas_max / 2, context)?;
             partition.send_requests(holdings, context);
             partition.drop_confirmed_batches(holdings);
             if partition.turn.is_some() || !partition.runnable.is_empty() {
@@ -343,7 +355,8 @@ impl Delegate {
 
     /// The new leaders of `shards` know no grant, and accept no batch of an earlier epoch.
     pub(crate) fn handle_route_changes(&mut self, shards: &[ShardId], context: &mut Context) {
-        context.assignments.remove_shards(shards);
+        context.assignments.remove_delegates(shards);
+        self.caches.repeat_requests(shards);
         for partition in self.partitions.values_mut().filter(|partition| shards.contains(&partition.shard)) {
             partition.expire_requests(context.now);
             self.next_sweep = context.now;
@@ -378,6 +391,7 @@ impl Delegate {
         self.next_sweep = now + SWEEP_INTERVAL + SWEEP_INTERVAL_PER_STOP * self.holdings.stops.len() as u32;
         self.requested_jobs.clear();
         context.assignments.expire_assignments(now);
+        self.caches.handle_timeouts(context);
         let is_overdue = |(shard, _), holding: &Holding, context: &Context| match holding.phase {
             Phase::AwaitingInput { deadline, .. } => deadline <= now,
             // The leader of an assigned partition is committing stops, and would be no faster with the states.

@@ -24,7 +24,7 @@ pub(super) const HOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) type HoldingKey = (ShardId, TransferId);
 
 pub(super) enum Phase {
-    /// The next run is a trial or, in a read-mostly partition, needs no grant.
+    /// The next run is a trial.
     Runnable,
     AwaitingInput {
         payload: PayloadId,

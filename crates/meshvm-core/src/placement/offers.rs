@@ -98,7 +98,7 @@ pub(crate) fn pack_state(state: State, receiver: NodeId, context: &mut Context) 
 /// Prefers this node.
 fn choose_delegate(shard: ShardId, token: &FencingToken, context: &Context) -> Option<NodeId> {
     let delegates = find_delegates(shard, token.transfer.queue, token.transfer.program, context)?;
-    if delegates.is_empty() || delegates.contains(&context.node) {
+    if delegates.contains(&context.node) {
         return Some(context.node).filter(|&node| node != context.get_presumed_leader(shard));
     }
     choose_other_delegate(delegates, token.transfer.program, context)

@@ -75,9 +75,9 @@ impl Partition {
         }
     }
 
-    pub(super) fn create_batch(&self, base: BatchBase, grant: Option<u64>, context: &mut Context) -> Batch {
-        let (id, partition, has_whole_copy) = (context.draw_random(), self.name.clone(), !self.cache.is_partial());
-        Batch { id, partition, base, grant, has_successor: false, has_whole_copy, stops: Vec::new() }
+    pub(super) fn create_batch(&self, base: BatchBase, grant: u64, context: &mut Context) -> Batch {
+        let (id, partition) = (context.draw_random(), self.name.clone());
+        Batch { id, partition, base, grant, has_successor: false, stops: Vec::new() }
     }
 
     pub(super) fn send_batch(&mut self, batch: Batch, context: &mut Context) {
@@ -110,7 +110,7 @@ impl Partition {
                 let stops = if is_latest { mem::take(&mut self.awaiting_grant) } else { Vec::new() };
                 self.grant_request = None;
                 self.charge_stops(&stops, update, holdings, context);
-                let batch = self.create_batch(BatchBase::Version(self.cache.get_version()), Some(number), context);
+                let batch = self.create_batch(BatchBase::Version(self.cache.get_version()), number, context);
                 let (writes, deferred_updates) = (self.cache.begin_writes(), Vec::new());
                 self.turn = Some(Turn {
                     writes,
@@ -122,7 +122,6 @@ impl Partition {
                     total_gas: 0,
                 });
             }
-            UpdateCause::OutdatedBatch => {}
         }
         self.reservation.resize(size_of::<Self>() + self.cache.memory_bytes());
     }
@@ -185,17 +184,11 @@ impl Partition {
         if self.pending_read.is_none() && !self.awaiting_records.is_empty() {
             let (number, stops) = (context.draw_random(), mem::take(&mut self.awaiting_records));
             let mut request = self.build_request(&stops, holdings, context);
-            if !self.is_read_mostly(context) {
-                // A trial can do with outdated records.
-                request.cached_ranges.clear();
-            }
+            // A trial can do with outdated records.
+            request.cached_ranges.clear();
             send_request(self.shard, DelegateRequest::ReadCopy(number, request), context);
             self.pending_read = Some(PendingRead { number, stops, deadline });
         }
-    }
-
-    pub(super) fn is_read_mostly(&self, context: &Context) -> bool {
-        context.assignments.get(self.shard, self.queue).is_some_and(|assignment| assignment.is_read_mostly)
     }
 
     fn is_unconfirmed(&self, batch: &Batch, holdings: &Holdings) -> bool {

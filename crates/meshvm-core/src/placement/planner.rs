@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::io::Timestamp;
 use crate::stop::{Runtime, STOP_OVERHEAD_GAS};
 use crate::token::Transfer;
-use crate::wire::InputRange;
+use crate::wire::{InputRange, PreparedStop};
 
 /// A message with a system call of its own.
 const MESSAGE_COST: f64 = 32_768.0;
@@ -38,9 +38,9 @@ const DEAD_BAND: f64 = 0.25;
 const AGING: f64 = 1.0 / 1024.0;
 const PLANNER_LIFETIME: Duration = Duration::from_secs(10);
 
-/// How a stop at a delegate ended.
+/// How a stop on a copy ended.
 #[derive(Clone, Copy)]
-pub(super) enum Outcome {
+pub(crate) enum Outcome {
     Committed {
         copy_bytes: usize,
     },
@@ -69,7 +69,7 @@ impl Planner {
         self.choose_copy(!is_contended && state_bytes as f64 > self.threshold_bytes)
     }
 
-    /// Whether the delegate of a hot partition should keep a state. The leader then saves receiving and sending it.
+    /// Whether a stop of a hot partition should run on a copy. The leader then saves receiving and sending it.
     pub(super) fn plan_delegation(&mut self, state_bytes: usize) -> bool {
         let saved_cost = (2 * state_bytes + BATCHED_REQUEST_COST) as f64;
         // A failure costs the delegate about as much as a success saves the leader.
@@ -110,7 +110,7 @@ impl Planner {
 
 /// By job, with the time of the last use.
 #[derive(Default)]
-pub(super) struct Planners(FxHashMap<JobNumber, (Planner, Timestamp)>);
+pub(crate) struct Planners(FxHashMap<JobNumber, (Planner, Timestamp)>);
 
 impl Planners {
     /// Returns `None` unless the node has the job's module.
@@ -121,7 +121,19 @@ impl Planners {
         Some(planner)
     }
 
-    pub(super) fn record_outcome(&mut self, job: JobNumber, outcome: Outcome) {
+    /// Whether the transfer of `stop` should go to a shard that runs the next stop on its cache.
+    pub(crate) fn plan_cached_stop(&mut self, stop: &PreparedStop, runtime: &Runtime, context: &Context) -> bool {
+        let (transfer, job) = (&stop.outbound, stop.outbound.program.job);
+        let assignment = context.assignments.get(stop.destination, transfer.queue);
+        assignment.is_some_and(|assignment| assignment.is_cached() && assignment.jobs.contains(&job))
+            && transfer.is_plain_hop()
+            && context.memory.diverted_states.is_below_limit()
+            && self
+                .get(job, runtime, context.now)
+                .is_some_and(|planner| planner.plan_delegation(transfer.state_bytes as usize))
+    }
+
+    pub(crate) fn record_outcome(&mut self, job: JobNumber, outcome: Outcome) {
         self.0.entry(job).and_modify(|(planner, _)| planner.record_outcome(outcome));
     }
 
@@ -148,9 +160,10 @@ const STOP_MICROSECONDS_MAX: usize = 1000;
 const DELEGATE_COUNT_MAX: usize = 20;
 /// The node of a hot partition leads this share more stops than a typical one, or delegates would only add work.
 const HOT_NODE_EXCESS: f64 = 0.5;
-/// A write outdates the stops of about one round trip, so this leaves most of them valid.
-const READ_MOSTLY_WRITE_RATE_MAX: f64 = 40.0;
+/// A stop that writes to a cached partition is committed twice, and runs at the leader.
 const READ_MOSTLY_WRITE_SHARE_MAX: f64 = 1.0 / 16.0;
+/// Its writes then go to every node, and this many of those copies cost as much as one stop on a cache saves.
+const WRITE_COPIES_PER_STOP: f64 = 8.0;
 /// A partition stays hot, or read-mostly, until it misses the thresholds by this factor.
 const HYSTERESIS_FACTOR: f64 = 2.0;
 /// The weight of one interval in a partition's moving averages.
@@ -193,7 +206,8 @@ impl PartitionLoad {
     pub(crate) fn is_hot(&self, was_hot: bool, node_load: &NodeLoad, context: &Context) -> bool {
         let tolerance = get_tolerance(was_hot);
         self.core_share * tolerance >= context.config.delegate_core_share
-            && node_load.own_stop_count >= (1.0 + HOT_NODE_EXCESS / tolerance) * node_load.typical_stop_count
+            && (self.is_read_mostly(was_hot, context)
+                || node_load.own_stop_count >= (1.0 + HOT_NODE_EXCESS / tolerance) * node_load.typical_stop_count)
     }
 
     /// One is spare, because the load shows only the stops that the present delegates can run.
@@ -201,13 +215,13 @@ impl PartitionLoad {
         ((self.core_share / context.config.delegate_core_share).ceil() as usize + 1).min(DELEGATE_COUNT_MAX)
     }
 
-    pub(crate) fn is_read_mostly(&self, was_read_mostly: bool) -> bool {
-        let write_rate_max = READ_MOSTLY_WRITE_RATE_MAX.min(READ_MOSTLY_WRITE_SHARE_MAX * self.stop_rate);
-        self.write_rate <= write_rate_max * get_tolerance(was_read_mostly)
+    pub(crate) fn is_read_mostly(&self, was_read_mostly: bool, context: &Context) -> bool {
+        let write_share_max = READ_MOSTLY_WRITE_SHARE_MAX.min(WRITE_COPIES_PER_STOP / context.map.members.len() as f64);
+        self.write_rate <= write_share_max * self.stop_rate * get_tolerance(was_read_mostly)
     }
 
-    /// Returns the size up to which a read-mostly partition is cached on every node.
-    pub(crate) fn get_broadcast_bytes_max(&self, context: &Context) -> usize {
+    /// Returns the size up to which a read-mostly partition is cached whole.
+    pub(crate) fn get_cache_bytes_max(&self, context: &Context) -> usize {
         let byte_cost = if context.config.spans_hosts { HOST_CROSSING_FACTOR } else { 1 };
         let saved_cost = BROADCAST_SECONDS_MAX * self.core_share * 1e6 * COST_PER_MICROSECOND as f64;
         (saved_cost as usize / byte_cost / context.map.members.len()).min(get_copy_bytes_max(context))

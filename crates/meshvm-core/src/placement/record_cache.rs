@@ -1,4 +1,4 @@
-//! A delegate's copy of a partition, or of some of its keys and ranges.
+//! A copy of a partition, or of some of its keys and ranges.
 
 use std::ops::ControlFlow;
 
@@ -149,7 +149,10 @@ impl RecordCache {
         }
         let mut current_ranges = Vec::new();
         for range in update.refreshed_ranges.iter().filter(|range| !range.is_empty()) {
-            let bases = self.sequences.overlapping(range).filter(|&(_, &sequence)| sequence >= update.base_sequence);
+            let bases = self
+                .sequences
+                .overlapping(range)
+                .filter(|(_, sequence)| (update.base_sequence..update.version.sequence).contains(sequence));
             current_ranges.extend(bases.map(|(cached_range, _)| intersect_ranges(range, cached_range)));
         }
         for range in update.replaced_ranges.iter().filter(|range| !range.is_empty()) {
@@ -164,6 +167,14 @@ impl RecordCache {
         if visit_writes(&update.writes, write_record).is_err() {
             self.clear_records();
         }
+    }
+
+    /// Forgets the ranges that the last update has not brought to its version.
+    pub(super) fn remove_outdated_ranges(&mut self) {
+        let ranges = self.sequences.iter().filter(|&(_, &sequence)| sequence != self.version.sequence);
+        Vec::from_iter(ranges.map(|(range, _)| range.clone()))
+            .into_iter()
+            .for_each(|range| self.sequences.remove(range));
     }
 
     fn remove_records(&mut self, range: &KeyRange) {

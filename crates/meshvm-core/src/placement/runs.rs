@@ -5,16 +5,17 @@
 
 use std::mem;
 
-use meshvm_vm::{MissingInput, State};
+use meshvm_protocol::ShardId;
 
+use super::copy_run::{CopyRun, RunOutcome, run_on_copy};
 use super::holdings::{Holding, HoldingKey, Holdings, Phase, is_fenced};
 use super::partition::{Partition, Turn};
 use super::planner::{choose_input_range, estimate_stop_cost};
 use super::record_cache::{Coverage, RecordCache, UnconfirmedWrites};
 use crate::context::Context;
 use crate::error::Result;
-use crate::state::strip_trace;
-use crate::stop::{DELEGATED_GAS_MAX, Ending, RunningStop, Runtime, STOP_OVERHEAD_GAS, Tracer};
+
+use crate::stop::{DELEGATED_GAS_MAX, Ending, Runtime, STOP_OVERHEAD_GAS, StopMode, Tracer};
 use crate::store::{Memtable, encode_writes};
 use crate::token::{ProgramKey, TransferId};
 use crate::wire::{Batch, BatchBase, DelegatedStop, PayloadId, PreparedStop};
@@ -28,23 +29,12 @@ pub(super) const FAILURE_COUNT_MAX: u32 = 6;
 /// After this many failures a stop requests its whole input, because each run may need another part.
 const PART_FAILURE_COUNT_MAX: u32 = 2;
 
-#[expect(clippy::large_enum_variant, reason = "the large variant is the common one, and is never stored")]
-enum RunOutcome {
-    Finished {
-        ending: Ending,
-        writes: Memtable,
-        is_current: bool,
-    },
-    MissingRecords,
-    MissingInput(MissingInput),
-    /// The stop is too long, or this node cannot start it.
-    Unsuitable,
-}
-
 pub(super) struct PartitionRunner<'a> {
     pub partition: &'a mut Partition,
     pub holdings: &'a mut Holdings,
     pub runtime: &'a mut Runtime,
+    /// It takes the hops to cached partitions, so that their states stay on the node.
+    pub led_shard: Option<ShardId>,
     /// The work of this step so far.
     pub gas: &'a mut u64,
 }
@@ -57,28 +47,13 @@ fn run_stop(
     runtime: &mut Runtime,
     context: &Context,
 ) -> Result<(RunOutcome, u64)> {
-    let state = State { image: strip_trace(&holding.state.image), ..holding.state.clone() };
-    let job = runtime.modules.get(holding.token.transfer.program.job);
-    let Some(mut stop) = job.and_then(|job| RunningStop::resume(&job, &state, runtime).ok()) else {
+    let Some(job) = runtime.modules.get(holding.token.transfer.program.job) else {
         return Ok((RunOutcome::Unsuitable, 0));
     };
-    stop.reads = cache.is_partial().then(Vec::new);
-    let ending = stop.run_slice(cache.read_records(earlier_writes), None, context)?;
-    let (missing_input, gas) = (stop.get_missing_input(), stop.slice_gas_used);
-    let reads = stop.reads.take().unwrap_or_default();
+    let CopyRun { outcome, gas, reads } = run_on_copy(&job, &holding.state, cache, earlier_writes, runtime, context)?;
     holding.reservation.grow(size_of_val(&reads[..]).saturating_sub(size_of_val(&holding.reads[..])));
     holding.reads = reads;
-    let writes = stop.into_writes(runtime);
-    let outcome = match (cache.get_coverage(&holding.reads), missing_input, ending) {
-        _ if gas > DELEGATED_GAS_MAX => RunOutcome::Unsuitable,
-        (Coverage::Missing, ..) => RunOutcome::MissingRecords,
-        (_, Some(missing), _) => RunOutcome::MissingInput(missing),
-        (coverage, None, Some(ending)) => {
-            RunOutcome::Finished { ending, writes, is_current: coverage == Coverage::Current }
-        }
-        (_, None, None) => RunOutcome::Unsuitable,
-    };
-    Ok((outcome, gas))
+    Ok((if gas > DELEGATED_GAS_MAX { RunOutcome::Unsuitable } else { outcome }, gas))
 }
 
 impl PartitionRunner<'_> {
@@ -144,49 +119,27 @@ impl PartitionRunner<'_> {
         Ok(())
     }
 
-    /// Makes the runs that need no grant, until the step has used `gas_max`.
-    pub(super) fn run_ungranted_stops(&mut self, gas_max: u64, context: &mut Context) -> Result<()> {
-        let (is_read_mostly, mut batch) = (self.partition.is_read_mostly(context), None);
-        let coverage_min = match context.assignments.get(self.partition.shard, self.partition.queue) {
-            Some(_) if is_read_mostly => Coverage::Current,
-            Some(_) => Coverage::Outdated,
-            // Without other delegates, a grant arrives as soon as a copy would.
-            None => Coverage::Missing,
-        };
+    /// Makes trial runs until the step has used `gas_max`.
+    pub(super) fn run_trials(&mut self, gas_max: u64, context: &mut Context) -> Result<()> {
+        // Without other delegates, a grant arrives as soon as a copy would.
+        let needs_copy = context.assignments.get(self.partition.shard, self.partition.queue).is_some();
         while *self.gas < gas_max
             && let Some(id) = self.partition.runnable.pop_front()
         {
             let (key, cache) = ((self.partition.shard, id), &self.partition.cache);
             let holding = self.holdings.stops.get_mut(&key).filter(|holding| matches!(holding.phase, Phase::Runnable));
             let Some(holding) = holding else { continue };
-            if cache.get_coverage(&[]) < coverage_min {
+            if needs_copy && cache.get_coverage(&[]) == Coverage::Missing {
                 self.enqueue_stop(key, Phase::AwaitingRecords, context);
-                continue;
-            }
-            if !is_read_mostly && !needs_trial(holding, cache, self.runtime) {
+            } else if needs_trial(holding, cache, self.runtime) {
+                let (outcome, gas) = run_stop(holding, cache, None, self.runtime, context)?;
+                *self.gas += STOP_OVERHEAD_GAS + gas;
+                context.counters.trial_runs += 1;
+                self.prepare_next_run(key, outcome, gas, context);
+            } else {
                 self.enqueue_stop(key, Phase::AwaitingGrant, context);
-                continue;
-            }
-            let (outcome, gas) = run_stop(holding, cache, None, self.runtime, context)?;
-            *self.gas += STOP_OVERHEAD_GAS + gas;
-            context.counters.trial_runs += u64::from(!is_read_mostly);
-            match outcome {
-                RunOutcome::Finished { writes, .. } if is_read_mostly && !writes.is_empty() => {
-                    self.holdings.move_to_leader(key, self.runtime, context)
-                }
-                RunOutcome::Finished { ending, writes, is_current: true } if is_read_mostly => {
-                    let base = BatchBase::Version(cache.get_version());
-                    let batch = batch.get_or_insert_with(|| self.partition.create_batch(base, None, context));
-                    context.counters.parallel_stops_proposed += 1;
-                    self.add_to_batch(key, ending, &writes, gas, batch, context);
-                }
-                RunOutcome::Finished { .. } if is_read_mostly => {
-                    self.enqueue_stop(key, Phase::AwaitingRecords, context)
-                }
-                outcome => self.prepare_next_run(key, outcome, gas, context),
             }
         }
-        batch.into_iter().for_each(|batch| self.partition.send_batch(batch, context));
         Ok(())
     }
 
@@ -238,9 +191,12 @@ impl PartitionRunner<'_> {
     ) -> usize {
         let holding = self.holdings.stops.get_mut(&key).expect("the stop has just run");
         let (token, epoch) = (holding.token, self.partition.cache.get_version().epoch);
-        let tracer = Tracer { inbound: Some((&token, &holding.state.image)), epoch, context, running_us: None };
-        let (stop, next_state) =
+        let tracer = Tracer { inbound: Some((&token, &holding.state.image)), epoch, context, mode: StopMode::INLINE };
+        let (mut stop, next_state) =
             PreparedStop::new(token.transfer.program, &tracer, token.transfer.get_input(), ending, None);
+        if self.holdings.planners.plan_cached_stop(&stop, self.runtime, context) {
+            stop.destination = self.led_shard.unwrap_or(token.transfer.program.home);
+        }
         if has_remote_input(holding)
             && let Some(job) = self.runtime.modules.get(token.transfer.program.job)
         {

@@ -27,11 +27,16 @@ impl Assignments {
 
     /// Whether `node` takes turns at the grants of a hot partition.
     pub(crate) fn has_grantee(&self, node: NodeId) -> bool {
-        self.0.values().any(|(assignment, _)| !assignment.is_read_mostly && assignment.delegates.contains(&node))
+        self.0.values().any(|(assignment, _)| assignment.delegates.contains(&node))
     }
 
-    pub(crate) fn remove_shards(&mut self, shards: &[ShardId]) {
-        self.0.retain(|(shard, _), _| !shards.contains(shard));
+    pub(crate) fn remove(&mut self, shard: ShardId, queue: QueueKey) {
+        self.0.remove(&(shard, queue));
+    }
+
+    /// The next leader of a shard refreshes caches as its predecessor did, but has other neighbours.
+    pub(crate) fn remove_delegates(&mut self, shards: &[ShardId]) {
+        self.0.retain(|(shard, _), (assignment, _)| assignment.is_cached() || !shards.contains(shard));
     }
 
     pub(crate) fn expire_assignments(&mut self, now: Timestamp) {

@@ -31,7 +31,7 @@ use self::predicted_parts::PredictedParts;
 pub(crate) use self::prepared::Ending;
 pub use self::task::{PageRequest, StopTask, TaskResult};
 pub(crate) use self::task::{RunEnd, StopRun};
-pub(crate) use self::trace::Tracer;
+pub(crate) use self::trace::{StopMode, Tracer};
 use crate::config::Config;
 use crate::context::Context;
 use crate::error::Result;

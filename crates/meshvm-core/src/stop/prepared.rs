@@ -3,7 +3,7 @@
 use meshvm_protocol::{AttemptSummary, Outcome, ProgramResult, StopExit, Usage};
 use meshvm_vm::{State, Summary, read_summary};
 
-use super::{Attempt, Tracer};
+use super::{Attempt, StopMode, Tracer};
 use crate::state::link::{Predecessor, build_link};
 use crate::token::{InputReference, ProgramKey, QueueKey, Transfer, TransferKind, hash_state, measure_state};
 use crate::wire::PreparedStop;
@@ -43,7 +43,10 @@ impl PreparedStop {
         mut attempt: Option<Attempt>,
     ) -> (Self, State) {
         let (inbound, map, usage) = (tracer.inbound, &tracer.context.map, ending.get_usage());
-        let stop_index = inbound.map_or(0, |(token, _)| token.transfer.get_next_stop_index());
+        let is_forwarded = tracer.mode == StopMode::Forwarded;
+        let stop_index = inbound.map_or(0, |(token, _)| {
+            if is_forwarded { token.transfer.stop_index } else { token.transfer.get_next_stop_index() }
+        });
         let (mut state, destination, queue, kind, inbound) = match ending {
             Ending::Hopped(state) => {
                 let partition = summarize(&state).partition;
@@ -64,7 +67,11 @@ impl PreparedStop {
             }
         };
         let is_hop = matches!(kind, TransferKind::Hop { .. });
-        let exit = if is_hop { StopExit::Hop(summarize(&state).partition) } else { StopExit::Finish };
+        let exit = match kind {
+            _ if is_forwarded => StopExit::Forward,
+            TransferKind::Hop { .. } => StopExit::Hop(summarize(&state).partition),
+            _ => StopExit::Finish,
+        };
         let atomic_image = attempt.as_ref().map(|attempt| attempt.append_to(&state.image));
         state.image = tracer.append_to(atomic_image.as_deref().unwrap_or(&state.image), usage, exit);
         let state_bytes = measure_state(&state);

@@ -1,11 +1,26 @@
 //! Appends the entry of one stop to a program's trace (see `state::trailer`).
 
 use bytes::Bytes;
-use meshvm_protocol::{Epoch, StopExit, TraceEntry, Usage, append_trace_entry};
+use meshvm_protocol::{Epoch, ShardId, StopExit, TraceEntry, Usage, append_trace_entry};
 
 use crate::context::Context;
 use crate::state::{close_trace, split_trace};
 use crate::token::FencingToken;
+
+/// How a shard has handled a hop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StopMode {
+    /// It has run the stop on its own partition. The time is measured only for a long stop.
+    Direct { running_us: Option<u64> },
+    /// This shard has run the stop on its node's cache of the partition.
+    Cached(ShardId),
+    /// It could not use that cache, and passes the unchanged state to the shard of the partition.
+    Forwarded,
+}
+
+impl StopMode {
+    pub(crate) const INLINE: Self = Self::Direct { running_us: None };
+}
 
 /// Adds one entry to the trace with which a program arrived.
 pub(crate) struct Tracer<'a> {
@@ -14,7 +29,7 @@ pub(crate) struct Tracer<'a> {
     /// The epoch of the leader that commits the entry.
     pub epoch: Epoch,
     pub context: &'a Context,
-    pub running_us: Option<u64>,
+    pub mode: StopMode,
 }
 
 impl Tracer<'_> {
@@ -31,7 +46,8 @@ impl Tracer<'_> {
             gas_used: usage.gas_used,
             write_count: usage.write_count,
             exit,
-            running_us: self.running_us,
+            running_us: if let StopMode::Direct { running_us } = self.mode { running_us } else { None },
+            caching_shard: if let StopMode::Cached(shard) = self.mode { Some(shard) } else { None },
         };
         let mut buffer = Vec::with_capacity(body.len() + trace.len() + ENTRY_CAPACITY);
         buffer.extend_from_slice(body);

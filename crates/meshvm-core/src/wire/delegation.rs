@@ -22,12 +22,18 @@ pub(crate) struct CopyVersion {
 /// Says which nodes should run the stops of a hot partition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Assignment {
-    /// If it is empty, each node keeps the states that it has.
-    pub delegates: Vec<NodeId>,
     /// The jobs that make the partition hot. The stops of others run at the leader, between two grants.
     pub jobs: Vec<JobNumber>,
-    /// Stops that write nothing run without a grant, and the others move to the leader.
-    pub is_read_mostly: bool,
+    /// Empty if the partition is cached.
+    pub delegates: Vec<NodeId>,
+    /// If present, few stops write, so every node caches the partition: whole up to this size, and else by keys and ranges.
+    pub cache_bytes_max: Option<usize>,
+}
+
+impl Assignment {
+    pub(crate) fn is_cached(&self) -> bool {
+        self.cache_bytes_max.is_some()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,7 +52,6 @@ pub(crate) enum UpdateCause {
     Read(u64),
     /// No other stop runs on the partition until the delegate returns the grant with this number, or it expires.
     Grant(u64),
-    OutdatedBatch,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,10 +84,10 @@ pub(crate) struct Batch {
     pub id: u64,
     pub partition: String,
     pub base: BatchBase,
-    pub grant: Option<u64>,
+    pub grant: u64,
     /// The delegate keeps the grant for another batch.
     pub has_successor: bool,
-    pub has_whole_copy: bool,
+
     pub stops: Vec<DelegatedStop>,
 }
 
@@ -133,6 +138,44 @@ pub(crate) struct Renewal {
     pub interval: Duration,
 }
 
+/// Names one request of a cache.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CacheReader {
+    pub node: NodeId,
+    /// The sequences of an earlier process say nothing about the order of this one's events.
+    pub boot_id: u64,
+    pub sequence: u64,
+}
+
+/// Stops of one job on one partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct JobLoad {
+    pub job: JobNumber,
+    pub stop_count: u32,
+    pub cost_microseconds: u32,
+}
+
+/// Asks for the present contents of a cached partition. Relays merge the requests that need only its changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RefreshRequest {
+    pub readers: Vec<CacheReader>,
+    pub copy: CopyRequest,
+    /// The highest cut clock of the stops that precede the reads.
+    pub clock: u32,
+    /// The stops that the readers have run since their last requests.
+    pub loads: Vec<JobLoad>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RefreshResponse {
+    pub readers: Vec<CacheReader>,
+    pub queue: QueueKey,
+    /// What the partition had when the request arrived, which is committed by now. `None` if it had locks.
+    pub update: Option<CopyUpdate>,
+    /// The shard's cut clock at that time.
+    pub clock: u32,
+}
+
 /// For the leader of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DelegateRequest {
@@ -142,6 +185,7 @@ pub(crate) enum DelegateRequest {
     Grant(CopyRequest),
     Commit(Batch),
     Renew(Vec<Renewal>),
+    Refresh(RefreshRequest),
 }
 
 /// For the delegate on a node, about one shard.
@@ -158,6 +202,8 @@ pub(crate) enum DelegateMessage {
     /// An offer to the shard, which its sender or a relay has diverted.
     Offer(FencingToken, OfferedState),
     Update(UpdateCause, Box<CopyUpdate>),
+    /// The receiver passes it on to the other readers.
+    Refreshed(Box<RefreshResponse>),
     /// The partition has locks, so its states must move to the leader.
     GrantRefused(QueueKey),
     Rejected {
@@ -175,6 +221,18 @@ pub(crate) enum DelegateMessage {
     },
 }
 
+impl CopyRequest {
+    fn estimate_bytes(&self) -> usize {
+        ITEM_BYTES * (self.cached_ranges.len() + self.missing_ranges.len())
+    }
+}
+
+impl CopyUpdate {
+    fn estimate_bytes(&self) -> usize {
+        self.writes.len() + ITEM_BYTES * (self.refreshed_ranges.len() + self.replaced_ranges.len())
+    }
+}
+
 impl DelegatedStop {
     pub(crate) fn estimate_bytes(&self) -> usize {
         2 * ITEM_BYTES + self.stop.link.len() + self.writes.len()
@@ -184,9 +242,8 @@ impl DelegatedStop {
 impl DelegateRequest {
     pub(super) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::ReadCopy(_, request) | Self::Grant(request) => {
-                ITEM_BYTES * (request.cached_ranges.len() + request.missing_ranges.len())
-            }
+            Self::ReadCopy(_, request) | Self::Grant(request) => request.estimate_bytes(),
+            Self::Refresh(request) => request.copy.estimate_bytes() + size_of_val(&request.readers[..]),
             Self::Commit(batch) => batch.stops.iter().map(DelegatedStop::estimate_bytes).sum(),
             Self::Renew(transfers) => size_of_val(&transfers[..]),
         }
@@ -198,6 +255,7 @@ impl DelegateRequest {
             Self::Grant(_) => "grant_request",
             Self::Commit(_) => "batch",
             Self::Renew(_) => "renewal",
+            Self::Refresh(_) => "refresh_request",
         }
     }
 }
@@ -206,8 +264,9 @@ impl DelegateMessage {
     pub(super) fn estimate_bytes(&self) -> usize {
         match self {
             Self::Offer(_, state) => state.count_bytes(),
-            Self::Update(_, update) => {
-                update.writes.len() + ITEM_BYTES * (update.refreshed_ranges.len() + update.replaced_ranges.len())
+            Self::Update(_, update) => update.estimate_bytes(),
+            Self::Refreshed(response) => {
+                response.update.as_ref().map_or(0, CopyUpdate::estimate_bytes) + size_of_val(&response.readers[..])
             }
             Self::Rejected { stops, .. } => size_of_val(&stops[..]),
             Self::Superseded(ids) => size_of_val(&ids[..]),
@@ -223,6 +282,7 @@ impl DelegateMessage {
             Self::Offer(..) => "offer",
             Self::Update(UpdateCause::Grant(_), _) => "grant",
             Self::Update(..) => "copy",
+            Self::Refreshed(_) => "refresh",
             Self::GrantRefused(_) | Self::Rejected { .. } | Self::Superseded(_) => "rejection",
             Self::Committed(_) => "committed",
             Self::PayloadResponse { .. } => "payload_response",

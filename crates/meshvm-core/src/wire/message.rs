@@ -309,7 +309,7 @@ impl PeerMessage {
         match &self.body {
             Body::Delegate(_, DelegateMessage::Update(UpdateCause::Grant(_), _)) => true,
             Body::Custody(_, CustodyMessage::Delegation(request)) => {
-                matches!(&**request, DelegateRequest::Commit(batch) if batch.grant.is_some())
+                matches!(**request, DelegateRequest::Commit(_))
             }
             _ => false,
         }

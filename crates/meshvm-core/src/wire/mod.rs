@@ -11,8 +11,9 @@ mod run_ahead;
 
 pub(crate) use self::audit::{AuditResponse, Evidence, Exchange, LeaderEvidence};
 pub(crate) use self::delegation::{
-    Assignment, Batch, BatchBase, CommittedStop, CopyRequest, CopyUpdate, CopyVersion, DelegateMessage,
-    DelegateRequest, DelegatedStop, PreparedStop, Rejection, Renewal, UpdateCause,
+    Assignment, Batch, BatchBase, CacheReader, CommittedStop, CopyRequest, CopyUpdate, CopyVersion, DelegateMessage,
+    DelegateRequest, DelegatedStop, JobLoad, PreparedStop, RefreshRequest, RefreshResponse, Rejection, Renewal,
+    UpdateCause,
 };
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
 pub(crate) use self::membership::{MembershipMessage, Report};

@@ -1,6 +1,7 @@
 //! The protocol passes an exhaustive search, and fails it when a mechanism is removed.
 
 mod delegates;
+mod read_cache;
 
 use meshvm_model::{
     CustodyModel, Defect, EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE,

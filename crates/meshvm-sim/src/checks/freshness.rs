@@ -1,8 +1,10 @@
 //! Real-time order: what began after a write was known to be committed sees that write.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::trail::{Trails, count_tickets};
+use super::order::Programs;
+use super::trail::count_tickets;
 use crate::Violation;
 use crate::history::History;
 use crate::violation::{require, violation};
@@ -19,32 +21,33 @@ struct Operation<'a> {
     tickets_after: usize,
 }
 
-pub(super) fn check_freshness(history: &History, trails: &Trails<'_>) -> Result<(), Violation> {
-    for (&partition, trail) in trails {
-        let mut operations = Vec::new();
-        for read in history.reads.iter().filter(|read| read.partition == partition) {
-            let count = count_tickets(partition, &read.records)?;
-            let (start_time, end_time) = (read.sent_time, read.received_time);
-            operations.push(Operation {
-                program_id: None,
-                start_time,
-                end_time,
-                tickets_before: count,
-                tickets_after: count,
-            });
-        }
-        for (index, stop) in trail.iter().enumerate() {
-            let program = history.programs.get(stop.program_id);
-            let program = program.ok_or_else(|| violation!(WritesApplyOnce, "{stop:?} ran without a launch"))?;
-            operations.push(Operation {
-                program_id: Some(stop.program_id),
+pub(super) fn check_freshness(history: &History, programs: &Programs<'_>) -> Result<(), Violation> {
+    let mut partitions = BTreeMap::<&str, Vec<_>>::new();
+    for read in &history.reads {
+        let count = count_tickets(&read.partition, &read.records)?;
+        partitions.entry(&read.partition).or_default().push(Operation {
+            program_id: None,
+            start_time: read.sent_time,
+            end_time: read.received_time,
+            tickets_before: count,
+            tickets_after: count,
+        });
+    }
+    for (&id, stops) in programs {
+        let program =
+            history.programs.get(id).ok_or_else(|| violation!(WritesApplyOnce, "{id} ran without a launch"))?;
+        for stop in stops.values() {
+            partitions.entry(&stop.partition).or_default().push(Operation {
+                program_id: Some(id),
                 start_time: program.first_sent_time,
                 end_time: program.results.first().map_or(Duration::MAX, |result| result.time),
-                tickets_before: index,
-                tickets_after: index + 1,
+                tickets_before: stop.ticket_count,
+                tickets_after: stop.ticket_count + usize::from(stop.has_writes),
             });
         }
-        for later in &operations {
+    }
+    for (partition, operations) in &partitions {
+        for later in operations {
             let overlooked = operations
                 .iter()
                 .find(|earlier| earlier.end_time < later.start_time && earlier.tickets_after > later.tickets_before);

@@ -2,6 +2,7 @@
 
 mod backups;
 mod freshness;
+mod order;
 mod replay;
 mod trail;
 mod transactions;
@@ -22,7 +23,9 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Result<()
     transactions::check_transactions(scenario, history)?;
     backups::check_backups(scenario, history)?;
     let trails = trail::read_final_trails(history)?;
-    freshness::check_freshness(history, &trails)?;
+    let programs = order::list_stops(history, &trails);
+    freshness::check_freshness(history, &programs)?;
+    order::check_order(history, &programs)?;
     replay::check_against_replay(scenario, history, &trails)
 }
 

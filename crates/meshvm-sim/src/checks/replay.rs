@@ -194,7 +194,12 @@ impl ReferenceProgram<'_> {
             WritesApplyOnce,
             "{id} reported {actual:?}, but the records lack one of its stops"
         );
-        require!(expected == Some(actual), OneCorrectResult, "{id} reported {actual:?}, expected {expected:?}");
+        // `order` checks the tickets in the output.
+        let is_equal = |expected: &Outcome| {
+            expected.output.len() == actual.output.len()
+                && Outcome { output: actual.output.clone(), ..expected.clone() } == *actual
+        };
+        require!(expected.is_some_and(is_equal), OneCorrectResult, "{id} reported {actual:?}, expected {expected:?}");
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! One hot partition on a grid of 120 nodes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meshvm_sim::{Fault, FaultKind, ProgramInput, Scenario, Target};
 
@@ -15,7 +16,10 @@ const BATCH_INTERVAL_MS: u32 = 25;
 /// Programs from all homes make 1,200 stops per second on `p0`.
 fn build_hot_scenario(faults: impl IntoIterator<Item = Fault>) -> Scenario {
     let mut scenario = build_scenario(0, faults);
-    let mut programs = build_programs(PROGRAM_COUNT, ProgramInput { stop_count: STOP_COUNT, ..Default::default() });
+    let mut programs = build_programs(
+        PROGRAM_COUNT,
+        ProgramInput { stop_count: STOP_COUNT, prints_reads: true, ..Default::default() },
+    );
     programs.iter_mut().for_each(|program| program.partition_count = 1);
     let batches = (0..).zip(programs.chunks(BATCH_SIZE));
     scenario.jobs[0].batches =
@@ -73,13 +77,33 @@ fn large_hot_partition_is_granted_by_keys_and_ranges() {
 
 #[test]
 fn read_mostly_partition_is_cached_where_the_states_are() {
-    let scenario = make_read_mostly(build_hot_scenario([]));
-    let counters = check_completion(scenario, &["delegated_stops_rejected"]);
-    check_offload(&counters);
-    // A delegate requests a grant only for a state that overtakes its assignment.
-    assert!(100 * counters["grants_issued"] < counters["parallel_stops_proposed"], "{counters:?}");
-    // At most the first hop and the result of a program leave a node, apart from the stops before the assignment.
-    assert!(counters["states_sent"] < u64::from(PROGRAM_COUNT) * 9 / 4, "{counters:?}");
+    let counters = check_completion(make_read_mostly(build_hot_scenario([])), &[]);
+    assert!(counters["cached_stops_proposed"] > u64::from(PROGRAM_COUNT * STOP_COUNT) * 9 / 10, "{counters:?}");
+    // Four programs write.
+    assert!((4..=4 * u64::from(STOP_COUNT)).contains(&counters["cached_hops_forwarded"]), "{counters:?}");
+    assert_eq!((counters["states_requested"], counters["states_rebuilt"]), (0, 0), "{counters:?}");
+}
+
+#[test]
+fn relays_merge_the_requests_of_caches() {
+    let mut scenario = build_hot_scenario([]);
+    for program in iter_programs(&mut scenario) {
+        (program.stop_count, program.read_only_hops) = (30, (1..=30).collect());
+    }
+    scenario.step_duration_max = Duration::from_millis(8);
+    let counters = check_completion(scenario, &[]);
+    assert!(counters["cache_refreshes_answered"] < counters["cached_stops_proposed"] * 3 / 4, "{counters:?}");
+}
+
+#[test]
+fn large_read_mostly_partition_is_cached_by_keys() {
+    let mut scenario = make_read_mostly(build_hot_scenario([]));
+    // A whole copy may have 4 KB, and the first programs write a trail of 6 KB.
+    scenario.config.memory_budget_bytes = 2 << 20;
+    iter_programs(&mut scenario).take(70).for_each(|program| program.read_only_hops.clear());
+    let counters = check_completion(scenario, &[]);
+    assert!(counters["cached_stops_proposed"] > u64::from(PROGRAM_COUNT * STOP_COUNT) / 3, "{counters:?}");
+    assert!(counters["copy_bytes_sent"] < 2000 * u64::from(NODE_COUNT), "{counters:?}");
 }
 
 #[test]
@@ -92,8 +116,9 @@ fn lost_confirmations_are_repeated_instead_of_rebuilt() {
     assert_eq!(counters["states_rebuilt"], 0, "{counters:?}");
 }
 
-fn check_faults(transform: fn(Scenario) -> Scenario, expected_counters: &[&str]) {
-    let [delegate, leader] = ["batch", "committed"].map(|kind| Target::SenderOf { kind });
+/// `message_kinds` are those of a delegate or a cache, and of the leader.
+fn check_faults(transform: fn(Scenario) -> Scenario, message_kinds: [&'static str; 2], expected_counters: &[&str]) {
+    let [delegate, leader] = message_kinds.map(|kind| Target::SenderOf { kind });
     let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::CutInbound, FaultKind::CutOutbound];
     let scenarios = kinds.map(|kind| {
         let faults = [(200, delegate), (500, leader), (1200, delegate)];
@@ -106,10 +131,18 @@ fn check_faults(transform: fn(Scenario) -> Scenario, expected_counters: &[&str])
 
 #[test]
 fn hot_partition_survives_faults_of_its_leader_and_its_delegates() {
-    check_faults(|scenario| scenario, &["grants_expired", "batches_repeated", "states_rebuilt", "renewal"]);
+    check_faults(
+        |scenario| scenario,
+        ["batch", "committed"],
+        &["grants_expired", "batches_repeated", "states_rebuilt", "renewal"],
+    );
 }
 
 #[test]
 fn cached_partition_survives_faults_of_its_leader_and_its_delegates() {
-    check_faults(make_read_mostly, &["parallel_stops_proposed", "batches_repeated", "states_rebuilt"]);
+    check_faults(
+        make_read_mostly,
+        ["refresh_request", "assignment"],
+        &["cached_stops_proposed", "cached_hops_forwarded", "states_rebuilt"],
+    );
 }

@@ -19,7 +19,7 @@ use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, DecisionCompletion, Inbound, Proposal, Tail};
 use crate::metrics::ProgramEnd;
 use crate::state::{Command, Decision, Shard, split_trace, strip_trace};
-use crate::stop::{Attempt, Tracer};
+use crate::stop::{Attempt, StopMode, Tracer};
 use crate::store::{Memtable, TableReader, keys};
 use crate::token::{AttemptId, FencingToken, ProgramKey};
 use crate::wire::{CommitQuery, CustodyMessage};
@@ -195,7 +195,7 @@ impl Coordinator {
         let (participants, clock) = (attempt.participants, tail.get_cuts().clock);
         let decision = Decision { program, attempt: attempt.number, commits, participants, clock };
 
-        let result = Tracer { inbound: Some((token, image)), epoch: tail.epoch, context, running_us: None }
+        let result = Tracer { inbound: Some((token, image)), epoch: tail.epoch, context, mode: StopMode::INLINE }
             .finish_trace(&packed_outcome);
         if is_final {
             self.finishing_serials.insert(program.serial);

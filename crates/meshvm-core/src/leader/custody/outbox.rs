@@ -52,7 +52,7 @@ fn record_delay(transfer: &Transfer, services: &mut LeaderServices) -> Reservati
 
 /// The wait for a delegate's turn says nothing about the latency of other hops.
 fn awaits_turn(destination: ShardId, transfer: &Transfer, context: &Context) -> bool {
-    context.assignments.get(destination, transfer.queue).is_some_and(|assignment| !assignment.is_read_mostly)
+    context.assignments.get(destination, transfer.queue).is_some_and(|assignment| !assignment.is_cached())
 }
 
 /// Whether a delegate may have the state, which would spare this leader a rebuild.

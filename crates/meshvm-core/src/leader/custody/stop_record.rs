@@ -23,10 +23,11 @@ pub(crate) struct FinishedStop {
     /// An atomic stop has this instead of `writes`.
     pub footprint: Option<Bytes>,
     pub successor: Successor,
+    pub is_forwarded: bool,
 }
 
 pub(crate) fn propose_stop(
-    FinishedStop { inbound, stop, writes, footprint, successor }: FinishedStop,
+    FinishedStop { inbound, stop, writes, footprint, successor, is_forwarded }: FinishedStop,
     tail: &mut Tail,
     shard: &Shard,
     context: &mut Context,
@@ -38,7 +39,8 @@ pub(crate) fn propose_stop(
     let write_bytes = 2 * writes.memory_bytes() + footprint.as_ref().map_or(0, Bytes::len);
     let held_bytes = size_of::<Completion>() + state_bytes + link.len() + write_bytes;
     let reservation = Some(context.memory.uncommitted_stops.reserve(held_bytes));
-    let completion = Completion::Stop(StopCompletion { inbound, destination, outbound, successor, superseded_link });
+    let completion =
+        Completion::Stop(StopCompletion { inbound, destination, outbound, successor, is_forwarded, superseded_link });
     tail.propose(Proposal { writes, completion, reservation, decision_clock: None }, shard, context, |entry, writes| {
         Command::Stop(StopRecord {
             inbound: inbound.map(|inbound| inbound.id),
@@ -96,7 +98,7 @@ impl Custody {
             }
         }
         let Some(inbound) = stop.inbound else { return };
-        context.counters.stops_committed += 1;
+        context.counters.stops_committed += u64::from(!stop.is_forwarded);
         // A delegate gets the next token instead of an acknowledgement.
         let holder = if is_delegated { context.get_presumed_leader(inbound.id.source) } else { inbound.holder };
         self.acknowledge_inbound(Inbound { holder, ..inbound }, context);

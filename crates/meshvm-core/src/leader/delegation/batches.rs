@@ -8,12 +8,9 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::leader::custody::{FinishedStop, check_epoch, propose_stop};
 use crate::leader::tail::{Inbound, Successor};
-use crate::store::{Key, decode_writes, get_whole_range, keys};
+use crate::store::{Key, decode_writes, keys};
 use crate::token::{FencingToken, QueueKey, TransferId};
-use crate::wire::Batch;
-use crate::wire::{
-    BatchBase, Body, CommittedStop, CopyRequest, DelegateMessage, DelegatedStop, Rejection, UpdateCause,
-};
+use crate::wire::{Batch, Body, CommittedStop, DelegateMessage, DelegatedStop, Rejection};
 
 enum Verdict {
     Proposed,
@@ -25,8 +22,8 @@ enum Verdict {
 impl DelegationServer<'_> {
     pub(super) fn commit_batch(&mut self, delegate: NodeId, batch: Batch, context: &mut Context) -> Result<()> {
         let (prefix, queue) = (keys::encode_record(&batch.partition, ""), QueueKey::hash(batch.partition.as_bytes()));
-        let is_base_current = self.tail.versions.track_partition(&prefix, context).is_current(batch.base);
-        let (mut is_current, mut rejections, mut consumed_tokens) = (is_base_current, Vec::new(), Vec::new());
+        let mut is_current = self.tail.versions.track_partition(&prefix, context).is_current(batch.base);
+        let (mut rejections, mut consumed_tokens) = (Vec::new(), Vec::new());
         for stop in batch.stops {
             let (token, has_writes) = (stop.token, !stop.writes.is_empty());
             match self.propose_delegated_stop(delegate, stop, &prefix, is_current, context)? {
@@ -48,21 +45,11 @@ impl DelegationServer<'_> {
             tracked.last_batch_id = Some(batch.id);
         }
         let grants = &mut self.delegation.grants;
-        match (batch.grant, batch.base) {
-            (Some(number), _) => {
-                if grants.extend_grant(queue, delegate, number, context) && !batch.has_successor {
-                    grants.close_grant(queue, &mut self.custody.inbox);
-                    if !grants.has_requests(queue) && !self.delegation.hot_partitions.contains(queue) {
-                        self.tail.versions.untrack_partition(&prefix);
-                    }
-                }
+        if grants.extend_grant(queue, delegate, batch.grant, context) && !batch.has_successor {
+            grants.close_grant(queue, &mut self.custody.inbox);
+            if !grants.has_requests(queue) && !self.delegation.hot_partitions.contains(queue) {
+                self.tail.versions.untrack_partition(&prefix);
             }
-            (None, BatchBase::Version(base)) if !is_base_current && batch.has_whole_copy => {
-                let cached_ranges = vec![get_whole_range()];
-                let request = CopyRequest { partition: batch.partition, cached_ranges, base, ..CopyRequest::default() };
-                self.send_update(delegate, UpdateCause::OutdatedBatch, request, context)?;
-            }
-            (None, _) => {}
         }
         if !rejections.is_empty() {
             let message = DelegateMessage::Rejected { queue, batch_id: batch.id, version, stops: rejections };
@@ -105,14 +92,15 @@ impl DelegationServer<'_> {
         {
             return Ok(Verdict::Rejected(Rejection::Outdated));
         }
-        self.delegation.hot_partitions.record_stop(transfer, prefix, cost_microseconds, !writes.is_empty());
+        self.delegation.hot_partitions.record_stop(transfer, cost_microseconds, !writes.is_empty());
         self.delegation.renewals.remove_transfer(token.id, delegate);
         self.custody.inbox.admit_without_state(token, delegate);
         let read_name = || String::from_utf8(crate::store::keys::get_partition_name(prefix)?.to_vec()).ok();
         context.distributions.partitions.record_stop(transfer.queue.get_hash(), context.now, read_name);
         let inbound = Inbound::new(&token, delegate);
         let successor = Successor::Delegate(inbound);
-        let stop = FinishedStop { inbound: Some(inbound), stop, writes, footprint: None, successor };
+        let stop =
+            FinishedStop { inbound: Some(inbound), stop, writes, footprint: None, successor, is_forwarded: false };
         propose_stop(stop, self.tail, shard, context)?;
         Ok(Verdict::Proposed)
     }

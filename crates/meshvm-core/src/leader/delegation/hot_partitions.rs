@@ -1,4 +1,4 @@
-//! Measures the share of the leader's core that each partition needs, and assigns delegates to the hot ones.
+//! Measures the share of the leader's core that each partition needs, and assigns delegates or caches to the hot ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,16 +9,15 @@ use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use crate::context::Context;
-use crate::error::Result;
+
 use crate::io::Timestamp;
 use crate::leader::tail::Tail;
 use crate::locks::LockTable;
 use crate::placement::{NodeLoad, PartitionLoad};
 use crate::routing::ASSIGNMENT_INTERVAL;
-use crate::state::Shard;
-use crate::store::{Key, PartitionCopy};
+
 use crate::token::{QueueKey, Transfer};
-use crate::wire::{Assignment, Body, DelegateMessage};
+use crate::wire::{Assignment, Body, DelegateMessage, JobLoad};
 
 /// Batches arrive in bursts, so a partition stays assigned for this long after it was last hot.
 const COOLING_TIME: Duration = Duration::from_millis(400);
@@ -55,7 +54,6 @@ impl JobCosts {
 /// The stops of one partition in the current interval, wherever they ran.
 #[derive(Default)]
 struct Sample {
-    prefix: Key,
     cost_microseconds: u64,
     stop_count: u32,
     writing_stop_count: u32,
@@ -64,7 +62,6 @@ struct Sample {
 
 #[derive(Default)]
 struct HotPartition {
-    prefix: Key,
     load: PartitionLoad,
     job_costs: JobCosts,
     /// The committed stops then understate the load, so the partition stays hot and keeps its delegates.
@@ -94,8 +91,11 @@ impl HotPartitions {
         self.partitions.keys().copied()
     }
 
-    pub(super) fn iter_assigned_queues(&self) -> impl Iterator<Item = QueueKey> {
-        self.partitions.iter().filter(|(_, partition)| !partition.assignment.jobs.is_empty()).map(|(&queue, _)| queue)
+    pub(super) fn iter_delegated_queues(&self) -> impl Iterator<Item = QueueKey> {
+        self.partitions
+            .iter()
+            .filter(|(_, partition)| !partition.assignment.delegates.is_empty())
+            .map(|(&queue, _)| queue)
     }
 
     /// Marks the partitions for which `has_backlog` says that states have long been waiting at delegates.
@@ -104,26 +104,27 @@ impl HotPartitions {
     }
 
     /// Counts a stop that a delegate has run, or could have run.
-    pub(crate) fn record_stop(&mut self, transfer: &Transfer, prefix: &Key, cost_microseconds: u32, has_writes: bool) {
-        let sample = self
-            .samples
-            .entry(transfer.queue)
-            .or_insert_with(|| Sample { prefix: prefix.clone(), ..Sample::default() });
-        sample.cost_microseconds += u64::from(cost_microseconds);
-        sample.job_costs.add_cost(transfer.program.job, cost_microseconds.into());
-        sample.stop_count += 1;
-        sample.writing_stop_count += u32::from(has_writes);
+    pub(crate) fn record_stop(&mut self, transfer: &Transfer, cost_microseconds: u32, has_writes: bool) {
+        let load = JobLoad { job: transfer.program.job, stop_count: 1, cost_microseconds };
+        self.record_load(transfer.queue, load, has_writes);
+    }
+
+    pub(super) fn record_load(&mut self, queue: QueueKey, load: JobLoad, has_writes: bool) {
+        let sample = self.samples.entry(queue).or_default();
+        sample.cost_microseconds += u64::from(load.cost_microseconds);
+        sample.job_costs.add_cost(load.job, load.cost_microseconds.into());
+        sample.stop_count += load.stop_count;
+        sample.writing_stop_count += if has_writes { load.stop_count } else { 0 };
     }
 
     /// Ends the interval.
     pub(super) fn update_assignments(
         &mut self,
         node_load: &NodeLoad,
-        tail: &mut Tail,
+        tail: &Tail,
         locks: &LockTable,
-        shard: &Shard,
         context: &mut Context,
-    ) -> Result<()> {
+    ) {
         let seconds = (context.now - std::mem::replace(&mut self.interval_start, context.now)).as_secs_f64();
         let measure = |sample: &Sample| PartitionLoad {
             core_share: sample.cost_microseconds as f64 / 1e6 / seconds,
@@ -146,7 +147,6 @@ impl HotPartitions {
                 self.partitions.insert(
                     queue,
                     HotPartition {
-                        prefix: sample.prefix,
                         job_costs: sample.job_costs,
                         load,
                         last_hot_time: context.now,
@@ -156,61 +156,42 @@ impl HotPartitions {
             }
         }
         for queue in Vec::from_iter(self.iter_queues()) {
-            self.assign_delegates(queue, tail, shard, context)?;
+            self.renew_assignment(queue, tail, context);
         }
-        Ok(())
     }
 
-    /// Renews the assignment if that is due, or if the partition needs another delegate, another job or the other mode.
-    fn assign_delegates(
-        &mut self,
-        queue: QueueKey,
-        tail: &mut Tail,
-        shard: &Shard,
-        context: &mut Context,
-    ) -> Result<()> {
+    /// Does so if that is due, or if the partition needs another delegate, another job or the other mode.
+    fn renew_assignment(&mut self, queue: QueueKey, tail: &Tail, context: &mut Context) {
         let partition = self.partitions.get_mut(&queue).expect("the queue is hot");
-        let mut delegates = rank_candidates(queue, context.map.get_replicas(shard.id), context);
-        let count_min = if partition.has_backlog { partition.assignment.delegates.len() } else { 0 };
-        delegates.truncate(partition.load.count_delegates(context).max(count_min));
-        if delegates.is_empty() {
-            self.partitions.remove(&queue);
-            return Ok(());
+        let (previous, load) = (&partition.assignment, partition.load);
+        let mut assignment = Assignment { jobs: partition.job_costs.list_assigned_jobs(), ..Assignment::default() };
+        if load.is_read_mostly(previous.is_cached(), context) {
+            assignment.cache_bytes_max = Some(load.get_cache_bytes_max(context));
+        } else if context.config.spans_hosts || context.config.delegates_writes_within_host {
+            let count_min = if partition.has_backlog { previous.delegates.len() } else { 0 };
+            assignment.delegates = rank_candidates(queue, context.map.get_replicas(tail.shard), context);
+            assignment.delegates.truncate(load.count_delegates(context).max(count_min));
         }
-        let previous = &partition.assignment;
-        let is_read_mostly = partition.load.is_read_mostly(previous.is_read_mostly);
-        if !is_read_mostly && !context.config.spans_hosts && !context.config.delegates_writes_within_host {
+        if assignment.delegates.is_empty() && !assignment.is_cached() {
             partition.assignment = Assignment::default();
-            return Ok(());
+            return;
         }
-        let has_new_delegate = !previous.delegates.is_empty() && !previous.delegates.starts_with(&delegates);
-        let jobs = partition.job_costs.list_assigned_jobs();
-        let has_new_job = jobs.iter().any(|job| !previous.jobs.contains(job));
         if context.now < partition.next_renewal
-            && !has_new_job
-            && !has_new_delegate
-            && is_read_mostly == previous.is_read_mostly
+            && assignment.jobs.iter().all(|job| previous.jobs.contains(job))
+            && previous.delegates.starts_with(&assignment.delegates)
+            && assignment.is_cached() == previous.is_cached()
         {
-            return Ok(());
+            return;
         }
-        if is_read_mostly {
-            let reader = tail.read_partition(&partition.prefix, 0, shard, context)?;
-            let bytes_max = partition.load.get_broadcast_bytes_max(context);
-            if PartitionCopy::read(&reader, &partition.prefix, bytes_max, &mut PartitionCopy::default())?.is_some() {
-                delegates.clear();
-            }
-        }
-        partition.assignment = Assignment { delegates, jobs, is_read_mostly };
-        partition.next_renewal = context.now + ASSIGNMENT_INTERVAL;
+        (partition.assignment, partition.next_renewal) = (assignment, context.now + ASSIGNMENT_INTERVAL);
         let (leader, epoch) = (context.node, tail.epoch);
         // The direct messages overtake the first diverted states, and their pings expose a failed delegate.
         let recipients = partition.assignment.delegates.iter().map(|&delegate| (delegate, 0));
         for (node, dimension_count) in recipients.chain([(leader, u8::MAX)]) {
             let assignment = partition.assignment.clone();
             let message = DelegateMessage::Assignment { leader, epoch, queue, assignment, dimension_count };
-            context.send(node, Body::Delegate(shard.id, message));
+            context.send(node, Body::Delegate(tail.shard, message));
         }
-        Ok(())
     }
 }
 

@@ -2,10 +2,12 @@
 //!
 //! `hot_partitions` assigns delegates, `updates` reads their copies, `grants` lets them write in turn, and `batches`
 //! commits their stops. Safety rests on `batches` alone: grants only keep delegates from outdating each other's copies.
+//! `refreshes` answers the caches of read-mostly partitions.
 
 mod batches;
 mod grants;
 mod hot_partitions;
+mod refreshes;
 mod renewals;
 mod updates;
 
@@ -22,7 +24,7 @@ use crate::io::Timestamp;
 use crate::locks::LockTable;
 use crate::placement::{LOAD_INTERVAL, NodeLoad};
 use crate::state::Shard;
-use crate::wire::{Batch, CopyRequest, DelegateRequest, UpdateCause};
+use crate::wire::{Batch, CopyRequest, DelegateRequest, RefreshRequest, UpdateCause};
 
 #[derive(Default)]
 pub(crate) struct Delegation {
@@ -63,7 +65,10 @@ impl DelegationServer<'_> {
             DelegateRequest::ReadCopy(_, CopyRequest { partition, .. })
             | DelegateRequest::Grant(CopyRequest { partition, .. })
             | DelegateRequest::Commit(Batch { partition, .. })
-                if partition.len() > PARTITION_BYTES_MAX => {}
+            | DelegateRequest::Refresh(RefreshRequest { copy: CopyRequest { partition, .. }, .. })
+                if partition.len() > PARTITION_BYTES_MAX
+                    || context.map.locate_partition(&partition) != self.shard.id => {}
+            DelegateRequest::Refresh(request) => self.answer_refresh(delegate, request, context)?,
             DelegateRequest::ReadCopy(number, request) => {
                 self.send_update(delegate, UpdateCause::Read(number), request, context)?
             }
@@ -80,10 +85,10 @@ impl DelegationServer<'_> {
         Ok(())
     }
 
-    pub(super) fn handle_timeouts(&mut self, node_load: &NodeLoad, context: &mut Context) -> Result<()> {
+    pub(super) fn handle_timeouts(&mut self, node_load: &NodeLoad, context: &mut Context) {
         let now = context.now;
         if now < self.delegation.next_tick {
-            return Ok(());
+            return;
         }
         self.delegation.next_tick = now + LOAD_INTERVAL;
         self.delegation.renewals.expire_renewals(now);
@@ -91,8 +96,7 @@ impl DelegationServer<'_> {
         let Delegation { hot_partitions, grants, renewals, .. } = &mut *self.delegation;
         hot_partitions.record_backlogs(|queue| !renewals.is_empty() && grants.has_requests(queue));
         self.tail.versions.expire_partitions(now);
-        self.delegation.hot_partitions.update_assignments(node_load, self.tail, self.locks, self.shard, context)?;
-        self.custody.inbox.delegated_queues = self.delegation.hot_partitions.iter_assigned_queues().collect();
-        Ok(())
+        self.delegation.hot_partitions.update_assignments(node_load, self.tail, self.locks, context);
+        self.custody.inbox.delegated_queues = self.delegation.hot_partitions.iter_delegated_queues().collect();
     }
 }

@@ -1,7 +1,7 @@
 //! Reads the records and the changes that a delegate requests.
 //!
 //! They include uncommitted writes. That is safe, because a stop that has read them can only be committed after them, by
-//! this leader, in this epoch.
+//! this leader, in this epoch. A cache gets them only once they are committed.
 
 use std::ops::ControlFlow;
 
@@ -23,9 +23,19 @@ impl DelegationServer<'_> {
         &mut self,
         delegate: NodeId,
         cause: UpdateCause,
-        CopyRequest { partition, cached_ranges, base, mut missing_ranges }: CopyRequest,
+        request: CopyRequest,
         context: &mut Context,
     ) -> Result<()> {
+        let update = Box::new(self.read_update(request, context)?);
+        context.send(delegate, Body::Delegate(self.shard.id, DelegateMessage::Update(cause, update)));
+        Ok(())
+    }
+
+    pub(super) fn read_update(
+        &mut self,
+        CopyRequest { partition, cached_ranges, base, mut missing_ranges }: CopyRequest,
+        context: &mut Context,
+    ) -> Result<CopyUpdate> {
         let (prefix, copy_bytes_max) = (keys::encode_record(&partition, ""), get_copy_bytes_max(context));
         let tracked = self.tail.versions.track_partition(&prefix, context);
         let mut update =
@@ -69,8 +79,7 @@ impl DelegationServer<'_> {
         }
         context.counters.copy_bytes_sent += writes.len() as u64;
         update.writes = writes.into();
-        context.send(delegate, Body::Delegate(self.shard.id, DelegateMessage::Update(cause, Box::new(update))));
-        Ok(())
+        Ok(update)
     }
 }
 

@@ -1,5 +1,7 @@
-//! Runs a leader's stops (`runner`, `long_stops`), and requests what they lack: `module_waits`, `remote_input`, `previews`.
+//! Runs a leader's stops (`runner`, `long_stops`, `cached_stops`), and requests what they lack: `module_waits`,
+//! `remote_input`, `previews`.
 
+mod cached_stops;
 mod long_stops;
 mod module_waits;
 mod previews;
@@ -8,6 +10,7 @@ mod runner;
 
 use meshvm_protocol::StopWait;
 
+use self::cached_stops::CachedStops;
 use self::long_stops::LongStops;
 use self::module_waits::ModuleWaits;
 use self::previews::Previews;
@@ -30,6 +33,7 @@ pub(crate) struct Executor {
     pub disk_waits: LoadQueue<Arrival>,
     pub previews: Previews,
     remote_inputs: RemoteInputs,
+    cached_stops: CachedStops,
 }
 
 impl Executor {
@@ -38,11 +42,17 @@ impl Executor {
         let wait = wait.or_else(|| self.module_waits.is_waiting(id).then_some(StopWait::Module));
         let wait =
             wait.or_else(|| self.disk_waits.iter().any(|arrival| arrival.is_transfer(id)).then_some(StopWait::Disk));
+        let wait = wait.or_else(|| self.cached_stops.is_waiting(id).then_some(StopWait::Delivery));
         wait.or_else(|| self.remote_inputs.is_waiting(id).then_some(StopWait::Input))
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        find_earliest([self.long_stops.get_deadline(), self.remote_inputs.get_deadline(), self.previews.get_deadline()])
+        find_earliest([
+            self.long_stops.get_deadline(),
+            self.remote_inputs.get_deadline(),
+            self.previews.get_deadline(),
+            self.cached_stops.get_deadline(),
+        ])
     }
 
     pub(crate) fn handle_timeouts(

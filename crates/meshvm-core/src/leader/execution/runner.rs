@@ -10,6 +10,7 @@ use meshvm_protocol::{Outcome, Placement, ProgramError, Status};
 use meshvm_vm::{State, read_output, read_summary};
 
 use super::Executor;
+use super::cached_stops::find_foreign_partition;
 use super::previews::send_preview;
 use crate::context::Context;
 use crate::error::Result;
@@ -23,8 +24,8 @@ use crate::locks::{Footprint, Owner};
 use crate::placement::estimate_stop_cost;
 use crate::state::{Shard, split_trace, strip_trace};
 use crate::stop::{
-    AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopRun,
-    Tracer,
+    AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopMode,
+    StopRun, Tracer,
 };
 use crate::store::{LOAD_COUNT_MAX, Memtable};
 use crate::token::{FencingToken, InputReference, TransferKind};
@@ -98,7 +99,7 @@ impl StopRunner<'_> {
             } else {
                 self.executor.remote_inputs.release(program.serial);
                 let tracer =
-                    Tracer { inbound: Some((&token, image)), epoch: self.tail.epoch, context, running_us: None };
+                    Tracer { inbound: Some((&token, image)), epoch: self.tail.epoch, context, mode: StopMode::INLINE };
                 let result = tracer.finish_trace(split_trace(image).0);
                 propose_result(inbound, program, status, &result, self.tail, shard, context)?;
             }
@@ -114,6 +115,9 @@ impl StopRunner<'_> {
             self.executor.module_waits.add_arrival(arrival, self.payloads, context);
             return Ok(0);
         };
+        if let Some(partition) = find_foreign_partition(&arrival, &state.image, shard, context) {
+            return self.run_cached_stop(arrival, partition, &job, shard, context);
+        }
         if get_long_stop_count(&job, &arrival).get() >= LONG_STOP_COUNT_MAX {
             self.queue_for_worker(arrival, job, context);
             return Ok(0);
@@ -240,7 +244,7 @@ impl StopRunner<'_> {
         } else if matches!(arrival.input, InputReference::AtHome(_)) {
             job.prediction_score.record_stop(arrival.has_received_part());
         }
-        self.propose_ending(arrival, attempt, footprint, (ending, running_us), shard, context)
+        self.propose_ending(arrival, attempt, footprint, (ending, StopMode::Direct { running_us }), shard, context)
     }
 
     fn queue_for_worker(&mut self, arrival: Arrival, job: LoadedJob, context: &Context) {
@@ -272,9 +276,11 @@ impl StopRunner<'_> {
         context: &mut Context,
     ) -> Result<()> {
         let image = strip_trailers(&arrival)?;
+        let mode = find_foreign_partition(&arrival, &image, shard, context)
+            .map_or(StopMode::INLINE, |_| StopMode::Cached(shard.id));
         let usage = read_summary(&image).map(|summary| summary.usage).unwrap_or_default();
         let outcome = Outcome { error, output: read_output(&image).unwrap_or_default(), ..Outcome::new(status, usage) };
-        self.propose_ending(arrival, attempt, Footprint::default(), (Ending::Finished(outcome), None), shard, context)
+        self.propose_ending(arrival, attempt, Footprint::default(), (Ending::Finished(outcome), mode), shard, context)
             .map(drop)
     }
 
@@ -301,21 +307,21 @@ impl StopRunner<'_> {
     fn record_delegable_stop(&mut self, arrival: &Arrival, stop: &RunningStop, context: &Context) {
         let gas = stop.slice_gas_used;
         if let Origin::Transfer { token: FencingToken { ref transfer, .. }, .. } = arrival.origin
-            && gas <= DELEGATED_GAS_MAX
+            && (gas <= DELEGATED_GAS_MAX || !stop.has_writes())
         {
             let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
-            self.hot_partitions.record_stop(transfer, &stop.partition_prefix, cost, stop.has_writes());
+            self.hot_partitions.record_stop(transfer, cost, stop.has_writes());
         }
     }
 
     /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only
     /// writes.
-    fn propose_ending(
+    pub(super) fn propose_ending(
         &mut self,
         arrival: Arrival,
         mut attempt: Option<Attempt>,
         mut footprint: Footprint,
-        (mut ending, running_us): (Ending, Option<u64>),
+        (mut ending, mode): (Ending, StopMode),
         shard: &Shard,
         context: &mut Context,
     ) -> Result<usize> {
@@ -330,22 +336,37 @@ impl StopRunner<'_> {
         if let Some(attempt) = &mut attempt {
             attempt.has_waited |= has_waited;
         }
+        let is_forwarded = mode == StopMode::Forwarded;
         let (predecessor, inbound) = match &arrival.origin {
             Origin::Launch(_) => (None, None),
             Origin::Transfer { token, holder } => {
-                context
-                    .distributions
-                    .partitions
-                    .record_stop(token.transfer.queue.get_hash(), context.now, || read_partition_name(&arrival));
+                if !is_forwarded {
+                    context
+                        .distributions
+                        .partitions
+                        .record_stop(token.transfer.queue.get_hash(), context.now, || read_partition_name(&arrival));
+                }
                 (Some((token, &arrival.state.image[..])), Some(Inbound::new(token, *holder)))
             }
         };
-        let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context, running_us };
-        let (stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
-        let preview_node = send_preview(&arrival, stop.destination, &stop.outbound, &state, context);
+        let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context, mode };
+        let (mut stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
+        self.executor.cached_stops.remove_program(arrival.get_program());
+        let preview_node = if !is_forwarded && self.divert_to_cache(&mut stop, &state, context) {
+            None
+        } else {
+            send_preview(&arrival, stop.destination, &stop.outbound, &state, context)
+        };
         let image_bytes = state.image.len();
         propose_stop(
-            FinishedStop { inbound, stop, writes, footprint, successor: Successor::Local(state, preview_node) },
+            FinishedStop {
+                inbound,
+                stop,
+                writes,
+                footprint,
+                successor: Successor::Local(state, preview_node),
+                is_forwarded,
+            },
             self.tail,
             shard,
             context,

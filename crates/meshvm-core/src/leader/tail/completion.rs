@@ -8,7 +8,7 @@ use crate::io::RequestId;
 use crate::metrics::ProgramEnd;
 use crate::state::Decision;
 use crate::token::{AttemptId, FencingToken, LinkLocation, ProgramKey, Transfer, TransferId};
-use crate::wire::CommitQuery;
+use crate::wire::{Body, CommitQuery};
 
 /// A transfer that a command consumes, and the node that offered it.
 #[derive(Clone, Copy)]
@@ -38,6 +38,8 @@ pub(crate) struct StopCompletion {
     pub destination: ShardId,
     pub outbound: Transfer,
     pub successor: Successor,
+    /// No stop has run (see `StopMode::Forwarded`).
+    pub is_forwarded: bool,
     pub superseded_link: Option<LinkLocation>,
 }
 
@@ -54,6 +56,7 @@ pub(crate) enum Completion {
     #[default]
     Nothing,
     Respond(RequestId, Response),
+    Send(NodeId, Box<Body>),
     RespondWithProgress(RequestId, JobNumber),
     Launch {
         /// `None` for a call, which waits for the result.

@@ -16,7 +16,7 @@ mod watches;
 
 use std::time::Duration;
 
-use meshvm_protocol::{Epoch, Response, ShardId};
+use meshvm_protocol::{Epoch, NodeId, Response, ShardId};
 
 pub(crate) use self::before_images::{CutValue, read_cut_page, scan_cut};
 pub(crate) use self::completion::{Completion, DecisionCompletion, Inbound, StopCompletion, Successor};
@@ -35,6 +35,7 @@ use crate::leader::failure::Failure;
 use crate::raft::Group;
 use crate::state::{Command, EntryBuilder, JobFlags, Shard};
 use crate::store::{Key, Memtable, Slice, TableReader, encode_writes};
+use crate::wire::Body;
 
 /// Keeps every log entry well below the size limit of a message.
 pub(crate) const REQUEST_BYTES_MAX: usize = 24 << 20;
@@ -216,8 +217,18 @@ impl Tail {
         response_bytes: usize,
         context: &Context,
     ) {
-        let reservation = Some(context.memory.uncommitted_requests.reserve(REQUEST_OVERHEAD_BYTES + response_bytes));
-        let proposal = Proposal { completion: Completion::Respond(id, response), reservation, ..Proposal::default() };
+        self.complete_after_commit(Completion::Respond(id, response), response_bytes, context);
+    }
+
+    /// The same for a message to `node`.
+    pub(crate) fn send_after_commit(&mut self, node: NodeId, body: Body, context: &Context) {
+        let bytes = body.estimate_bytes();
+        self.complete_after_commit(Completion::Send(node, Box::new(body)), bytes, context);
+    }
+
+    fn complete_after_commit(&mut self, completion: Completion, bytes: usize, context: &Context) {
+        let reservation = Some(context.memory.uncommitted_requests.reserve(REQUEST_OVERHEAD_BYTES + bytes));
+        let proposal = Proposal { completion, reservation, ..Proposal::default() };
         self.append_command(proposal, context, |_, writes| Command::Write(writes));
     }
 
