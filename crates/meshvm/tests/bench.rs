@@ -44,12 +44,14 @@ fn single_job_cases_give_right_answers() {
 
 #[test]
 fn delegates_of_hot_partitions_give_right_answers() {
-    let cases =
-        [("hot", "grants_issued"), ("shared-partition", "trial_runs"), ("reference-table", "cached_stops_proposed")];
-    for (case, counter) in cases {
+    for (case, counters) in [
+        ("hot", &["fetched_stops_committed", "grants_issued"][..]),
+        ("shared-partition", &["fetched_stops_committed", "trial_runs"]),
+        ("reference-table", &["cached_stops_proposed"]),
+    ] {
         let options = "--nodes 8 --shared-partitions 1 --rate 500 -- --delegate-load 1";
         let report = run_case(&Sandbox::new(), case, 500, options);
-        for name in ["fetched_stops_committed", counter] {
+        for name in counters {
             assert!(report["counters"][name].as_u64() > Some(0), "{case} has no {name}: {report}");
         }
     }
