@@ -58,7 +58,7 @@ pub use self::io::{
 };
 pub use self::metrics::COUNTER_DESCRIPTIONS;
 pub use self::node::{Checkpoint, Effects, Input, Node, Startup};
-pub use self::wire::{Lane, PeerMessage};
+pub use self::wire::{Lane, PeerMessage, STALL_TIMEOUT};
 
 pub use self::node::DISK_FORMAT_VERSION;
 

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use meshvm_protocol::ShardId;
 
 use crate::context::Context;
-use crate::raft::{IDLE_HEARTBEAT_PERIOD, RaftServices};
+use crate::raft::RaftServices;
 use crate::replica::Replica;
+use crate::wire::IDLE_HEARTBEAT_PERIOD;
 
 /// A node is idle once none of its replicas has applied a stop for this many heartbeat intervals.
 const IDLE_INTERVAL_COUNT: u32 = 10;

@@ -74,6 +74,7 @@ impl Node {
             }
             Body::Gateway(message) => self.handle_gateway_message(sender, message)?,
             Body::RunAhead(message) => self.handle_run_ahead_message(sender, message)?,
+            Body::Keepalive => self.raft_services.liveness.record_keepalive(sender, context.now),
             Body::Ping(clock) => context.router.answer_ping(sender, clock, context.now),
             Body::Pong => context.router.record_pong(sender),
             Body::Membership(message) => {

@@ -9,7 +9,7 @@ use raft::{INVALID_ID, StateRole};
 use super::{Group, RaftServices};
 use crate::context::Context;
 use crate::io::Timestamp;
-use crate::wire::{RaftKind, RaftMessage};
+use crate::wire::{RaftKind, RaftMessage, STALL_TIMEOUT};
 
 /// Between the campaigns of consecutive replicas after a failure, so that they rarely split the vote.
 const FAILOVER_STAGGER: Duration = Duration::from_millis(40);
@@ -17,8 +17,6 @@ const FAILOVER_STAGGER: Duration = Duration::from_millis(40);
 const STARTUP_STAGGER: Duration = Duration::from_millis(400);
 const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(40);
 const BACKOFF_DOUBLING_COUNT_MAX: u32 = 4;
-/// How long a log sync may take, while followers commit, before the leader gives up.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The minimum time between two leadership changes of a shard that no failure forced.
 const LEADER_DWELL_TIME: Duration = Duration::from_secs(2);
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -63,6 +61,10 @@ impl Election {
         (self.last_vote, self.has_seen_outdated_candidate) = (None, false);
     }
 
+    fn get_shard_silence(&self, now: Timestamp) -> Duration {
+        self.last_leader_contact.map_or(Duration::MAX, |contact| now - contact)
+    }
+
     /// Only once, because a shard without a quorum holds pre-votes for ever.
     fn begin_failover(&mut self, epoch: Epoch, raft_services: &mut RaftServices, context: &Context) {
         if self.failover_epoch.is_none() {
@@ -84,15 +86,18 @@ impl Group {
         rank - u32::from(self.get_rank(NodeId(self.raw.raft.leader_id as u32), context) < rank)
     }
 
-    fn get_leader_silence(&self, now: Timestamp) -> Duration {
-        self.election.last_leader_contact.map_or(Duration::MAX, |contact| now - contact)
+    /// Keepalives and the messages of other shards also show that the leader runs, unless this shard is stalled.
+    fn get_leader_silence(&self, raft_services: &RaftServices, now: Timestamp) -> Duration {
+        let silence = self.election.get_shard_silence(now);
+        let leader = NodeId(self.raw.raft.leader_id as u32);
+        if silence > STALL_TIMEOUT { silence } else { silence.min(raft_services.liveness.get_silence(leader, now)) }
     }
 
     /// Returns the leader, unless it is suspected.
     pub(crate) fn get_leader(&self, raft_services: &RaftServices, context: &Context) -> Option<NodeId> {
         let leader_id = self.raw.raft.leader_id;
-        let is_trusted =
-            self.is_leader() || self.get_leader_silence(context.now) <= raft_services.liveness.get_timeout();
+        let is_trusted = self.is_leader()
+            || self.get_leader_silence(raft_services, context.now) <= raft_services.liveness.get_timeout();
         (leader_id != INVALID_ID && is_trusted).then_some(NodeId(leader_id as u32))
     }
 
@@ -117,7 +122,7 @@ impl Group {
         self.rejoin.is_none()
             && self.is_voter(context.node)
             && has_complete_log
-            && context.disk.get_sync_delay(context.now) < DISK_STALL_TIMEOUT
+            && context.disk.get_sync_delay(context.now) < STALL_TIMEOUT
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, raft_services: &RaftServices, context: &Context) -> bool {
@@ -125,7 +130,8 @@ impl Group {
         let silence_min = (raft_services.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout * 3 / 2);
         // Under load, the winner of the last vote may take that long to be heard.
         let has_just_voted = self.election.last_vote.is_some_and(|time| context.now - time < silence_min);
-        let has_live_leader = self.is_leader() || has_just_voted || self.get_leader_silence(context.now) < silence_min;
+        let has_live_leader =
+            self.is_leader() || has_just_voted || self.get_leader_silence(raft_services, context.now) < silence_min;
         request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && has_live_leader)
     }
 
@@ -164,7 +170,7 @@ impl Group {
 
     /// Whether `tick` has a deadline that is closer than the next heartbeat.
     pub(crate) fn needs_tick(&self, context: &Context) -> bool {
-        let is_leader_late = self.get_leader_silence(context.now) > 2 * context.config.heartbeat_interval;
+        let is_leader_late = self.election.get_shard_silence(context.now) > 2 * context.config.heartbeat_interval;
         if self.is_leader() {
             self.is_handing_over()
         } else {
@@ -186,7 +192,7 @@ impl Group {
         }
         let rank = if self.election.has_seen_outdated_candidate { 0 } else { self.get_successor_rank(context) };
         let timeout = raft_services.liveness.get_timeout() + FAILOVER_STAGGER * rank;
-        if self.get_leader_silence(context.now) > timeout
+        if self.get_leader_silence(raft_services, context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)
             && !raft_services.is_stopping
@@ -236,8 +242,7 @@ impl Group {
             |&node: &NodeId| node == context.node || raft_services.liveness.get_silence(node, context.now) <= timeout;
         let has_quorum = voters().filter(is_heard).count() > voters().count() / 2;
         let log = &self.raw.raft.raft_log;
-        let is_disk_stalled =
-            log.committed > log.persisted && context.disk.get_sync_delay(context.now) > DISK_STALL_TIMEOUT;
+        let is_disk_stalled = log.committed > log.persisted && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
         if !has_quorum || is_disk_stalled {
             tracing::warn!(shard = %self.shard, epoch = %self.epoch(), has_quorum, is_disk_stalled, "resigning");
             self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);

@@ -8,9 +8,8 @@ use rustc_hash::FxHashMap;
 
 use crate::config::Config;
 use crate::io::Timestamp;
+use crate::wire::IDLE_HEARTBEAT_PERIOD;
 
-/// An idle node sends one of this many heartbeats.
-pub(crate) const IDLE_HEARTBEAT_PERIOD: u32 = 3;
 /// One observation cannot put the estimate of the scheduling delay above this.
 const DELAY_SAMPLE_MAX: Duration = Duration::from_secs(1);
 const DELAY_DECAY_TIME: Duration = Duration::from_secs(3);
@@ -124,6 +123,12 @@ impl Liveness {
             self.record_lateness(node, lateness, now);
         }
         has_restarted
+    }
+
+    pub(crate) fn record_keepalive(&mut self, node: NodeId, now: Timestamp) {
+        if let Some(peer) = self.peers.get(&node) {
+            self.record_message(node, peer.boot_id, false, now);
+        }
     }
 
     /// The time from which the silence of `node` counts, if it has just sent a message.

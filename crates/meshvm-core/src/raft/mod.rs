@@ -24,7 +24,6 @@ use meshvm_protocol::NodeId;
 
 use self::failover_priority::FailoverPriority;
 pub(crate) use self::group::Group;
-pub(crate) use self::liveness::IDLE_HEARTBEAT_PERIOD;
 use self::liveness::Liveness;
 pub(crate) use self::log_record::{LogRecord, Vote};
 pub(crate) use self::raft_log::RaftLog;

@@ -20,6 +20,10 @@ use crate::token::{AttemptId, FencingToken, InputHash, ProgramKey, QueueKey, Tra
 
 /// A generous size for the fixed fields of one item of a message.
 pub(super) const ITEM_BYTES: usize = 64;
+/// An idle node sends one of this many heartbeats.
+pub(crate) const IDLE_HEARTBEAT_PERIOD: u32 = 3;
+/// A leader whose core's thread or log makes no progress for this long is replaced, although its process runs.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The connection that a message takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +31,8 @@ pub enum Lane {
     /// Heartbeats, Raft and cluster maps, which must not wait behind program state.
     Consensus,
     Transfer,
+    /// Served by a thread of its own, which sends while the core's thread is late.
+    Keepalive,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +70,8 @@ pub(crate) enum Body {
         is_lagging: bool,
         messages: Vec<(ShardId, GroupMessage)>,
     },
+    /// The sender's process runs, but its next `Consensus` message is late.
+    Keepalive,
     /// Tests one link, so neither is relayed. It carries the clock of the grid's schedule.
     Ping(Duration),
     Pong,
@@ -243,8 +251,11 @@ impl CustodyMessage {
 
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
-        let is_urgent = matches!(self, Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)));
-        if is_urgent { Lane::Consensus } else { Lane::Transfer }
+        match self {
+            Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)) => Lane::Consensus,
+            Body::Keepalive => Lane::Keepalive,
+            _ => Lane::Transfer,
+        }
     }
 
     pub(crate) fn estimate_bytes(&self) -> usize {
@@ -270,6 +281,17 @@ impl PeerMessage {
     pub fn wrap_test_data(data: Bytes) -> Self {
         let payload = PayloadId::JobDefinition(JobNumber::default());
         Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }).into()
+    }
+
+    /// Returns the message that a driver repeats while the next heartbeat is late, for up to [`STALL_TIMEOUT`].
+    pub fn create_keepalive() -> Self {
+        Body::Keepalive.into()
+    }
+
+    /// For a message of the Raft groups, returns the heartbeat intervals within which its receiver expects the next.
+    pub fn count_heartbeat_intervals(&self) -> Option<u32> {
+        let Body::Consensus { is_idle, .. } = self.body else { return None };
+        Some(if is_idle { IDLE_HEARTBEAT_PERIOD } else { 1 })
     }
 
     /// Returns the node that has created a relayed message.
@@ -324,6 +346,7 @@ impl PeerMessage {
     pub fn kind(&self) -> &'static str {
         match &self.body {
             Body::Consensus { .. } => "consensus",
+            Body::Keepalive => "keepalive",
             Body::Ping(_) | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",

@@ -18,9 +18,10 @@ pub(crate) use self::delegation::{
 pub(crate) use self::gateway::{CallKey, GatewayMessage};
 pub(crate) use self::membership::{MembershipMessage, Report};
 pub(crate) use self::message::{
-    Acknowledgement, Body, CommitQuery, CustodyMessage, GroupMessage, InputRange, PayloadId, RelayHeader,
+    Acknowledgement, Body, CommitQuery, CustodyMessage, GroupMessage, IDLE_HEARTBEAT_PERIOD, InputRange, PayloadId,
+    RelayHeader,
 };
-pub use self::message::{Lane, PeerMessage};
+pub use self::message::{Lane, PeerMessage, STALL_TIMEOUT};
 pub(crate) use self::offered_state::OfferedState;
 pub(crate) use self::raft::{LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, SnapshotChunk};
 pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};

@@ -19,13 +19,14 @@ use crate::inbox::{Event, Inbox};
 use crate::io_runtime::Spawner;
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
-use crate::peers::PeerLinks;
+use crate::peers::{KeepaliveThread, PeerLinks};
 use crate::store_thread::StoreThread;
 use crate::workers::WorkerPool;
 use crate::{NodeError, NodeOptions};
 
 pub(crate) struct Driver {
     links: PeerLinks,
+    _keepalive_thread: KeepaliveThread,
     responders: FxHashMap<RequestId, Responder>,
     next_request_id: u64,
     /// The core answers these after a checkpoint, which a compaction then follows.
@@ -80,8 +81,10 @@ impl Driver {
         let store_thread =
             StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
+        let links = PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner);
         Ok(Self {
-            links: PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner),
+            _keepalive_thread: KeepaliveThread::start(&links)?,
+            links,
             responders: FxHashMap::default(),
             next_request_id: 0,
             workers: WorkerPool::new(worker_count, inbox.clone()),

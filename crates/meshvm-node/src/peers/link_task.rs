@@ -186,7 +186,13 @@ impl LinkTask {
         }
         self.context.metrics.messages_sent.add(messages.len());
         self.context.metrics.network_bytes_sent.add(byte_count);
-        if self.batches.is_empty() { writer.flush().await } else { Ok(()) }
+        if self.batches.is_empty() {
+            writer.flush().await?;
+        }
+        if let Some(interval_count) = messages.last().and_then(PeerMessage::count_heartbeat_intervals) {
+            self.context.keepalive_schedule.record_heartbeat(self.peer, interval_count, Instant::now());
+        }
+        Ok(())
     }
 
     fn discard_batch(&self, batch: Batch) {

@@ -4,6 +4,7 @@
 
 mod connection;
 mod frame;
+mod keepalive;
 mod link_task;
 
 use std::mem;
@@ -16,6 +17,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 
 use self::connection::Connection;
+use self::keepalive::KeepaliveSchedule;
+pub(crate) use self::keepalive::KeepaliveThread;
 use self::link_task::start_link;
 use crate::NodeOptions;
 use crate::fault_injection::BlockedPeers;
@@ -24,7 +27,7 @@ use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
 
-pub(crate) const LANE_COUNT: usize = 2;
+pub(crate) const LANE_COUNT: usize = 3;
 const TRANSFER_LANE: u8 = 1;
 /// The decoded messages of one lane that may wait for the core's thread.
 const INBOUND_BYTES_MAX: usize = 8 << 20;
@@ -43,16 +46,18 @@ struct Link {
 }
 
 /// What all links share.
+#[derive(Clone)]
 struct LinkContext {
     node: NodeId,
     cluster_id: ClusterId,
     /// Of all members since the start. A removed node keeps its entry, so that it can be told of its removal.
-    addresses: Mutex<FxHashMap<NodeId, String>>,
+    addresses: Arc<Mutex<FxHashMap<NodeId, String>>>,
     credentials: Option<Credentials>,
     compresses_transfers: bool,
     blocked_peers: Option<BlockedPeers>,
     inbound_quotas: [InboundQuota; LANE_COUNT],
     outbound_limits: [Arc<OutboundLimits>; LANE_COUNT],
+    keepalive_schedule: Arc<KeepaliveSchedule>,
     inbox: Inbox,
     metrics: Arc<Metrics>,
     spawner: Arc<Spawner>,
@@ -84,19 +89,24 @@ impl PeerLinks {
         let context = LinkContext {
             node: options.node,
             cluster_id: options.map.cluster_id,
-            addresses: Mutex::default(),
+            addresses: Arc::default(),
             credentials: options.credentials.clone(),
             compresses_transfers: options.config.compresses_transfers,
             blocked_peers: options.blocked_peers_file.clone().map(BlockedPeers::watch_file),
             inbound_quotas: [(); LANE_COUNT].map(|()| InboundQuota::new(INBOUND_BYTES_MAX)),
             // Most queued payloads share their memory with a ghost or a log entry that the core has counted already.
             outbound_limits: [(); LANE_COUNT].map(|()| OutboundLimits::new(budget_bytes / 16, budget_bytes / 4)),
+            keepalive_schedule: Arc::new(KeepaliveSchedule::new(options.config.heartbeat_interval)),
             inbox,
             metrics,
             spawner,
         };
+        Self::from_context(Arc::new(context))
+    }
+
+    fn from_context(context: Arc<LinkContext>) -> Self {
         Self {
-            context: Arc::new(context),
+            context,
             links: FxHashMap::default(),
             due_links: Vec::new(),
             map_version: None,
@@ -115,6 +125,7 @@ impl PeerLinks {
         let lane = match message.lane() {
             Lane::Consensus => 0,
             Lane::Transfer => TRANSFER_LANE,
+            Lane::Keepalive => 2,
         };
         let link = self.links.entry((peer, lane)).or_insert_with(|| start_link(&self.context, peer, lane));
         let bytes = size_of_val(&message) + message.estimate_bytes();
