@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -205,6 +206,31 @@ async fn a_leader_that_is_cut_off_is_replaced() {
     fs::remove_file(cluster.build_path(leader, "blocked")).unwrap();
     cluster.wait_until_caught_up().await;
     cluster.assert_records_are_stored().await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_thread_is_blocked_stays_leader() {
+    static BLOCK_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut cluster = Cluster::start(false).await;
+    cluster.wait_until_caught_up().await;
+    let leader = cluster.map.get_replicas(SHARD)[0];
+    let mut options = cluster.build_options(leader);
+    // The core's thread of an idle node calls this.
+    options.release_free_memory = Some(|| {
+        std::thread::sleep(Duration::from_millis(800));
+        BLOCK_COUNT.fetch_add(1, Relaxed);
+    });
+    cluster.stop_node(leader);
+    cluster.nodes[leader.0 as usize - 1] = Some(NodeHandle::start(options));
+    let get_replica = |status: &NodeStatus| status.replicas.iter().find(|replica| replica.shard == SHARD).cloned();
+    let is_leader =
+        |status: &NodeStatus| get_replica(status).is_some_and(|replica| replica.role == ReplicaRole::Leader);
+    let epoch = get_replica(&cluster.wait_for_status(leader, is_leader).await).unwrap().epoch;
+    let final_count = BLOCK_COUNT.load(Relaxed) + 3;
+    while BLOCK_COUNT.load(Relaxed) < final_count {
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(get_replica(&cluster.wait_for_status(leader, is_leader).await).unwrap().epoch, epoch);
 }
 
 #[tokio::test]

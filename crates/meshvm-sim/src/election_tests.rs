@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use meshvm_core::{Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, Startup, Timestamp};
+use meshvm_core::{
+    Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, STALL_TIMEOUT, Startup, Timestamp,
+};
 use meshvm_protocol::{
     ClusterId, ClusterMap, Epoch, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, ShardId, ShardRequest,
 };
@@ -150,6 +152,45 @@ impl Cluster {
         let epoch = cluster.get_replica(CANDIDATE).epoch;
         (cluster, Input::Message { sender, message }, epoch)
     }
+}
+
+#[test]
+fn keepalives_prevent_an_election_until_the_stall_timeout() {
+    let mut cluster = Cluster::elect_first_leader();
+    let (epoch, start_time) = (cluster.get_replica(VOTER).epoch, cluster.now);
+    cluster.get_member(FIRST_LEADER).node = None;
+    while cluster.get_replica(VOTER).epoch == epoch && cluster.now < start_time + 2 * STALL_TIMEOUT {
+        for id in [CANDIDATE, VOTER] {
+            cluster.pass_input(id, Input::Message { sender: FIRST_LEADER, message: PeerMessage::create_keepalive() });
+        }
+        cluster.step_nodes(|_, _, _| true);
+    }
+    // The last heartbeat of an idle leader covers up to 200 ms more.
+    assert!((cluster.now - start_time).abs_diff(STALL_TIMEOUT) < Duration::from_millis(300), "{:?}", cluster.now);
+}
+
+#[test]
+fn follower_with_a_long_timeout_replaces_an_outdated_candidate_at_once() {
+    let mut cluster = Cluster::elect_first_leader();
+    // Three long silences of one peer raise the voter's timeout to seconds.
+    for _ in 0..3 {
+        let end_time = cluster.now + Duration::from_millis(1500);
+        cluster.run_until(
+            |cluster| cluster.now >= end_time,
+            |sender, recipient, _| (sender, recipient) != (CANDIDATE, VOTER),
+        );
+        cluster.run_until(|cluster| cluster.now >= end_time + Duration::from_millis(400), |_, _, _| true);
+    }
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::GetJob { name: "job".to_owned() });
+    cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
+    cluster.run_until(
+        |cluster| cluster.get_recovery_state(VOTER).last_entry > cluster.get_recovery_state(CANDIDATE).last_entry,
+        |_, recipient, _| recipient != CANDIDATE,
+    );
+    let start_time = cluster.now;
+    cluster.get_member(FIRST_LEADER).node = None;
+    cluster.run_until(|cluster| cluster.is_leader(VOTER), |_, _, _| true);
+    assert!(cluster.now - start_time < Duration::from_millis(700), "{:?}", cluster.now - start_time);
 }
 
 #[test]

@@ -126,8 +126,7 @@ impl Group {
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, raft_services: &RaftServices, context: &Context) -> bool {
-        // A node that has just been cut off or paused has a long timeout, which must not delay the other follower.
-        let silence_min = (raft_services.liveness.get_timeout() * 2 / 3).min(context.config.election_timeout * 3 / 2);
+        let silence_min = raft_services.liveness.get_confirmation_timeout();
         // Under load, the winner of the last vote may take that long to be heard.
         let has_just_voted = self.election.last_vote.is_some_and(|time| context.now - time < silence_min);
         let has_live_leader =
@@ -135,7 +134,7 @@ impl Group {
         request.position >= self.get_floor() && !(request.kind == RaftKind::PreVote && has_live_leader)
     }
 
-    /// Skips the stagger if the sender of a pre-vote has lost the leader too, but lacks entries.
+    /// Shortens the timeout if the sender of a pre-vote has lost the leader too, but lacks entries.
     pub(super) fn replace_stale_candidate(&mut self, request: &RaftMessage) {
         self.election.has_seen_outdated_candidate |= request.position < self.get_last_entry();
     }
@@ -190,8 +189,10 @@ impl Group {
             self.election.next_campaign =
                 self.election.next_campaign.max(context.now + raft_services.liveness.get_timeout());
         }
-        let rank = if self.election.has_seen_outdated_candidate { 0 } else { self.get_successor_rank(context) };
-        let timeout = raft_services.liveness.get_timeout() + FAILOVER_STAGGER * rank;
+        let timeout = match self.election.has_seen_outdated_candidate {
+            true => raft_services.liveness.get_confirmation_timeout(),
+            false => raft_services.liveness.get_timeout() + FAILOVER_STAGGER * self.get_successor_rank(context),
+        };
         if self.get_leader_silence(raft_services, context.now) > timeout
             && context.now >= self.election.next_campaign
             && self.may_campaign(context)

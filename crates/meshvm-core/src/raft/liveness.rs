@@ -44,31 +44,25 @@ impl Peer {
     }
 }
 
-fn compute_excess(lateness: Duration) -> Duration {
-    lateness.saturating_sub(TOLERATED_DELAY).min(DELAY_SAMPLE_MAX)
-}
-
 pub(crate) struct Liveness {
     peers: FxHashMap<NodeId, Peer>,
     base_timeout: Duration,
     heartbeat_interval: Duration,
-    /// How late at least two nodes, or one peer repeatedly, have been recently, beyond `TOLERATED_DELAY`.
+    /// How late at least two peers, or one peer repeatedly, have been recently, beyond `TOLERATED_DELAY`.
     scheduling_delay: Duration,
-    /// By node, this one included: when it was last late, and by how much.
+    /// By peer: when it was last late, and by how much.
     lateness: FxHashMap<NodeId, (Timestamp, Duration)>,
-    node: NodeId,
     last_step: Timestamp,
 }
 
 impl Liveness {
-    pub(crate) fn new(node: NodeId, config: &Config, now: Timestamp) -> Self {
+    pub(crate) fn new(config: &Config, now: Timestamp) -> Self {
         Self {
             peers: FxHashMap::default(),
             base_timeout: config.election_timeout,
             heartbeat_interval: config.heartbeat_interval,
             scheduling_delay: Duration::ZERO,
             lateness: FxHashMap::default(),
-            node,
             last_step: now,
         }
     }
@@ -78,22 +72,26 @@ impl Liveness {
         self.base_timeout + DELAY_TIMEOUT_FACTOR * self.scheduling_delay
     }
 
+    /// The silence after which this node agrees with another's suspicion. It is bounded, so that one long timeout does
+    /// not delay a failover.
+    pub(crate) fn get_confirmation_timeout(&self) -> Duration {
+        (self.get_timeout() * 2 / 3).min(self.base_timeout * 3 / 2)
+    }
+
     /// Records a step that was due at `deadline`. If it is late, returns for how long the node could not listen.
     pub(crate) fn record_step(&mut self, now: Timestamp, deadline: Timestamp) -> Option<Duration> {
         let decay = (now - self.last_step).div_duration_f64(DELAY_DECAY_TIME);
         let delay = now - deadline.max(self.last_step);
         self.scheduling_delay = self.scheduling_delay.div_f64(1.0 + decay);
         self.last_step = now;
-        self.record_lateness(self.node, delay, now);
         (delay > TOLERATED_DELAY).then(|| {
             self.peers.values_mut().for_each(|peer| peer.last_heard = peer.last_heard + delay);
             delay
         })
     }
 
-    /// One late node was probably paused. Two at about the same time mean overload.
-    fn record_lateness(&mut self, node: NodeId, lateness: Duration, now: Timestamp) {
-        let excess = compute_excess(lateness);
+    /// One late peer was probably paused. Two at about the same time mean overload.
+    fn record_lateness(&mut self, node: NodeId, excess: Duration, now: Timestamp) {
         if !excess.is_zero() {
             self.lateness.retain(|&other, (time, _)| other != node && now - *time < DELAY_DECAY_TIME / 3);
             let confirmed = self.lateness.values().map(|&(_, other)| other.min(excess)).max().unwrap_or_default();
@@ -113,14 +111,18 @@ impl Liveness {
             recent_lateness: Vec::new(),
         });
         let has_restarted = peer.boot_id != boot_id;
-        if has_restarted || now - peer.last_heard > timeout {
+        let silence = now - peer.last_heard;
+        if has_restarted || silence > timeout {
             peer.stable_since = now;
         }
-        let lateness = (now - peer.last_heard).saturating_sub(self.heartbeat_interval);
+        let excess = silence.saturating_sub(self.heartbeat_interval + TOLERATED_DELAY).min(DELAY_SAMPLE_MAX);
         (peer.boot_id, peer.last_heard) = (boot_id, peer.last_heard.max(now + skipped_time));
         if !has_restarted {
-            self.scheduling_delay = self.scheduling_delay.max(peer.record_lateness(compute_excess(lateness), now));
-            self.record_lateness(node, lateness, now);
+            self.scheduling_delay = self.scheduling_delay.max(peer.record_lateness(excess, now));
+            // A longer silence is a fault. After a cut, this node would take the silence of all its peers for overload.
+            if silence <= timeout {
+                self.record_lateness(node, excess, now);
+            }
         }
         has_restarted
     }
@@ -156,7 +158,7 @@ mod tests {
     #[test]
     fn a_peer_extends_the_timeout_only_when_it_is_late_repeatedly() {
         let (config, mut now) = (Config::default(), Timestamp::default());
-        let mut liveness = Liveness::new(NodeId(1), &config, now);
+        let mut liveness = Liveness::new(&config, now);
         let mut record_silence = |milliseconds| {
             now = now + Duration::from_millis(milliseconds);
             liveness.record_message(NodeId(2), 0, false, now);
@@ -166,5 +168,16 @@ mod tests {
             assert_eq!(record_silence(milliseconds), config.election_timeout);
         }
         assert_eq!(record_silence(400), config.election_timeout + DELAY_TIMEOUT_FACTOR * Duration::from_millis(250));
+    }
+
+    #[test]
+    fn two_late_peers_extend_the_timeout_unless_they_have_exceeded_it() {
+        for (silence_ms, expected_ms) in [(240, 250 + 3 * 90), (2000, 250)] {
+            let mut liveness = Liveness::new(&Config::default(), Timestamp::default());
+            for (node, milliseconds) in [(2, 0), (3, 0), (2, silence_ms), (3, silence_ms)] {
+                liveness.record_message(NodeId(node), 0, false, Timestamp(Duration::from_millis(milliseconds)));
+            }
+            assert_eq!(liveness.get_timeout(), Duration::from_millis(expected_ms));
+        }
     }
 }

@@ -45,7 +45,7 @@ pub(crate) struct RaftServices {
 impl RaftServices {
     pub(crate) fn new(context: &Context) -> Self {
         Self {
-            liveness: Liveness::new(context.node, &context.config, context.now),
+            liveness: Liveness::new(&context.config, context.now),
             is_stopping: false,
             stopping_peers: BTreeSet::new(),
             failover_priority: FailoverPriority::default(),
