@@ -285,3 +285,29 @@ fn lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election() {
     };
     cluster.run_until(is_detected, |_, _, _| true);
 }
+
+/// Both histories have the same ids and the same last entry, so Raft would take the logs for equal.
+#[test]
+fn disk_of_another_history_is_detected_behind_an_equal_entry() {
+    let mut cluster = Cluster::elect_first_leader();
+    let old_images = cluster.copy_disks();
+    let [(lost_images, lost_entry), (_, last_entry)] = [1, 2].map(|days| {
+        [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
+        let retention = ShardRequest::SetRetention(Some(Duration::from_secs(days * 86_400)));
+        for request in [retention, ShardRequest::GetRetention, ShardRequest::GetRetention] {
+            let end_time = cluster.now + Duration::from_secs(3);
+            cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+            let request = Request::Shard(ShardId::METADATA, request);
+            cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(cluster.now.as_secs()), request });
+        }
+        let end_time = cluster.now + Duration::from_secs(1);
+        cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+        (cluster.copy_disks(), cluster.get_recovery_state(VOTER).last_entry)
+    });
+    assert_eq!(lost_entry, last_entry);
+    cluster.restart_from_copy(VOTER, &lost_images);
+    let is_detected = |cluster: &Cluster| {
+        cluster.get_recovery_state(VOTER).holds_lost_entries && cluster.get_recovery_state(CANDIDATE).has_seen_loss
+    };
+    cluster.run_until(is_detected, |_, _, _| true);
+}

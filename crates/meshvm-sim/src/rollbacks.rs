@@ -35,7 +35,8 @@ fn list_replicas(node: &Node) -> Vec<ReplicaRecoveryState> {
 fn list_last_entries(id: NodeId, node: &Node) -> Vec<(ShardId, EntryId)> {
     let replicas = list_replicas(node).into_iter().zip(node.iter_configurations()).zip(node.iter_applied_entries());
     let entries = replicas.map(|((replica, (_, configuration)), (shard, applied, _))| {
-        (shard, if configuration.has_voter(id) { replica.last_entry } else { applied })
+        let is_learner = configuration.has_member(id) && !configuration.has_voter(id);
+        (shard, if is_learner { applied } else { replica.last_entry })
     });
     entries.collect()
 }

@@ -10,18 +10,23 @@ use super::rejoin::Rejoin;
 use crate::context::Context;
 use crate::wire::{LogSummary, RaftMessage};
 
+/// The entries on each side of the last applied one that are compared. One would not do: the first entries of all
+/// leaders are equal, and so are those that confirm reads.
+const COMPARED_ENTRY_COUNT: u64 = 32;
+
 impl Group {
     pub(super) fn summarize_log(&self) -> LogSummary {
         let (entries, index) = (self.entries(), self.entries().applied_index());
+        let indexes = index.saturating_sub(COMPARED_ENTRY_COUNT)..=index + COMPARED_ENTRY_COUNT;
         LogSummary {
             applied: entries.get_id(index).expect("the last applied entry has an id"),
-            checksum: entries.get_checksum(index),
+            checksums: indexes.filter_map(|index| entries.get_id(index).zip(entries.get_checksum(index))).collect(),
             position: self.get_last_entry().max(self.get_floor()),
         }
     }
 
     /// Whether the other log shows that this one lacks a committed entry. A deposed leader may be mistaken.
-    pub(crate) fn has_diverged_from(&self, &LogSummary { applied, checksum, position }: &LogSummary) -> bool {
+    pub(crate) fn has_diverged_from(&self, &LogSummary { applied, ref checksums, position }: &LogSummary) -> bool {
         let (entries, epoch) = (self.entries(), self.epoch());
         if Incarnation::from_number(position.epoch.0) != Incarnation::from_number(epoch.0)
             || applied.index < Incarnation::from_number(epoch.0).get_first_number()
@@ -30,14 +35,15 @@ impl Group {
         }
         let must_have_entry = applied.index <= entries.applied_index() || (self.is_leader() && applied.epoch <= epoch);
         let has_entry = match entries.get_id(applied.index) {
-            Some(id) => {
-                id == applied && checksum.zip(entries.get_checksum(id.index)).is_none_or(|(other, own)| other == own)
-            }
+            Some(id) => id == applied,
             None => applied.index < entries.compacted().index && applied.epoch <= entries.compacted().epoch,
         };
         // A leader has every entry of its epoch, unless the epoch has had another leader.
         let has_reused_epoch = self.is_leader() && position.epoch == epoch && position > self.get_last_entry();
-        (must_have_entry && !has_entry) || has_reused_epoch
+        let has_reused_id = checksums.iter().any(|&(id, checksum)| {
+            entries.get_id(id.index) == Some(id) && entries.get_checksum(id.index).is_some_and(|own| own != checksum)
+        });
+        (must_have_entry && !has_entry) || has_reused_epoch || has_reused_id
     }
 
     /// Whether the leader that sent `append` lacks an entry that this replica has applied. A rejoin cannot detect that

@@ -90,11 +90,11 @@ impl Mark {
 }
 
 /// What a starting replica tells its peers about its log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogSummary {
     pub applied: EntryId,
-    /// Of the entry `applied`, unless that is compacted.
-    pub checksum: Option<u32>,
+    /// Of the entries around `applied` that are not compacted.
+    pub checksums: Vec<(EntryId, u32)>,
     /// The later of the last entry and the floor.
     pub position: EntryId,
 }
