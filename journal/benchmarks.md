@@ -30,12 +30,12 @@ were not checked in these runs.
 
 ### The baseline
 
-The tag `baseline` is `85611a5`. It logs the full state at every stop. **It did not finish `main`:** two rounds filled
+The baseline is commit `85611a5`. It logs the full state at every stop. **It did not finish `main`:** two rounds filled
 the 77 GB of free disk and the third was stopped after 200 s. So it is compared at a fifth of the size:
 
 | `main --programs 10000`, 16 nodes | Wall time (s) | CPU per stop (µs) | Log (GB) | Checkpoints (GB) | Network per stop (KB) | Messages per stop | p50 / p99 latency (s, median) |
 |---|---|---|---|---|---|---|---|
-| `baseline` | 24.93, 25.47, 19.42 | 903, 579, 563 | 26.4 | 2.1 to 2.4 | 113 | 3.3 to 3.6 | 22.4 / 24.7 |
+| `85611a5` | 24.93, 25.47, 19.42 | 903, 579, 563 | 26.4 | 2.1 to 2.4 | 113 | 3.3 to 3.6 | 22.4 / 24.7 |
 | `52b5d35` | 1.45, 1.44, 1.63 | 141, 137, 143 | 0.79 | 0 | 37 | 1.2 | 0.95 / 1.30 |
 
 ### `c3f79a4` against Valkey

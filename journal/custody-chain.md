@@ -2,7 +2,7 @@
 
 ## Problem
 
-Logging the 34 KB state on three disks at every stop is 120 GB for the main job. The tag `baseline` (`85611a5`) does that.
+Logging the 34 KB state on three disks at every stop is 120 GB for the main job. Commit `85611a5` does that.
 Figures for it are in `benchmarks.md`.
 
 ## Steps
@@ -11,7 +11,7 @@ Disk bytes are exact counters, so they are comparable even where the machine was
 
 | Change | Disk per main job | Its own effect |
 |---|---|---|
-| `baseline`: the full state at every stop | about 130 GB, extrapolated from 10,000 programs | |
+| `85611a5`: the full state at every stop | about 130 GB, extrapolated from 10,000 programs | |
 | Log the changed 8-byte words of the image; never log the input again (`9069724`) | 4.2 GB of log, 2.4 GB of checkpoints | 5,000 programs: 114 KB per stop became 3.7 KB, and 5.5 s became 1.1 s (one run each). A link averages 325 bytes, results included. |
 | Key links by log index, and let them point into their entry instead of copying them | no change | It was meant to keep the memtables below their limit. It did not: the import had left them nearly full. |
 | A checkpoint leaves young links and inputs in the log and lists them in its manifest; a large import ends with a checkpoint | 4.0 GB of log, no checkpoint | The two were not measured apart. In 25 s of sustained load, checkpoints wrote 0.9 GB beside 14.5 GB of log. |

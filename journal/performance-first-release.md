@@ -67,7 +67,7 @@ The two systems do different work:
 
 ### The baseline
 
-The tag `baseline` logs the full state at every stop. It cannot finish `main`, which fills 77 GB of disk. With 10,000
+Commit `85611a5` logs the full state at every stop. It cannot finish `main`, which fills 77 GB of disk. With 10,000
 programs and its default of 16 nodes it took 37.3, 34.0 and 32.4 s and wrote 29 GB. Alternating with it, `275e6fb` took
 1.52 s in all three runs and wrote 1.0 GB.
 

@@ -4,14 +4,7 @@
 
 The promises must hold under interleavings that real processes reach once in thousands of runs and never twice. The core has no
 clock, socket, file or thread, so `crates/meshvm-sim` runs it in virtual time from a seed.
-
-```sh
-cargo run --release -p meshvm-sim -- --count 2000 --threads 8   # a range of seeds
-cargo run --release -p meshvm-sim -- --seed 7 --trace           # one seed, every event
-crates/meshvm-sim/check_planted_bugs.py                         # each planted bug must be caught
-```
-
-A seed reproduces a run only on the same commit.
+[CONTRIBUTING.md](../CONTRIBUTING.md#the-simulator) has the commands.
 
 ## Decisions
 
@@ -87,24 +80,14 @@ discard position.
 
 ## Planted bugs
 
-All 69 are caught. The run took 13 minutes on 4 threads, on the code of `dbc557a`; `import-applied-after-its-end` ran on `b34993a`.
-Seeds run from 0 on several threads, so the first to be reported varies a little. The two votes need an order of messages that is left
-to the tests of `election_tests.rs`.
+`BUGS` in `crates/meshvm-sim/check_planted_bugs.py` is the only list. A bug that needs an order of messages which no seed reaches
+names the unit test that must catch it.
 
-| Mechanism | Bugs, each with the first seed that failed |
-|---|---|
-| The hop | `no-deduplication` 1, `offer-before-commit` 4, `read-without-quorum` 110, `uncommitted-tail-not-read` 2, `fetched-copy-not-invalidated` 5, `links-collected-early` 1, `links-never-collected` 0 |
-| Log and elections | `no-epoch-check` 1, `acknowledgement-before-fsync` 2, `voting-after-disk-loss` 13, `vote-of-an-earlier-start-counts` (test), `votes-counted-before-fsync` (test), `voting-before-catching-up` 21, `checkpoint-before-fsync` 204, `snapshot-acknowledged-before-checkpoint` 509 |
-| Imports | `import-applied-again` 11, `import-within-a-stop` 242, `import-applied-after-its-end` 35 |
-| Membership | `rejoin-ignores-later-configurations` 2,211, `learner-admitted-without-nonce` 23, `follower-keeps-old-configuration` 23, `replica-deleted-before-removal` 3, `map-not-logged` 10 |
-| Founding, and two empty disks | `empty-disks-start-a-shard` 2, `founding-takes-a-delayed-request` 2, `founding-ignores-entries` 10, `one-disk-continues-a-shard` 45 |
-| Recovery | `recovery-reuses-serials` 64, `recovery-keeps-queued-launches` 11, `recovery-accepts-old-transfers` 11, `recovery-accepts-old-launches` 11, `recovery-reuses-sequence-numbers` 21, `recovery-keeps-locks` 11, `recovery-keeps-recent-locks` 429 |
-| Atomic programs | `atomic-reads-take-no-lock` 1, `atomic-scans-allow-phantoms` 3, `atomic-scan-lock-ends-early` 137, `atomic-adds-overtake-readers` 65, `atomic-own-writes-unseen` 1, `atomic-doomed-attempt-commits` 3, `atomic-failure-commits` 1, `atomic-wound-answered-before-commit` 175, `atomic-no-wounds` 3, `atomic-locks-lost-in-failover` 11, `atomic-plain-stops-ignore-locks` 15, `atomic-fetch-ignores-locks` 15, `atomic-import-ignores-locks` 1, `atomic-scan-command-ignores-locks` 101, `atomic-claims-never-dropped` 1, `atomic-read-skips-committed-holder` 11 |
-| Export cuts | `cut-no-before-images` 1, `cut-transfers-carry-no-clock` 81, `cut-omits-late-decisions` 81, `cut-omits-late-adds` 1,909, `cut-read-before-decisions-arrive` 647, `cut-ignores-fetched-stops` 1, `cut-opened-in-the-past` 1, `cut-lost-in-failover` 1, `cut-ignores-imports` 1, `cut-never-times-out` 1 |
-| Inputs at the home | `input-deleted-after-the-first-stop` 18, `input-part-taken-for-the-whole` 112, `input-part-of-another-home` 12, `input-wait-ends-without-a-new-offer` 389, `input-cache-never-swept` 213 |
-| Purge | `purge-before-the-last-result` 12, `purge-ends-after-one-batch` 6, `purge-skips-a-key-per-batch` 6, `purge-reopens-the-job` 0 |
+The first 69 were all caught in 13 minutes on 4 threads, on the code of `dbc557a`. Most failed within 100 seeds. The latest were
+`rejoin-ignores-later-configurations` at seed 2,211, `cut-omits-late-adds` at 1,909 and `cut-read-before-decisions-arrive` at 647.
+Delegates, workers, audits, backups and undo raised the count to 113.
 
-Those that were missed at first, within 1,500 seeds unless noted:
+Those of the first 69 that were missed at first, within 1,500 seeds unless noted:
 
 | Bug | Why | Added |
 |---|---|---|
