@@ -368,7 +368,7 @@ BUGS = {
     "atomic-own-writes-unseen": plant(
         "stop/mod.rs", "holder.and_then(Holder::get_modifications);", "None::<&crate::locks::Footprint>;"
     ),
-    "atomic-doomed-attempt-commits": plant(
+    "atomic-wounded-attempt-commits": plant(
         "leader/atomic/coordinator.rs", "if must_abort {", "if status == Status::Conflict {"
     ),
     "atomic-failure-commits": plant(
@@ -485,7 +485,7 @@ BUGS = {
     "history-omits-atomic-commits": plant_in_undo(
         "leader/atomic/participant.rs", "tail.propose_as(writer,", "tail.propose_as(Writer::Other,"
     ),
-    "purge-forgets-later-writes": plant_in_undo("leader/history/purge.rs", "stripped[..].into()", "[][..].into()"),
+    "purge-drops-later-writes": plant_in_undo("leader/history/purge.rs", "stripped[..].into()", "[][..].into()"),
     "decoding-loses-sums": plant_in_undo("store/writes.rs", "memtable.put_sum(", "memtable.put("),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
     "purge-reopens-the-job": plant(

@@ -9,9 +9,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::checks::{Promise, Verdict};
-use crate::clients::Clients;
+use crate::clients::{Clients, retry_command};
 use crate::history::Record;
-use crate::transactions::retry_command;
 
 const PROGRAM_COUNT: usize = 90;
 const CANCELLATION_DELAY: Duration = Duration::from_secs(1);

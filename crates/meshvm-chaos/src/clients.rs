@@ -275,3 +275,22 @@ impl Clients<'_> {
         Ok(lines)
     }
 }
+
+/// Repeats a command until its exit code is at most `exit_code_max`, and returns whether that was before the deadline.
+pub(crate) fn retry_command<T: DeserializeOwned + Send>(
+    clients: &Clients<'_>,
+    command_line: &str,
+    exit_code_max: i32,
+    mut receive: impl FnMut(Vec<(Duration, T)>),
+) -> Result<bool> {
+    while !clients.is_past_deadline() {
+        let Execution { exit_code, lines, .. } =
+            clients.execute(&Vec::from_iter(command_line.split_whitespace()), None)?;
+        receive(lines);
+        if exit_code.is_some_and(|code| code <= exit_code_max) {
+            return Ok(true);
+        }
+        thread::sleep(RETRY_DELAY);
+    }
+    Ok(false)
+}

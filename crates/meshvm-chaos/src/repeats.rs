@@ -20,10 +20,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
-use crate::clients::{Clients, RETRY_DELAY};
+use crate::clients::{Clients, RETRY_DELAY, retry_command};
 use crate::faults::FaultKind;
 use crate::history::Record;
-use crate::transactions::retry_command;
 
 pub(crate) const PROGRAM_FILE: &str = "repeated.py";
 /// It creates a partition under the prefix of its own.

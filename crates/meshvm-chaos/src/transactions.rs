@@ -10,12 +10,11 @@ use anyhow::{Context, Result};
 use meshvm_serializability::{Export, History, Input, LOG_PREFIX, LogRead, Program, ProgramEnding, Records, Workload};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
-use crate::clients::{Clients, Execution, READ_INTERVAL, READ_TIMEOUT, RETRY_DELAY};
+use crate::clients::{Clients, Execution, READ_INTERVAL, READ_TIMEOUT, retry_command};
 use crate::history::{Record, ResultLine};
 
 const ATOMIC_FILE: &str = "atomic_transactions.py";
@@ -75,25 +74,6 @@ impl From<Record> for ExportLine {
 
 fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics")
-}
-
-/// Repeats a command until its exit code is at most `exit_code_max`, and returns whether that was before the deadline.
-pub(crate) fn retry_command<T: DeserializeOwned + Send>(
-    clients: &Clients<'_>,
-    command_line: &str,
-    exit_code_max: i32,
-    mut receive: impl FnMut(Vec<(Duration, T)>),
-) -> Result<bool> {
-    while !clients.is_past_deadline() {
-        let Execution { exit_code, lines, .. } =
-            clients.execute(&Vec::from_iter(command_line.split_whitespace()), None)?;
-        receive(lines);
-        if exit_code.is_some_and(|code| code <= exit_code_max) {
-            return Ok(true);
-        }
-        thread::sleep(RETRY_DELAY);
-    }
-    Ok(false)
 }
 
 impl TransactionJob {

@@ -11,9 +11,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::checks::{Promise, Verdict};
-use crate::clients::Clients;
+use crate::clients::{Clients, retry_command};
 use crate::history::Record;
-use crate::transactions::retry_command;
 
 const PROGRAM_COUNT: usize = 20;
 /// Enough for a stop to run on a worker.

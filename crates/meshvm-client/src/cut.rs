@@ -15,8 +15,8 @@ use crate::{Client, ClientError, Result, TaskStream};
 
 /// The number of renewals within one `ClientOptions::cut_timeout`.
 const RENEWAL_COUNT: u32 = 6;
-const SETTLING_DELAY_STEP: Duration = Duration::from_millis(2);
-const SETTLING_DELAY_MAX: Duration = Duration::from_millis(100);
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(2);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(100);
 
 /// A cut and the shards on which it may be open. Dropping it closes them; if the process ends first, they time out.
 pub(crate) struct Cut {
@@ -73,7 +73,7 @@ impl Cut {
             }
             if was_start {
                 sleep(delay).await;
-                delay = SETTLING_DELAY_MAX.min(2 * delay + SETTLING_DELAY_STEP);
+                delay = RETRY_DELAY_MAX.min(2 * delay + RETRY_DELAY_STEP);
             }
         }
     }

@@ -19,12 +19,12 @@
 //! | Topic | Modules |
 //! |---|---|
 //! | Reaching a shard's leader | `routing` |
-//! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `result_cursor`, `results`; `dry_run` runs it in this process |
+//! | Running a job | `inputs`, `job_inputs`, `partitions`, `run`, `call`, `launcher`, `window`, `throttle`, `latency`, `result_cursor`, `results`; `dry_run` runs it in this process |
 //! | Repeated and concurrent runs | `submission`, `code_hash`, `retry` |
 //! | Existing jobs | `catalog`, `job_list`, `job_control`, `job_results`, `result_groups`, `retention`, `trace`, `profile`, `changes`, `undo` |
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `tokens`, `recovery`, `backup`, `restore` |
-//! | The command line and Python | `arguments`, `run_arguments`, `program_file` |
+//! | The command line and Python | `arguments`, `program_file` |
 //! | Shared | `files`, `output`, `batching`, `task_stream`, `json`, `error` |
 
 mod arguments;
@@ -45,6 +45,7 @@ mod job_inputs;
 mod job_list;
 mod job_results;
 mod json;
+mod latency;
 mod launcher;
 mod membership;
 mod output;
@@ -61,17 +62,17 @@ mod retention;
 mod retry;
 mod routing;
 mod run;
-mod run_arguments;
 mod submission;
 mod task_stream;
+mod throttle;
 mod tokens;
 mod trace;
 mod undo;
 mod window;
 
 pub use arguments::{
-    CallArguments, DefinitionArguments, ExportArguments, ResultsArguments, RetryArguments, RunCommandArguments,
-    ScanArguments, add_url_checks,
+    CallArguments, DefinitionArguments, ExportArguments, ResultsArguments, RetryArguments, RunArguments,
+    RunCommandArguments, ScanArguments, add_url_checks,
 };
 pub use backup::BackupBlock;
 pub use call::CallOptions;
@@ -85,9 +86,10 @@ pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};
 pub use job_results::JobResults;
+pub use latency::find_percentile_ms;
 pub use meshvm_protocol::{AccessRole, Status};
 pub use meshvm_transport::{Credentials, Session};
-pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind};
+pub use output::{OutputEncoder, OutputFile, OutputFormat, TableBuilder, TableKind, sync_directory_entry};
 pub use profile::{JobProfile, PartitionProfile, ProgramProfile, StopTimes};
 pub use program_file::{DEFAULT_FILE_NAME, compile_file};
 pub use records::write_record_line;
@@ -98,8 +100,7 @@ pub use results::{FinishedProgram, ResultBatch, ResultCounts, parse_variant};
 pub use retention::{Retention, enforce_retention, parse_duration};
 pub use retry::{JobRetry, RetryOptions};
 pub use routing::{Client, ClientOptions, query_node_status};
-pub use run::{JobRun, RunOptions, RunPlan, RunProgress, RunSummary, find_percentile_ms};
-pub use run_arguments::RunArguments;
+pub use run::{JobRun, RunOptions, RunPlan, RunProgress, RunSummary};
 pub use submission::OverlapReason;
 pub use task_stream::TaskStream;
 pub use tokens::{TokenChange, TokenList, TokenListing};

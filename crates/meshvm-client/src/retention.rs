@@ -97,8 +97,12 @@ impl Client {
         Ok(jobs)
     }
 
-    /// Deletes those of `jobs` on which no client has worked since they were listed, and returns their ids.
-    pub async fn delete_expired_jobs(&self, jobs: Vec<JobListing>) -> Result<Vec<String>> {
+    /// Deletes those of `jobs` on which no client has worked since they were listed, and returns their ids. A dry run
+    /// returns all ids and deletes nothing.
+    pub async fn delete_expired_jobs(&self, jobs: Vec<JobListing>, is_dry_run: bool) -> Result<Vec<String>> {
+        if is_dry_run {
+            return Ok(jobs.into_iter().map(|job| job.id).collect());
+        }
         let deletions = stream::iter(jobs).map(|job| async move {
             let event = JobEvent::Expire { heartbeat_count: job.record.heartbeat_count };
             Result::<_>::Ok(Vec::from_iter(self.delete_job_after(&job.id, event).await?.then_some(job.id)))
@@ -129,7 +133,7 @@ async fn sweep_if_due(node_address: &str, options: &ClientOptions, last_sweep_at
     let retention = Duration::from_secs(seconds.get());
     if last_sweep_at.is_none_or(|time| time.elapsed() >= retention / SWEEPS_PER_RETENTION) {
         let jobs = client.list_expired_jobs(&JobFilter { older_than: Some(retention), ..Default::default() }).await?;
-        for job_id in client.delete_expired_jobs(jobs).await? {
+        for job_id in client.delete_expired_jobs(jobs, false).await? {
             tracing::info!("deleted job {job_id:?}, which was older than the retention of {seconds} s");
         }
         *last_sweep_at = Some(Instant::now());

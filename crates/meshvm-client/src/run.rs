@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use meshvm_protocol::{
     JobDefinition, JobEvent, JobRecord, JobSource, Launch, RequestError, RetryClaim, RunPhase, SubmissionKey,
@@ -13,9 +13,11 @@ use tokio::sync::mpsc;
 
 use crate::batching::{SendLimit, ShardQueues, group_by_shard};
 use crate::catalog::check_owner;
+use crate::latency::{LatencySample, find_percentile_ms};
 use crate::launcher::{RunState, run_shard};
 use crate::retry::RetrySelection;
 use crate::submission::RecordedSubmission;
+use crate::throttle::Throttle;
 use crate::{Client, ClientError, Inputs, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
 
 #[derive(Clone, Debug, Default)]
@@ -84,26 +86,6 @@ pub struct RunSummary {
 impl RunSummary {
     pub fn is_success(&self) -> bool {
         self.unknown_count == 0 && !self.is_retried_job_interrupted && self.counts.is_all_completed()
-    }
-}
-
-/// A uniform random sample of bounded length.
-#[derive(Default)]
-struct LatencySample {
-    latencies: Vec<Duration>,
-    added_count: usize,
-}
-
-impl LatencySample {
-    const LENGTH_MAX: usize = 1 << 16;
-
-    fn add_latency(&mut self, latency: Duration) {
-        self.added_count += 1;
-        if self.added_count <= Self::LENGTH_MAX {
-            self.latencies.push(latency);
-        } else if let Some(slot) = self.latencies.get_mut(rand::random_range(0..self.added_count)) {
-            *slot = latency;
-        }
     }
 }
 
@@ -332,12 +314,6 @@ impl JobRun {
     }
 }
 
-/// Returns the nearest-rank percentile in milliseconds, or `None` if `durations` is empty. Reorders `durations`.
-pub fn find_percentile_ms(durations: &mut [Duration], percent: usize) -> Option<f64> {
-    let index = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
-    Some(durations.select_nth_unstable(index).1.as_secs_f64() * 1e3)
-}
-
 /// Closes the submission `key` once all its `program_count` launches are acknowledged.
 async fn close_when_launched(
     state: Arc<RunState>,
@@ -379,29 +355,4 @@ async fn launch_inputs(
         }
     }
     queues.finish().await
-}
-
-/// Spaces launches evenly. Time lost in a stall is not made up by a burst.
-struct Throttle {
-    interval: Duration,
-    next_launch_at: Instant,
-}
-
-impl Throttle {
-    const BURST_DURATION_MAX: Duration = Duration::from_millis(20);
-
-    fn new(rate: NonZeroU32) -> Self {
-        let interval = (Duration::from_secs(1) / rate.get()).max(Duration::from_nanos(1));
-        Self { interval, next_launch_at: Instant::now() }
-    }
-
-    /// Waits until a launch is due, and returns how many are, up to `count_max`.
-    async fn admit_launches(&mut self, count_max: usize) -> usize {
-        tokio::time::sleep_until(self.next_launch_at.into()).await;
-        let lateness = self.next_launch_at.elapsed();
-        let credit = lateness.min(Self::BURST_DURATION_MAX);
-        let count = count_max.min(1 + credit.div_duration_f64(self.interval) as usize);
-        self.next_launch_at += lateness - credit + self.interval * count as u32;
-        count
-    }
 }

@@ -1,5 +1,6 @@
 //! The output of a group of background tasks.
 
+use futures_util::{Stream, stream};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
@@ -39,6 +40,11 @@ impl<T> TaskStream<T> {
                 else => return Ok(None),
             }
         }
+    }
+
+    /// The stream ends after the first error.
+    pub fn into_stream(self) -> impl Stream<Item = Result<T>> {
+        stream::try_unfold(self, async |mut items| Ok(items.next().await?.map(|item| (item, items))))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Creating, listing and revoking named tokens.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
@@ -10,6 +10,7 @@ use meshvm_protocol::{
 use meshvm_transport::{generate_token, hash_token};
 use serde::Serialize;
 
+use crate::catalog::get_unix_time_ms;
 use crate::{Client, ClientError, Result};
 
 /// How long a node may take to confirm a change.
@@ -42,7 +43,7 @@ pub struct TokenChange {
 
 impl Client {
     pub async fn create_token(&self, name: String, role: AccessRole) -> Result<TokenChange> {
-        let (token, created_at_ms) = (generate_token(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let (token, created_at_ms) = (generate_token(), get_unix_time_ms());
         let named_token = NamedToken { name: name.clone(), role, hash: hash_token(&token), created_at_ms };
         let pending_nodes = self.change_tokens(TokenRequest::Create(named_token)).await?;
         Ok(TokenChange { name, role, token: Some(token), pending_nodes })

@@ -10,7 +10,7 @@ use meshvm_client::{Client, ClientError, OutputEncoder, OutputFormat, TableKind}
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::{Api, stream_json_lines};
+use crate::Api;
 
 /// So many downloads read `PARALLEL_PAGE_COUNT` pages at a time. Any further one reads a single page, and waits for none.
 pub(crate) const PARALLEL_DOWNLOAD_COUNT_MAX: usize = 4;
@@ -46,7 +46,12 @@ impl Write for BodyWriter {
     }
 }
 
-/// Converts `blocks` of JSON lines. An error aborts the chunked body, so that it cannot pass for a complete one.
+/// An error after the first block aborts the chunked body, so that it cannot pass for a complete one.
+pub(crate) fn stream_json_lines(blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static) -> Response {
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(blocks)).into_response()
+}
+
+/// Like `stream_json_lines`, and converts the lines to `format`.
 pub(crate) fn stream_rows(
     download: Download,
     format: OutputFormat,

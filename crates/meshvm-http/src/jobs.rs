@@ -14,10 +14,10 @@ use meshvm_protocol::JobSource;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::download::stream_rows;
+use crate::ApiState;
+use crate::download::{stream_json_lines, stream_rows};
 use crate::error::ApiError;
-use crate::records::parse_arguments;
-use crate::{ApiState, stream_json_lines};
+use crate::query::parse_arguments;
 
 pub(crate) type JobId = Result<Path<String>, PathRejection>;
 type Parameters = Result<Query<Vec<(String, String)>>, QueryRejection>;
@@ -60,8 +60,7 @@ pub(crate) async fn delete_old_jobs(State(api): ApiState, query: Parameters) -> 
     let DeletionQuery { filter, dry_run } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
     let client = api.get_client().await?;
     let jobs = client.list_expired_jobs(&filter).await?;
-    let ids =
-        if dry_run { jobs.into_iter().map(|job| job.id).collect() } else { client.delete_expired_jobs(jobs).await? };
+    let ids = client.delete_expired_jobs(jobs, dry_run).await?;
     Ok(Json(json!({"deleted": ids, "is_dry_run": dry_run})))
 }
 
@@ -114,10 +113,7 @@ pub(crate) async fn delete_job(State(api): ApiState, id: JobId) -> Result<Json<V
 }
 
 pub(crate) async fn read_changes(State(api): ApiState, id: JobId) -> Result<Response, ApiError> {
-    let blocks = api.get_client().await?.read_changes(&id?).await?;
-    Ok(stream_json_lines(stream::try_unfold(blocks, async |mut blocks| {
-        Ok(blocks.next().await?.map(|block| (block, blocks)))
-    })))
+    Ok(stream_json_lines(api.get_client().await?.read_changes(&id?).await?.into_stream()))
 }
 
 pub(crate) fn is_undo_dry_run(uri: &axum::http::Uri) -> bool {

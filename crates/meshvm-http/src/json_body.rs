@@ -2,12 +2,13 @@
 //! launch that takes long, occupies no more than its size.
 
 use axum::body::Body;
+use axum::extract::Request;
 use axum::http::StatusCode;
 use futures_util::TryStreamExt;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::JSON_BODY_BYTES_MAX;
 use crate::error::ApiError;
+use crate::{Api, JSON_BODY_BYTES_MAX};
 
 /// A body up to this size never waits.
 const UNCHARGED_BYTES_MAX: usize = 256 << 10;
@@ -56,4 +57,23 @@ impl BodyQuota {
         }
         Ok((bytes, permit))
     }
+}
+
+/// Reads a JSON body of any content type and passes it to the CPU-bound `process`.
+pub(crate) async fn process_body<T: Send + 'static>(
+    api: &Api,
+    request: Request,
+    process: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<(T, BodyPermit<'_>), ApiError> {
+    let (body, permit) = api.json_bodies.read_body(request.into_body()).await?;
+    Ok((run_parser(api, body, process).await?, permit))
+}
+
+pub(crate) async fn run_parser<T: Send + 'static>(
+    api: &Api,
+    body: Vec<u8>,
+    parse: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let _parser_permit = api.admit_parser().await;
+    tokio::task::spawn_blocking(move || parse(&body)).await.map_err(ApiError::internal)?
 }

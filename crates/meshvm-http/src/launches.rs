@@ -13,11 +13,11 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use crate::ApiState;
 use crate::access::get_token_name;
 use crate::error::ApiError;
 use crate::jobs::JobId;
-use crate::json_body::BodyPermit;
-use crate::{Api, ApiState};
+use crate::json_body::{process_body, run_parser};
 
 /// A call with a longer body is parsed on a blocking thread.
 const SMALL_CALL_BYTES_MAX: usize = 64 << 10;
@@ -108,25 +108,6 @@ enum InputOrigin {
     Retained(String),
 }
 
-/// Reads a JSON body of any content type and passes it to the CPU-bound `process`.
-pub(crate) async fn process_body<T: Send + 'static>(
-    api: &Api,
-    request: Request,
-    process: fn(&[u8]) -> Result<T, ApiError>,
-) -> Result<(T, BodyPermit<'_>), ApiError> {
-    let (body, permit) = api.json_bodies.read_body(request.into_body()).await?;
-    Ok((run_parser(api, body, process).await?, permit))
-}
-
-async fn run_parser<T: Send + 'static>(
-    api: &Api,
-    body: Vec<u8>,
-    parse: fn(&[u8]) -> Result<T, ApiError>,
-) -> Result<T, ApiError> {
-    let _parser_permit = api.admit_parser().await;
-    tokio::task::spawn_blocking(move || parse(&body)).await.map_err(ApiError::internal)?
-}
-
 /// Leaves out the modules that `source` does not import.
 fn create_source(source: String, modules: &Modules) -> JobSource {
     JobSource { modules: collect_modules(&source, |path| modules.get(path).cloned()), source, ..Default::default() }
@@ -212,7 +193,7 @@ pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request)
         })
     };
     let Path(job_id) = id?;
-    let (retry, _) = process_body(&api, request, parse_retry).await?;
+    let (retry, _permit) = process_body(&api, request, parse_retry).await?;
     let client = api.get_client().await?;
     let options = RunOptions { submitter, ..retry.options };
     match client.plan_retry(&JobRetry { job_id: job_id.clone(), options, ..retry }).await? {

@@ -8,9 +8,11 @@ mod jobs;
 mod json_body;
 mod launches;
 mod metrics;
+mod nodes;
 mod non_finite;
 mod overview;
 mod probes;
+mod query;
 mod records;
 mod tokens;
 mod upload;
@@ -18,19 +20,14 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware;
-use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
-use futures_util::Stream;
-use futures_util::future::join_all;
 use meshvm_client::{Client, ClientError, ClientOptions, Credentials, query_node_status};
-use meshvm_protocol::{HotPartition, NodeStatus};
-use serde_json::{Value, json};
+use meshvm_protocol::NodeStatus;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
@@ -50,7 +47,6 @@ const CONCURRENT_IMPORT_COUNT_MAX: usize = 64;
 /// The JSON bodies that are parsed or compiled at a time.
 const CONCURRENT_PARSER_COUNT_MAX: usize = 4;
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Api {
     node_address: String,
@@ -112,10 +108,10 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
     let router = Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI_DESCRIPTION)))
         .route("/metrics", get(metrics::get_metrics))
-        .route("/v1/node", get(get_node))
-        .route("/v1/nodes", get(get_nodes))
+        .route("/v1/node", get(nodes::get_node))
+        .route("/v1/nodes", get(nodes::get_nodes))
         .route("/v1/overview", get(overview::get_overview))
-        .route("/v1/cluster", get(get_cluster))
+        .route("/v1/cluster", get(nodes::get_cluster))
         .route("/v1/record", get(records::get_record))
         .route("/v1/records", get(records::read_records).post(records::import_records))
         .route("/v1/check", post(launches::check_program))
@@ -146,38 +142,4 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/readyz", get(probes::get_readiness))
         .with_state(api);
     dashboard::add_routes(router)
-}
-
-async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
-    Ok(Json(api.get_node_status().await?))
-}
-
-async fn get_nodes(State(api): ApiState) -> Result<Json<Value>, ApiError> {
-    let client = api.get_client().await?;
-    let map = client.fetch_map().await?;
-    let statuses = join_all(map.members.keys().map(|&id| client.query_member_status(id, NODE_STATUS_TIMEOUT))).await;
-    let nodes = map.members.iter().zip(&statuses).map(|((id, member), status)| {
-        json!({"id": id, "address": member.address, "status": status.as_ref().ok(), "error": status.as_ref().err()})
-    });
-    Ok(Json(json!({
-        "data_shard_count": map.data_shard_count(),
-        "hot_partitions": HotPartition::merge_statuses(statuses.iter().flatten()),
-        "nodes": Vec::from_iter(nodes),
-    })))
-}
-
-async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, ApiError> {
-    let map = api.get_client().await?.fetch_map().await?;
-    let nodes = map.members.iter();
-    let nodes: Vec<_> = nodes
-        .map(|(id, member)| json!({"id": id, "address": member.address, "failure_domain": member.failure_domain}))
-        .collect();
-    Ok(Json(
-        json!({"cluster_id": map.cluster_id.to_string(), "data_shard_count": map.data_shard_count(), "nodes": nodes}),
-    ))
-}
-
-/// An error after the first block aborts the chunked body, so that it cannot pass for a complete one.
-fn stream_json_lines(blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static) -> Response {
-    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(blocks)).into_response()
 }

@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::State;
-use futures_util::future::join_all;
 use meshvm_protocol::{Epoch, HotPartition, NodeId, NodeStatus, ReplicaRole};
 use serde::Serialize;
 
+use crate::ApiState;
 use crate::error::ApiError;
-use crate::{ApiState, NODE_STATUS_TIMEOUT};
+use crate::nodes::query_members;
 
 #[derive(Serialize)]
 pub(crate) struct Overview {
@@ -45,9 +45,7 @@ struct ShardOverview {
 }
 
 pub(crate) async fn get_overview(State(api): ApiState) -> Result<Json<Overview>, ApiError> {
-    let client = api.get_client().await?;
-    let map = client.fetch_map().await?;
-    let statuses = join_all(map.members.keys().map(|&id| client.query_member_status(id, NODE_STATUS_TIMEOUT))).await;
+    let (map, statuses) = query_members(&api).await?;
     let nodes = map.members.iter().zip(&statuses).map(|((&id, member), status)| NodeOverview {
         id,
         address: member.address.clone(),
@@ -62,10 +60,10 @@ pub(crate) async fn get_overview(State(api): ApiState) -> Result<Json<Overview>,
 }
 
 fn find_problem(status: &NodeStatus) -> Option<String> {
-    status.replicas.iter().find_map(|replica| {
-        let recovering = (replica.role == ReplicaRole::Recovering).then_some("recovering");
-        Some(format!("shard {}: {}", replica.shard.0, replica.problem.as_deref().or(recovering)?))
-    })
+    status
+        .replicas
+        .iter()
+        .find_map(|replica| Some(format!("shard {}: {}", replica.shard.0, replica.describe_problem()?)))
 }
 
 fn select_metrics(NodeStatus { counters, gauges, .. }: &NodeStatus) -> NodeMetrics {

@@ -14,6 +14,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 use crate::ApiState;
 use crate::download::stream_rows;
 use crate::error::ApiError;
+use crate::query::parse_arguments;
 use crate::upload::{PermitSlot, admit_body};
 
 #[derive(Deserialize)]
@@ -67,8 +68,7 @@ pub(crate) async fn read_records(
     };
     // Waiting for the first block lets an early failure set the status code.
     let first_block = stream::iter(blocks.next().await?.map(Ok));
-    let rest = stream::try_unfold(blocks, async |mut blocks| Ok(blocks.next().await?.map(|block| (block, blocks))));
-    Ok(stream_rows(download, format, TableKind::Records, first_block.chain(rest)))
+    Ok(stream_rows(download, format, TableKind::Records, first_block.chain(blocks.into_stream())))
 }
 
 pub(crate) async fn import_records(
@@ -85,22 +85,4 @@ pub(crate) async fn import_records(
     let body = admit_body(request.into_body(), api.uploads.clone(), progress.clone(), upload_permit.clone());
     let source = Source::from_reader("the request body", SyncIoBridge::new(StreamReader::new(body)));
     Ok(Json(api.get_client().await?.import_records(source, &options, &progress).await?))
-}
-
-/// Reads query parameters as the options of the command line, with `_` for `-`. A parameter may repeat.
-pub(crate) fn parse_arguments<T: clap::Args>(parameters: Vec<(String, String)>) -> Result<T, String> {
-    let command = T::augment_args(clap::Command::new("query").no_binary_name(true).args_override_self(true));
-    let mut words = Vec::new();
-    for (name, value) in parameters {
-        let option = name.replace('_', "-");
-        let argument = command.get_arguments().find(|argument| argument.get_long() == Some(&option));
-        let argument = argument.ok_or_else(|| format!("unknown query parameter {name:?}"))?;
-        if argument.get_action().takes_values() {
-            words.push(format!("--{option}={value}"));
-        } else if value.parse().map_err(|_| format!("{name} must be true or false, not {value:?}"))? {
-            words.push(format!("--{option}"));
-        }
-    }
-    let arguments = command.try_get_matches_from(words).and_then(|matches| T::from_arg_matches(&matches));
-    arguments.map_err(|error| error.to_string().trim_start_matches("error: ").lines().take(1).collect())
 }

@@ -8,6 +8,7 @@ use serde::Deserialize;
 
 use crate::ApiState;
 use crate::error::ApiError;
+use crate::json_body::process_body;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,7 +23,7 @@ pub(crate) async fn list_tokens(State(api): ApiState) -> Result<Json<TokenList>,
 
 pub(crate) async fn create_token(State(api): ApiState, request: Request) -> Result<Json<TokenChange>, ApiError> {
     let parse_body = |body: &[u8]| serde_json::from_slice(body).map_err(ApiError::invalid);
-    let (CreationRequest { name, role }, _) = crate::launches::process_body(&api, request, parse_body).await?;
+    let (CreationRequest { name, role }, _) = process_body(&api, request, parse_body).await?;
     Ok(Json(api.get_client().await?.create_token(name, role).await?))
 }
 

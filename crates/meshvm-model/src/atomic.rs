@@ -30,7 +30,7 @@ pub enum AtomicDefect {
     NoReadLocks,
     NoWounds,
     /// The home reports a doomed attempt that comes home with a result.
-    DoomIsIgnored,
+    WoundIsIgnored,
     /// A shard drops the locks of an attempt whose wound the home has not committed.
     AnswerBeforeCommit,
     /// A decision applies to every footprint of its program.
@@ -75,7 +75,7 @@ struct Program {
     /// What each stop of the attempt has read; nothing for an add.
     reads: Vec<Record>,
     is_wound_proposed: bool,
-    is_doomed: bool,
+    must_abort: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -180,13 +180,13 @@ impl AtomicModel {
         let Phase::ComingHome { has_raised } = program.phase else { return None };
         // The decision follows a proposed wound in the home's log.
         (!program.is_wound_proposed).then_some(())?;
-        let (attempt, is_doomed) =
-            (program.attempt, program.is_doomed && !self.has_defect(AtomicDefect::DoomIsIgnored));
+        let (attempt, must_abort) =
+            (program.attempt, program.must_abort && !self.has_defect(AtomicDefect::WoundIsIgnored));
         program.phase = Phase::Finished { is_committed: !has_raised };
-        if is_doomed {
+        if must_abort {
             *program = Program { attempt: attempt + 1, ..Program::default() };
         }
-        cluster.send_decisions((index, attempt), !is_doomed && !has_raised);
+        cluster.send_decisions((index, attempt), !must_abort && !has_raised);
         Some(())
     }
 
@@ -241,14 +241,14 @@ impl Model for AtomicModel {
                 cluster.wounds.remove(&attempt);
                 let program = &mut cluster.programs[attempt.0];
                 let is_travelling = program.attempt == attempt.1 && !matches!(program.phase, Phase::Finished { .. });
-                program.is_wound_proposed |= is_travelling && !program.is_doomed;
-                if is_travelling && (program.is_doomed || self.has_defect(AtomicDefect::AnswerBeforeCommit)) {
+                program.is_wound_proposed |= is_travelling && !program.must_abort;
+                if is_travelling && (program.must_abort || self.has_defect(AtomicDefect::AnswerBeforeCommit)) {
                     cluster.send_decisions(attempt, false);
                 }
             }
             AtomicAction::CommitWound(index) => {
                 let program = &mut cluster.programs[index];
-                std::mem::take(&mut program.is_wound_proposed).then(|| program.is_doomed = true)?;
+                std::mem::take(&mut program.is_wound_proposed).then(|| program.must_abort = true)?;
             }
             AtomicAction::Decide(index) => self.decide_attempt(&mut cluster, index)?,
             AtomicAction::Release(key, attempt, commits) => {

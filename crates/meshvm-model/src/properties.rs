@@ -68,9 +68,9 @@ pub(crate) fn list_properties() -> Vec<Property<CustodyModel>> {
             let mut rebuilds = cluster.shards.iter().filter_map(|shard| shard.leader.rebuild.as_ref());
             model.fault_count_max == 0 || rebuilds.any(|(transfer, _)| !has_complete_chain(cluster, transfer))
         }),
-        Property::sometimes("a recovered shard has forgotten a stop", |model: &CustodyModel, cluster: &Cluster| {
-            let is_forgotten = |delta: &Delta| cluster.shards[usize::from(delta.shard)].replicated.consumed.is_empty();
-            !model.is_recovering || list_committed_deltas(cluster).iter().any(is_forgotten)
+        Property::sometimes("a recovered shard has lost a stop", |model: &CustodyModel, cluster: &Cluster| {
+            let is_lost = |delta: &Delta| cluster.shards[usize::from(delta.shard)].replicated.consumed.is_empty();
+            !model.is_recovering || list_committed_deltas(cluster).iter().any(is_lost)
         }),
     ]
 }

@@ -34,7 +34,7 @@ fn histories_are_serializable_and_every_lock_can_be_released() {
 #[test]
 fn each_safety_defect_has_a_counterexample() {
     use AtomicDefect::*;
-    for defect in [NoReadLocks, DoomIsIgnored, AnswerBeforeCommit, NoAttemptFencing, PlainStopsIgnoreLocks] {
+    for defect in [NoReadLocks, WoundIsIgnored, AnswerBeforeCommit, NoAttemptFencing, PlainStopsIgnoreLocks] {
         let find_counterexample =
             |model: AtomicModel| model.checker().spawn_dfs().join().discovery(HISTORY_IS_SERIALIZABLE);
         assert!(list_models(Some(defect)).find_map(find_counterexample).is_some(), "{defect:?}");

@@ -55,13 +55,13 @@ impl OutboundQuota {
     /// The last item admitted may cross a limit, so an item of any size passes an empty queue.
     pub(crate) fn try_reserve(&self, bytes: usize) -> bool {
         let (limits, queued_bytes) = (&*self.limits, self.queued_bytes.load(Relaxed));
-        let has_room = queued_bytes + bytes <= GUARANTEED_BYTES
+        let is_admitted = queued_bytes + bytes <= GUARANTEED_BYTES
             || queued_bytes < limits.queue_bytes_max && limits.total_bytes.load(Relaxed) < limits.total_bytes_max;
-        if has_room {
+        if is_admitted {
             self.queued_bytes.fetch_add(bytes, Relaxed);
             limits.total_bytes.fetch_add(bytes, Relaxed);
         }
-        has_room
+        is_admitted
     }
 
     pub(crate) fn release(&self, bytes: usize) {

@@ -83,6 +83,13 @@ pub struct ReplicaStatus {
     pub problem: Option<String>,
 }
 
+impl ReplicaStatus {
+    /// Says why the replica cannot be part of a quorum.
+    pub fn describe_problem(&self) -> Option<&str> {
+        self.problem.as_deref().or((self.role == ReplicaRole::Recovering).then_some("recovering"))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaRole {

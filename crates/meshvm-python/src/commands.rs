@@ -139,11 +139,7 @@ impl Command {
             Self::DeleteJobs { filter, dry_run } => {
                 let client = client.await?;
                 let jobs = client.list_expired_jobs(&filter).await?;
-                let ids = if dry_run {
-                    jobs.into_iter().map(|job| job.id).collect()
-                } else {
-                    client.delete_expired_jobs(jobs).await?
-                };
+                let ids = client.delete_expired_jobs(jobs, dry_run).await?;
                 output.send_summary(json!({"deleted": ids})).await
             }
             Self::CreateToken { name, role } => {

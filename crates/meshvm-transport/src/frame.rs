@@ -95,7 +95,7 @@ impl FrameReader {
 
     /// Waits for more bytes. Call it when [`Self::decode_buffered`] has returned `None`.
     pub async fn fill_buffer(&mut self) -> Result<(), TransportError> {
-        self.make_room();
+        self.reserve_capacity();
         match poll_fn(|context| self.poll_read(context)).await? {
             0 => Err(TransportError::Closed),
             _ => Ok(()),
@@ -108,7 +108,7 @@ impl FrameReader {
     }
 
     /// Moves a partial frame to the front. The buffer grows with the bytes that arrived, not with a claimed length.
-    fn make_room(&mut self) {
+    fn reserve_capacity(&mut self) {
         self.buffer.drain(..mem::take(&mut self.offset));
         if let Some((length, _)) = self.parse_header()
             && self.buffer.len() == self.buffer.capacity()

@@ -242,7 +242,7 @@ fn write_that_follows_one_after_the_cut_is_not_in_the_cut() {
 }
 
 #[test]
-fn shard_forgets_closed_and_displaced_imports_and_refuses_their_batches() {
+fn shard_drops_closed_and_displaced_imports_and_refuses_their_batches() {
     let bank = Bank::start();
     let shard = bank.client.map().locate_partition("p");
     let send_batch = |import_id| {

@@ -3,6 +3,7 @@
 mod definition;
 mod jobs;
 mod paths;
+mod run;
 
 use std::path::PathBuf;
 
@@ -13,11 +14,11 @@ use tokio::sync::SetOnce;
 pub use self::definition::DefinitionArguments;
 pub use self::jobs::{CallArguments, RetryArguments};
 pub use self::paths::add_url_checks;
+pub use self::run::RunArguments;
 use crate::partitions::PartitionLister;
 use crate::program_file::read_program;
 use crate::{
-    Client, ClientError, CsvOptions, FileArguments, Inputs, Result, RunArguments, RunPlan, Source, TaskStream,
-    parse_variant,
+    Client, ClientError, CsvOptions, FileArguments, Inputs, Result, RunPlan, Source, TaskStream, parse_variant,
 };
 
 const INPUT_OPTIONS: [&str; 4] = ["inputs", "input", "partitions", "inputs_from"];

@@ -108,7 +108,11 @@ impl OutputFile {
         if needs_sync && self.is_named_file {
             self.file.sync_data().map_err(add_context("cannot sync", &self.name))?;
         }
-        self.replace_shared_file().map_err(add_context("cannot replace", &self.name))
+        self.replace_shared_file().map_err(add_context("cannot replace", &self.name))?;
+        if needs_sync && self.is_named_file {
+            sync_directory_entry(&self.path).map_err(add_context("cannot sync the directory of", &self.name))?;
+        }
+        Ok(())
     }
 
     /// The first call truncates a named file.
@@ -145,6 +149,16 @@ impl OutputFile {
         copy.as_file().set_permissions(self.file.metadata()?.permissions())?;
         copy.as_file().sync_data()?;
         Ok(copy.persist(path).map(drop)?)
+    }
+}
+
+/// Makes the name of a new or renamed `path` durable, which a sync of `path` itself does not (fsync(2)). Does nothing if
+/// the directory is not readable, or its file system cannot sync directories.
+pub fn sync_directory_entry(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    match File::open(path.parent().unwrap_or(&path)).and_then(|directory| directory.sync_all()) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput) => Ok(()),
+        outcome => outcome,
     }
 }
 

@@ -7,5 +7,5 @@ mod table;
 mod value_type;
 
 pub use self::encoder::{OutputEncoder, OutputFormat};
-pub use self::file::OutputFile;
+pub use self::file::{OutputFile, sync_directory_entry};
 pub use self::table::{TableBuilder, TableKind};

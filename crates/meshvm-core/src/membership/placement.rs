@@ -221,7 +221,7 @@ mod tests {
     }
 
     /// Completes every planned move at once until a plan changes nothing, and returns the number of copied replicas.
-    fn settle_map(map: &mut ClusterMap) -> usize {
+    fn complete_moves(map: &mut ClusterMap) -> usize {
         let mut copy_count = 0;
         for _ in 0..1000 {
             let old = map.clone();
@@ -258,7 +258,7 @@ mod tests {
     fn growth_balances_replicas_and_leaders_with_few_copies_and_peers() {
         let mut map = build_map(100, 4);
         (0..100).for_each(|index| add_node(&mut map, 100 + index / 4));
-        let copy_count = settle_map(&mut map);
+        let copy_count = complete_moves(&mut map);
         let replica_counts = measure_nodes(&map, |node| map.iter_shards_of(node).count());
         let leader_counts =
             measure_nodes(&map, |node| map.all_shards().filter(|&shard| map.get_replicas(shard)[0] == node).count());
@@ -275,7 +275,7 @@ mod tests {
         for host_count in [3, 8, 20] {
             let mut map = build_map(host_count, 1);
             (host_count..10 * host_count).for_each(|host| add_node(&mut map, host));
-            settle_map(&mut map);
+            complete_moves(&mut map);
             assert_eq!(measure_nodes(&map, |node| map.iter_shards_of(node).count()), (1, 2), "{host_count} hosts");
         }
     }
@@ -284,7 +284,7 @@ mod tests {
     fn a_third_failure_domain_gets_a_replica_of_every_shard() {
         let mut map = build_map(2, 2);
         add_node(&mut map, 2);
-        settle_map(&mut map);
+        complete_moves(&mut map);
         assert_eq!(count_domains_min(&map), 3);
     }
 
@@ -293,7 +293,7 @@ mod tests {
         let mut map = build_map(5, 2);
         map.dead_nodes.insert(NodeId(1));
         map.node_states.insert(NodeId(4), NodeState::Removing);
-        settle_map(&mut map);
+        complete_moves(&mut map);
         assert!(map.members.contains_key(&NodeId(1)) && !map.members.contains_key(&NodeId(4)));
         assert_eq!((map.iter_shards_of(NodeId(1)).count(), count_domains_min(&map)), (0, 3));
     }

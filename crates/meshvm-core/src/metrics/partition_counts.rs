@@ -93,7 +93,7 @@ impl PartitionCounts {
 }
 
 #[test]
-fn frequent_partitions_are_found_among_many_and_then_forgotten() {
+fn frequent_partitions_are_found_among_many_and_then_evicted() {
     let (mut counts, mut now, mut name_count) = (PartitionCounts::default(), Timestamp::default(), 0);
     for index in 0..600_000 {
         let name = match index % 100 {

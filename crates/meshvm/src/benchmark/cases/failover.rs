@@ -18,7 +18,7 @@ use crate::benchmark::{Report, Settings};
 
 const FAULTS: [Fault; 3] = [Fault::Kill, Fault::Pause, Fault::CutOff];
 /// The load runs undisturbed for this long before each fault, which also shows which leader is the busiest.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
+const FAULT_FREE_DURATION: Duration = Duration::from_secs(2);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(60);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -43,7 +43,7 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
                 break;
             }
             let before = cluster.get_health().shards;
-            if !sleep_until(Instant::now() + SETTLING_TIME, has_ended) {
+            if !sleep_until(Instant::now() + FAULT_FREE_DURATION, has_ended) {
                 break;
             }
             let mut leaders = BTreeMap::<_, (u64, BTreeMap<_, _>)>::new();

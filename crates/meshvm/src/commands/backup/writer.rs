@@ -9,8 +9,8 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use fs_err::os::unix::fs::OpenOptionsExt;
-use futures_util::{TryStreamExt, stream};
-use meshvm_client::{BackupBlock, TaskStream};
+use futures_util::TryStreamExt;
+use meshvm_client::{BackupBlock, TaskStream, sync_directory_entry};
 use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobPhase, JobSummary, ProgramState};
 use twox_hash::XxHash3_64;
 
@@ -98,15 +98,16 @@ impl BackupWriter {
             [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
         })?;
         meshvm_admin::replace_file(&self.directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
+        sync_directory_entry(&self.directory)
+            .with_context(|| format!("cannot sync the parent of {}", self.directory.display()))?;
         Ok(manifest.counts)
     }
 
     async fn write_data_files(&mut self, blocks: TaskStream<BackupBlock>) -> Result<Manifest> {
-        let blocks = stream::try_unfold(blocks, async |mut blocks| {
-            anyhow::Ok(blocks.next().await?.map(|block| (block, blocks)))
-        });
-        let frames =
-            blocks.map_ok(async |block| tokio::task::spawn_blocking(|| Ok((compress_block(&block)?, block))).await?);
+        let frames = blocks
+            .into_stream()
+            .err_into::<anyhow::Error>()
+            .map_ok(async |block| tokio::task::spawn_blocking(|| Ok((compress_block(&block)?, block))).await?);
         let mut frames = pin!(frames.try_buffered(COMPRESSION_CONCURRENCY));
         let (mut incarnation, progress_bar) = (Incarnation::default(), create_progress_bar(None, "records"));
         while let Some((frame, block)) = frames.try_next().await? {

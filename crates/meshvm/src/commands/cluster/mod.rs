@@ -92,11 +92,11 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
         Command::Init { timeout } => {
             let (monitor, deadline) = (options.create_monitor()?, Instant::now() + Duration::from_secs(timeout.into()));
             initialize_cluster(&monitor, deadline)?;
-            return wait_until_settled(&monitor, deadline, options);
+            return wait_until_converged(&monitor, deadline, options);
         }
         Command::Wait { timeout } => {
             let deadline = Instant::now() + Duration::from_secs(timeout.into());
-            return wait_until_settled(&options.create_monitor()?, deadline, options);
+            return wait_until_converged(&options.create_monitor()?, deadline, options);
         }
         Command::AcceptDisks(arguments) => accept_disks::execute(arguments, options)?,
         Command::Compact(arguments) => return compact::execute(arguments, options),
@@ -131,14 +131,15 @@ fn initialize_cluster(monitor: &Monitor, deadline: Instant) -> Result<()> {
     }
 }
 
-fn wait_until_settled(monitor: &Monitor, deadline: Instant, options: &GlobalOptions) -> Result<ExitCode> {
+fn wait_until_converged(monitor: &Monitor, deadline: Instant, options: &GlobalOptions) -> Result<ExitCode> {
     let mut tracker = CatchUpTracker::default();
     loop {
         let health = monitor.get_health();
-        let is_settled = health.as_ref().is_ok_and(|health| health.move_count == 0 && tracker.observe_health(health));
-        if is_settled || Instant::now() >= deadline {
+        let has_converged =
+            health.as_ref().is_ok_and(|health| health.move_count == 0 && tracker.observe_health(health));
+        if has_converged || Instant::now() >= deadline {
             options.print_report(&StatusReport::new(options.address.join(","), health?))?;
-            return Ok(exit_code::from_success(is_settled));
+            return Ok(exit_code::from_success(has_converged));
         }
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -1,18 +1,19 @@
 //! `meshvm job`.
 
 mod reports;
+mod source_files;
 
-use std::fs::File;
 use std::io::{IsTerminal, Write};
-use std::path::{Component, Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use meshvm_client::{Client, DEFAULT_FILE_NAME, JobFilter, JobQuery, ResultsArguments, Retention, RetryArguments};
-use meshvm_protocol::{JobSource, Status};
+use meshvm_client::{Client, JobFilter, JobQuery, ResultsArguments, Retention, RetryArguments};
+use meshvm_protocol::Status;
 
 use self::reports::{DeleteReport, ListReport, ProfileReport, RetentionReport, SourceReport, StatusReport};
+use self::source_files::write_files;
 use super::block_on;
 use crate::data_output::{DataOutput, PROGRESS_INTERVAL, create_progress_bar};
 use crate::exit_code;
@@ -139,11 +140,7 @@ pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<E
                         format_count(jobs.len(), "job")
                     ))?;
                 }
-                let deleted = if dry_run {
-                    jobs.into_iter().map(|job| job.id).collect()
-                } else {
-                    client.delete_expired_jobs(jobs).await?
-                };
+                let deleted = client.delete_expired_jobs(jobs, dry_run).await?;
                 options.print_report(&DeleteReport::Expired { deleted, is_dry_run: dry_run })?;
             }
             Command::Retention { duration: None } => {
@@ -246,32 +243,4 @@ fn confirm_action(question: &str) -> Result<bool> {
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;
     Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
-}
-
-/// Returns the relative path and the text of each file, the main file first.
-fn list_files(source: &JobSource) -> Vec<(&str, &str)> {
-    let main_file = (source.file_name.as_deref().unwrap_or(DEFAULT_FILE_NAME), source.source.as_str());
-    let modules = source.modules.iter().map(|(path, text)| (path.as_str(), text.as_str()));
-    [main_file]
-        .into_iter()
-        .chain(modules)
-        .chain(source.parameters.as_deref().map(|json| ("parameters.json", json)))
-        .collect()
-}
-
-/// Overwrites no file that has other content.
-fn write_files(source: &JobSource, output_directory: &Path) -> Result<()> {
-    for (relative_path, text) in list_files(source) {
-        let is_inside = Path::new(relative_path).components().all(|part| matches!(part, Component::Normal(_)));
-        ensure!(is_inside, "the stored path {relative_path:?} is outside the output directory");
-        let path = output_directory.join(relative_path);
-        if std::fs::read(&path).is_ok_and(|content| content == text.as_bytes()) {
-            continue;
-        }
-        let file =
-            std::fs::create_dir_all(path.parent().unwrap_or(output_directory)).and_then(|()| File::create_new(&path));
-        file.and_then(|mut file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    Ok(())
 }

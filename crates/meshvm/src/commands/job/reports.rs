@@ -6,7 +6,7 @@ use meshvm_client::{JobList, JobProfile, JobStatus, ProgramProfile, Retention, S
 use meshvm_protocol::{JobSource, Status};
 use serde::Serialize;
 
-use super::list_files;
+use super::source_files::list_files;
 use crate::text::{describe_statuses, format_count, format_variant};
 
 fn format_time(unix_ms: u64) -> String {

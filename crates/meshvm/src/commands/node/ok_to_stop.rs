@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
-use meshvm_protocol::{NodeId, NodeStatus, ReplicaRole, ShardId};
+use meshvm_protocol::{NodeId, NodeStatus, ShardId};
 use serde::Serialize;
 
 use super::changes::parse_node;
@@ -57,8 +57,7 @@ fn describe_problem(shard: ShardId, peer: NodeId, status: Option<&NodeStatus>) -
     let Some(replica) = status.replicas.iter().find(|replica| replica.shard == shard) else {
         return Some(format!("node {peer} has no replica"));
     };
-    let problem = replica.problem.as_deref().or((replica.role == ReplicaRole::Recovering).then_some("recovering"));
-    problem.map(|problem| format!("node {peer}: {problem}"))
+    replica.describe_problem().map(|problem| format!("node {peer}: {problem}"))
 }
 
 pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {

@@ -1,0 +1,49 @@
+//! `/v1/node`, `/v1/nodes` and `/v1/cluster`.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures_util::future::join_all;
+use meshvm_protocol::{ClusterMap, HotPartition, NodeStatus};
+use serde_json::{Value, json};
+
+use crate::error::ApiError;
+use crate::{Api, ApiState};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the latest map, and the status of each of its members or why it is missing.
+pub(crate) async fn query_members(api: &Api) -> Result<(ClusterMap, Vec<Result<NodeStatus, String>>), ApiError> {
+    let client = api.get_client().await?;
+    let map = client.fetch_map().await?;
+    let statuses = join_all(map.members.keys().map(|&id| client.query_member_status(id, STATUS_TIMEOUT))).await;
+    Ok((map, statuses))
+}
+
+pub(crate) async fn get_node(State(api): ApiState) -> Result<Json<NodeStatus>, ApiError> {
+    Ok(Json(api.get_node_status().await?))
+}
+
+pub(crate) async fn get_nodes(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+    let (map, statuses) = query_members(&api).await?;
+    let nodes = map.members.iter().zip(&statuses).map(|((id, member), status)| {
+        json!({"id": id, "address": member.address, "status": status.as_ref().ok(), "error": status.as_ref().err()})
+    });
+    Ok(Json(json!({
+        "data_shard_count": map.data_shard_count(),
+        "hot_partitions": HotPartition::merge_statuses(statuses.iter().flatten()),
+        "nodes": Vec::from_iter(nodes),
+    })))
+}
+
+pub(crate) async fn get_cluster(State(api): ApiState) -> Result<Json<Value>, ApiError> {
+    let map = api.get_client().await?.fetch_map().await?;
+    let nodes = map.members.iter();
+    let nodes: Vec<_> = nodes
+        .map(|(id, member)| json!({"id": id, "address": member.address, "failure_domain": member.failure_domain}))
+        .collect();
+    Ok(Json(
+        json!({"cluster_id": map.cluster_id.to_string(), "data_shard_count": map.data_shard_count(), "nodes": nodes}),
+    ))
+}
