@@ -6,8 +6,9 @@ cd "$(dirname "$0")/.."
 
 repository=$PWD
 CARGO_TARGET_DIR=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}/check-install")
-# The three builds share their dependencies. The check concerns packaging, so they are optimized only lightly.
-export CARGO_TARGET_DIR CARGO_PROFILE_RELEASE_{DEBUG=false,LTO=off,OPT_LEVEL=1}
+# The three builds share their dependencies. The check concerns packaging, so they are optimized only lightly. The
+# wheel is stripped, and a profile that differs in that would build every dependency again.
+export CARGO_TARGET_DIR CARGO_PROFILE_RELEASE_{DEBUG=false,LTO=off,OPT_LEVEL=1,STRIP=true}
 unset MESHVM_ADDRESS MESHVM_CREDENTIALS MESHVM_EXECUTABLE PYTHONPATH
 work=$(mktemp --directory)
 clean_up() {

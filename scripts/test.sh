@@ -6,5 +6,11 @@ cd "$(dirname "$0")/.."
 source scripts/python-environment.sh
 
 cargo build --workspace --all-targets --locked
-cargo test --workspace --locked --no-fail-fast
+if command -v cargo-nextest >/dev/null; then
+    # Unlike `cargo test`, it overlaps the test binaries. Most tests start several nodes, so more at once gain little.
+    cargo nextest run --workspace --locked --no-fail-fast --test-threads "$(($(nproc) < 16 ? $(nproc) : 16))"
+    cargo test --workspace --locked --doc
+else
+    cargo test --workspace --locked --no-fail-fast
+fi
 pytest --quiet python

@@ -5,12 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use jiff::Timestamp;
 use meshvm_client::{AccessRole, TokenChange, TokenList};
 use serde::Serialize;
 
 use super::block_on;
 use crate::options::GlobalOptions;
+use crate::text::{format_time, write_table};
 
 /// Creates, lists and revokes the named tokens of clients
 #[derive(Args)]
@@ -49,12 +49,10 @@ impl fmt::Display for Report {
             Self::Change(TokenChange { token: Some(token), .. }) => formatter.write_str(token),
             Self::Change(TokenChange { name, .. }) => write!(formatter, "Revoked token {name}."),
             Self::List(TokenList { tokens }) => {
-                let width = tokens.iter().map(|token| token.name.len()).fold("NAME".len(), usize::max);
-                writeln!(formatter, "{:width$}  ROLE    CREATED", "NAME")?;
-                tokens.iter().try_for_each(|token| {
-                    let time = Timestamp::from_millisecond(token.created_at_ms as i64).unwrap_or_default();
-                    writeln!(formatter, "{:width$}  {:6}  {time:.0}", token.name, token.role)
-                })
+                let rows = tokens
+                    .iter()
+                    .map(|token| [token.name.clone(), token.role.to_string(), format_time(token.created_at_ms)]);
+                write_table(formatter, ["NAME", "ROLE", "CREATED"], rows)
             }
         }
     }

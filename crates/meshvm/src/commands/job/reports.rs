@@ -7,12 +7,7 @@ use meshvm_protocol::{JobSource, Status};
 use serde::Serialize;
 
 use super::source_files::list_files;
-use crate::text::{describe_statuses, format_count, format_variant};
-
-fn format_time(unix_ms: u64) -> String {
-    let timestamp = jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or_default();
-    format!("{timestamp:.0}")
-}
+use crate::text::{describe_statuses, format_count, format_time, format_variant, write_table};
 
 fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or("-".to_owned(), |value| value.to_string())
@@ -20,21 +15,6 @@ fn format_optional(value: Option<impl ToString>) -> String {
 
 fn format_milliseconds(microseconds: u64) -> String {
     format!("{:.1}", microseconds as f64 / 1e3)
-}
-
-fn write_table<const N: usize>(
-    formatter: &mut fmt::Formatter<'_>,
-    header: [&str; N],
-    rows: impl Iterator<Item = [String; N]>,
-) -> fmt::Result {
-    let escape_row = |row: [String; N]| row.map(|cell| cell.replace(char::is_control, " "));
-    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows.map(escape_row)).collect();
-    let widths: [_; N] =
-        std::array::from_fn(|index| rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0));
-    rows.iter().try_for_each(|row| {
-        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:<width$}")).collect();
-        writeln!(formatter, "{}", cells.join("  ").trim_end())
-    })
 }
 
 #[derive(Serialize)]
