@@ -22,11 +22,13 @@ use super::session::Session;
 
 /// A closed loop holds between 95% and 100% of its programs in flight.
 const JOBS_IN_CLOSED_LOOP: usize = 20;
+/// Without a limit, the queues of a cluster that is slower than the arrivals grow until its disk is full.
+const OPEN_LOOP_IN_FLIGHT_MAX: usize = 2000;
 
 pub(super) enum Pacing {
     /// Starts a job whenever that keeps at most `in_flight_count` programs in flight, and deletes finished jobs.
     ClosedLoop { in_flight_count: usize },
-    /// Starts a job at this interval, whatever is in flight.
+    /// Starts a job at this interval, unless `OPEN_LOOP_IN_FLIGHT_MAX` programs are in flight.
     OpenLoop { interval: Duration },
     /// Runs each part once, one after the other.
     Sequential,
@@ -106,7 +108,7 @@ impl<'a> Load<'a> {
     pub(super) fn run(&self, pacing: Pacing, checker: &Checker, should_stop: &dyn Fn() -> bool) -> Result<WorkSummary> {
         let (slot_count, job_count_max) = match pacing {
             Pacing::ClosedLoop { in_flight_count } => (in_flight_count, usize::MAX),
-            Pacing::OpenLoop { .. } => (u32::MAX as usize, usize::MAX),
+            Pacing::OpenLoop { .. } => (OPEN_LOOP_IN_FLIGHT_MAX, usize::MAX),
             Pacing::Sequential => (self.parts[0].0.count_programs().unwrap_or_default() as usize, self.parts.len()),
         };
         let progress = Arc::new(Progress { free_slots: Semaphore::new(slot_count), latencies: Mutex::default() });
