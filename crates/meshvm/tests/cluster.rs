@@ -2,8 +2,8 @@
 
 mod support;
 
+use std::fs::File;
 use std::process::Command;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use meshvm_admin::{ClusterOptions, LocalCluster, wait_until};
 use meshvm_protocol::NodeId;
@@ -12,9 +12,11 @@ use serde_json::Value;
 use self::support::{Sandbox, TIMEOUT, build_command, get_executable, wait_for_exit};
 
 /// Clusters that are not temporary share 127.0.0.1, where a new one may choose the ports of a node that is down.
-fn lock_localhost_ports() -> MutexGuard<'static, ()> {
-    static LOCK: Mutex<()> = Mutex::new(());
-    LOCK.lock().unwrap_or_else(PoisonError::into_inner)
+/// The lock is a file, because nextest runs each test in its own process.
+fn lock_localhost_ports() -> File {
+    let file = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/localhost-ports.lock")).unwrap();
+    file.lock().unwrap();
+    file
 }
 
 /// Kills the nodes that `cluster up` has detached, also if the test fails.
