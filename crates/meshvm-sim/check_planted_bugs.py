@@ -267,7 +267,9 @@ BUGS = {
         self.executor.cached_stops.programs.insert((program.home, program.serial), Progress { sequence, ..progress });""",
     ),
     "cache-response-before-commit": plant(
-        "leader/delegation/refreshes.rs", "self.tail.send_after_commit(sender, body, context);", "context.send(sender, body);"
+        "leader/delegation/refreshes.rs",
+        "self.tail.send_after_commit(sender, body, context);",
+        "context.send(sender, body);",
     ),
     "cache-goes-back-to-earlier-version": plant(
         "placement/record_cache.rs", "self.version = self.version.max(version);", "self.version = version;"
@@ -281,9 +283,7 @@ BUGS = {
     "cache-response-lacks-cut-clock": plant(
         "leader/execution/cached_stops.rs", "self.tail.advance_cut_clock(cache.clock, context);", ""
     ),
-    "cache-hop-runs-on-own-shard": plant(
-        "leader/execution/cached_stops.rs", "owner != shard.id", "false"
-    ),
+    "cache-hop-runs-on-own-shard": plant("leader/execution/cached_stops.rs", "owner != shard.id", "false"),
     "links-collected-early": plant(
         "leader/custody/collector.rs", "contains(link.home, link.serial)", "contains(link.home, 0) || true"
     ),
