@@ -71,3 +71,9 @@ A loop of 200 transactions on the store alone, each with 6,700 record updates an
 So the manifest is stored in parts of one page. LMDB's dirty list has 1,024 entries instead of 2,048, which bounds values of up to 48 KiB
 without a forced spill. Larger values still force one, and can still fragment the file. 512 entries, with which the table was
 measured, made large scattered checkpoints [three times slower](storage.md#lmdb).
+
+## The reserve of the memtables
+
+All writes used to wait once the memtables exceeded their limit by a quarter. When a lag ends, the backlog of a large job
+arrives at once, and the entries that are in flight when the next lag begins are not subject to its quota. In the simulator,
+with a budget of 8 MiB, they took one node to 140% of its limit, and a small job waited 1.46 s. The reserve is now a half.

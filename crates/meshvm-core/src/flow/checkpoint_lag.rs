@@ -1,7 +1,7 @@
 //! Reserves the last part of the memtables for small jobs.
 //!
 //! A node lags while its memtables are due for a checkpoint and the previous one is still being written. If they grow by
-//! another quarter, all its writes wait. So meanwhile each job has a small quota of launches and stops, on that node
+//! another half, all its writes wait. So meanwhile each job has a small quota of launches and stops, on that node
 //! and on the peers whose entries it replicates (journal/large-jobs.md).
 
 use std::collections::BTreeMap;

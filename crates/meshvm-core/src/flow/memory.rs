@@ -217,7 +217,7 @@ impl Memory {
 
     /// Whether writes must wait for a checkpoint.
     pub(crate) fn must_await_checkpoint(&self) -> bool {
-        self.is_log_full || self.memtable_bytes > self.memtable_limit + self.memtable_limit / 4
+        self.is_log_full || self.memtable_bytes > self.memtable_limit + self.memtable_limit / 2
     }
 }
 
