@@ -95,12 +95,13 @@ fn measure_stops(name: &str, source: &str, request: &str, mut partition: Partiti
     let usage = runner.run(request).usage;
     let changed_bytes: usize = runner.states.windows(2).map(|pair| count_changed_bytes(&pair[0], &pair[1])).sum();
     println!(
-        "{name:14} per stop: {:.2?} (median {:.2?}), {} gas, {} changed bytes; image of {} bytes",
+        "{name:14} per stop: {:.2?} (median {:.2?}), {} gas, {} changed bytes; image of {} bytes, {} unpacked",
         durations[0] / usage.hop_count,
         durations[run_count / 2] / usage.hop_count,
         usage.gas_used / u64::from(usage.hop_count),
         changed_bytes / (runner.states.len() - 1),
         runner.states.iter().map(|state| state.image.len()).sum::<usize>() / runner.states.len(),
+        runner.states.iter().map(support::measure_heap).sum::<usize>() / runner.states.len(),
     );
 }
 

@@ -261,6 +261,12 @@ impl Value {
         Self(self.0 & !((1 << 37) - (1 << 9)) | (offset as u64) << 10)
     }
 
+    /// The kind and length of a reference, or the high bits of any other word.
+    #[inline]
+    pub(crate) fn get_similarity_key(self) -> u64 {
+        self.0 & if self.is_reference() { !0xffff_ff00 } else { !0xffff }
+    }
+
     /// Whether the byte after this span belongs to the same buffer; see `objects::concatenation`.
     pub(crate) fn is_appendable(self) -> bool {
         self.0 & APPENDABLE_FLAG != 0

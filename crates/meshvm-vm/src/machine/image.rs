@@ -1,8 +1,11 @@
-//! The format of an image: a [`Header`], followed by the objects of the heap at their own offsets.
+//! The format of an image: a [`Header`], followed by the [packed](crate::packing) words of the heap and the name of the
+//! destination. Format version 1, which is still read, has the plain words instead.
 //!
-//! One of the objects is the root area, which holds the stack and then the name of the destination. It is rewritten in
-//! place at each hop, so consecutive images differ only where the program changed something. If the module has a
-//! snapshot, the root area ends with the patches to that.
+//! Objects keep their offsets. One of them is the root area, which holds the stack. It is rewritten in place at each
+//! hop, so consecutive heaps differ only where the program changed something. If the module has a snapshot, the root
+//! area ends with the patches to that.
+
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
@@ -13,13 +16,15 @@ use crate::heap::{HEAP_WORDS_MAX, WORD_BYTES};
 use crate::input::{Input, InputPart};
 use crate::limits::{CALL_DEPTH_MAX, INPUT_BYTES_MAX, STATE_BYTES_MAX};
 use crate::module::Module;
+use crate::packing::PackedWords;
 use crate::value::Value;
 use crate::{State, Usage};
 
 const _: () = assert!(cfg!(target_endian = "little") && usize::BITS == 64, "images are little-endian 64-bit words");
 
 /// The last byte is the format version.
-const MAGIC: [u8; 4] = *b"MSI\x01";
+const MAGIC: [u8; 4] = *b"MSI\x02";
+const FLAT_MAGIC: [u8; 4] = *b"MSI\x01";
 pub(super) const HEADER_WORDS: usize = size_of::<Header>() / WORD_BYTES;
 /// A frame's position is its address, shifted by this, plus its function index.
 const ADDRESS_SHIFT: u32 = 16;
@@ -31,7 +36,7 @@ pub enum StateError {
     InputTooLong { length: usize },
     #[error("the input is not a document")]
     MalformedInput,
-    #[error("the state is not an image of format version {}", MAGIC[3])]
+    #[error("the state is not an image of format version 1 to {}", MAGIC[3])]
     UnknownFormat,
     #[error("the state belongs to another module")]
     ModuleMismatch,
@@ -71,6 +76,7 @@ struct Header {
     gas_used: u64,
     write_count: u64,
     hop_count: u32,
+    /// The length of the header and the unpacked words.
     image_bytes: u32,
     input_bytes: u32,
     output_bytes: u32,
@@ -87,45 +93,91 @@ fn get_fingerprint(module: &Module) -> u32 {
     u32::from_le_bytes([first, second, third, fourth]) ^ module.shared_words.len() as u32
 }
 
-/// The header of `image`, its destination and its stack.
-fn read_roots(image: &[u8]) -> Result<(Header, &str, &[u8]), StateError> {
-    let header = image.get(..size_of::<Header>()).map(bytemuck::pod_read_unaligned::<Header>);
-    let header = header.filter(|header| header.magic == MAGIC).ok_or(StateError::UnknownFormat)?;
-    if header.image_bytes as usize != image.len()
-        || image.len() > STATE_BYTES_MAX
-        || !image.len().is_multiple_of(WORD_BYTES)
-    {
-        return Err(StateError::Corrupt { part: "length" });
+/// An image whose lengths are consistent.
+struct Image<'a> {
+    header: Header,
+    partition: &'a str,
+    body: Body<'a>,
+}
+
+enum Body<'a> {
+    /// Format version 1: the words after the header.
+    Flat(&'a [u8]),
+    Packed(PackedWords<'a>),
+}
+
+impl Header {
+    /// The bytes of the root area in which format version 1 has the name of the destination.
+    fn locate_partition(&self) -> Range<usize> {
+        let stack_end = (self.layout.root_offset as usize + self.stack_length as usize) * WORD_BYTES;
+        stack_end..stack_end + self.partition_bytes as usize
     }
-    let split_roots = || {
-        let Layout { root_offset, root_capacity, .. } = header.layout;
-        let roots = image.get(root_offset as usize * WORD_BYTES..)?.get(..root_capacity as usize * WORD_BYTES)?;
-        let (stack, rest) = roots.split_at_checked(header.stack_length as usize * WORD_BYTES)?;
-        Some((header, std::str::from_utf8(rest.get(..header.partition_bytes as usize)?).ok()?, stack))
-    };
-    split_roots().ok_or(StateError::Corrupt { part: "root area" })
+}
+
+impl<'a> Image<'a> {
+    fn parse(image: &'a [u8]) -> Result<Self, StateError> {
+        let (header, rest) = image.split_at_checked(size_of::<Header>()).ok_or(StateError::UnknownFormat)?;
+        let header: Header = bytemuck::pod_read_unaligned(header);
+        let (image_bytes, partition_range) = (header.image_bytes as usize, header.locate_partition());
+        let parts = match header.magic {
+            FLAT_MAGIC => (image.len() == image_bytes).then(|| (image.get(partition_range.clone()), Body::Flat(rest))),
+            MAGIC => PackedWords::parse(rest, partition_range.len())
+                .map(|(words, partition)| (Some(partition), Body::Packed(words))),
+            _ => return Err(StateError::UnknownFormat),
+        };
+        let is_valid_length =
+            (size_of::<Header>()..=STATE_BYTES_MAX).contains(&image_bytes) && image_bytes.is_multiple_of(WORD_BYTES);
+        let (partition, body) = parts.filter(|_| is_valid_length).ok_or(StateError::Corrupt { part: "length" })?;
+        let roots_end = (header.layout.root_offset as usize + header.layout.root_capacity as usize) * WORD_BYTES;
+        let partition = (partition.filter(|_| partition_range.end <= roots_end && roots_end <= image_bytes))
+            .and_then(|bytes| std::str::from_utf8(bytes).ok())
+            .ok_or(StateError::Corrupt { part: "root area" })?;
+        Ok(Self { header, partition, body })
+    }
+
+    /// Makes `words` the first `start` of its words, followed by those of the image. The header's words are zero.
+    fn unpack_into(&self, words: &mut Vec<Value>, start: usize) -> Result<(), StateError> {
+        words.truncate(start);
+        words.resize(start + self.header.image_bytes as usize / WORD_BYTES, Value::ZERO);
+        let objects = &mut words[start + HEADER_WORDS..];
+        match &self.body {
+            Body::Flat(bytes) => bytemuck::cast_slice_mut(objects).copy_from_slice(bytes),
+            Body::Packed(packed) => packed.unpack_into(objects).ok_or(StateError::Corrupt { part: "heap" })?,
+        }
+        Ok(())
+    }
 }
 
 /// Reads the destination and the counters of an image, in constant time.
 pub fn read_summary(image: &[u8]) -> Result<Summary<'_>, StateError> {
-    let (Header { gas_used, hop_count, write_count, .. }, partition, _) = read_roots(image)?;
+    let Image { header: Header { gas_used, hop_count, write_count, .. }, partition, .. } = Image::parse(image)?;
     Ok(Summary { partition, usage: Usage { gas_used, hop_count, write_count } })
+}
+
+/// Converts `image` to format version 1, whose length is what [`STATE_BYTES_MAX`] limits.
+pub fn unpack_image(image: &[u8]) -> Result<Vec<u8>, StateError> {
+    let (image, mut words) = (Image::parse(image)?, Vec::new());
+    image.unpack_into(&mut words, 0)?;
+    words[..HEADER_WORDS].copy_from_slice(bytemuck::cast_slice(&[Header { magic: FLAT_MAGIC, ..image.header }]));
+    let mut bytes = bytemuck::cast_slice(&words).to_vec();
+    bytes[image.header.locate_partition()].copy_from_slice(image.partition.as_bytes());
+    Ok(bytes)
 }
 
 /// Reads what the program has printed up to the hop that produced `image`.
 pub fn read_output(image: &[u8]) -> Result<String, StateError> {
-    let (header, _, stack) = read_roots(image)?;
+    let image @ Image { header, .. } = Image::parse(image)?;
     if header.output_bytes == 0 {
         return Ok(String::new());
     }
     let image_start = header.image_start as usize;
-    let heap_length = image_start + image.len() / WORD_BYTES;
-    let output = stack.chunks_exact(WORD_BYTES).nth(OUTPUT_SLOT).filter(|_| heap_length <= HEAP_WORDS_MAX);
-    let output = output.ok_or(StateError::Corrupt { part: "output" })?;
+    if image_start + header.image_bytes as usize / WORD_BYTES > HEAP_WORDS_MAX || header.stack_length == 0 {
+        return Err(StateError::Corrupt { part: "output" });
+    }
     // The output consists of objects of the image, so the constants are not needed.
-    let mut interpreter = Interpreter { stack: vec![bytemuck::pod_read_unaligned(output)], ..Interpreter::default() };
-    interpreter.heap.words.resize(heap_length, Value::ZERO);
-    bytemuck::cast_slice_mut(&mut interpreter.heap.words[image_start..]).copy_from_slice(image);
+    let mut interpreter = Interpreter::default();
+    image.unpack_into(&mut interpreter.heap.words, image_start)?;
+    interpreter.stack = vec![interpreter.heap.words[image_start + header.layout.root_offset as usize + OUTPUT_SLOT]];
     Ok(interpreter.collect_output())
 }
 
@@ -134,7 +186,7 @@ impl Interpreter {
         module.shared_words.len() + self.layout.root_offset as usize + self.layout.root_capacity as usize
     }
 
-    /// Writes the root area, which is large enough, and the header, and copies the image out.
+    /// Writes the root area, which is large enough, and packs the image.
     pub(super) fn write_image(&mut self, module: &Module, partition: &str) -> Bytes {
         for frame in &self.frames {
             self.stack[frame.base - FRAME_HEADER_LENGTH] =
@@ -145,10 +197,7 @@ impl Interpreter {
             self.heap.save_patches(self.get_root_end(module));
         }
         let image = &mut self.heap.words[module.shared_words.len()..];
-        let roots = &mut image[self.layout.root_offset as usize..][..self.layout.root_capacity as usize];
-        let (stack, rest) = roots.split_at_mut(stack_length);
-        stack.copy_from_slice(&self.stack[..stack_length]);
-        bytemuck::cast_slice_mut(rest)[..partition.len()].copy_from_slice(partition.as_bytes());
+        image[self.layout.root_offset as usize..][..stack_length].copy_from_slice(&self.stack[..stack_length]);
         let header = Header {
             magic: MAGIC,
             module_fingerprint: get_fingerprint(module),
@@ -163,20 +212,19 @@ impl Interpreter {
             layout: self.layout,
             image_start: module.shared_words.len() as u32,
         };
-        image[..HEADER_WORDS].copy_from_slice(bytemuck::cast_slice(&[header]));
-        Bytes::copy_from_slice(bytemuck::cast_slice(image))
+        self.packer.pack(bytemuck::bytes_of(&header), &image[HEADER_WORDS..], partition.as_bytes())
     }
 
-    /// Copies an image in. Only the header and the frames are checked; objects are checked when they are accessed.
+    /// Unpacks an image. Only the header and the frames are checked; objects are checked when they are accessed.
     pub(super) fn load_image(
         &mut self,
         module: &Module,
         state: &State,
         parts: Option<&[InputPart]>,
     ) -> Result<(), StateError> {
-        let (header, partition, stack) = read_roots(&state.image)?;
+        let image @ Image { header, partition, .. } = Image::parse(&state.image)?;
         let image_start = module.shared_words.len();
-        let heap_length = image_start + state.image.len() / WORD_BYTES;
+        let heap_length = image_start + header.image_bytes as usize / WORD_BYTES;
         if header.module_fingerprint != get_fingerprint(module) || heap_length > HEAP_WORDS_MAX {
             return Err(StateError::ModuleMismatch);
         }
@@ -190,8 +238,10 @@ impl Interpreter {
         let gas_remaining =
             gas_budget.checked_sub(gas_used).ok_or(StateError::BudgetExceeded { gas_used, gas_budget })?;
 
-        self.heap.words.resize(heap_length, Value::ZERO);
-        bytemuck::cast_slice_mut(&mut self.heap.words[image_start..]).copy_from_slice(&state.image);
+        image.unpack_into(&mut self.heap.words, image_start)?;
+        if let Body::Packed(packed) = &image.body {
+            self.packer.set_previous(&state.image, packed, &self.heap.words[image_start + HEADER_WORDS..]);
+        }
         self.begin_stop(input, gas_remaining);
         self.layout = header.layout;
         if module.snapshot.is_some() {
@@ -204,7 +254,8 @@ impl Interpreter {
 
         let stack_length = header.stack_length as usize;
         self.stack.resize(self.stack.len().max(stack_length + WINDOW_LENGTH), Value::UNBOUND);
-        bytemuck::cast_slice_mut(&mut self.stack[..stack_length]).copy_from_slice(stack);
+        let stack = &self.heap.words[image_start + header.layout.root_offset as usize..][..stack_length];
+        self.stack[..stack_length].copy_from_slice(stack);
         self.load_frames(module, stack_length).ok_or(StateError::Corrupt { part: "call stack" })?;
         self.complete_call(Value::NONE);
         Ok(())

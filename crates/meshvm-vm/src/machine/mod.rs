@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 
 pub(crate) use generator::NATIVES as GENERATOR_NATIVES;
-pub use image::{StateError, Summary, read_output, read_summary};
+pub use image::{StateError, Summary, read_output, read_summary, unpack_image};
 pub use top_level::append_snapshot;
 
 use crate::builtins::Stop;
@@ -30,6 +30,7 @@ use crate::heap::{HEAP_WORDS_MAX, Heap, WORD_BYTES};
 use crate::input::{Input, MissingInput};
 use crate::limits::INPUT_BYTES_MAX;
 use crate::module::Module;
+use crate::packing::Packer;
 use crate::value::{Span, Value};
 use crate::{Budget, Host, State, Step, Usage};
 
@@ -79,6 +80,7 @@ struct Interpreter {
     collector: Collector,
     budget: Budget,
     layout: image::Layout,
+    packer: Packer,
     /// The heap length beyond which garbage is collected after the current instruction.
     collection_threshold: usize,
 }
@@ -109,6 +111,7 @@ impl Machine {
         frames.clear();
         stop.output.clear();
         stop.written_bytes = 0;
+        self.interpreter.packer.reset();
         // The interpreter loop counts gas in an `i64`.
         self.interpreter.budget = Budget { gas: budget.gas.min(i64::MAX as u64), ..budget };
     }
@@ -179,6 +182,7 @@ impl Machine {
         self.final_usage = self.interpreter.get_usage();
         self.interpreter.frames.clear();
         self.input_reads = std::mem::take(&mut self.interpreter.heap.input).take_observed_ranges();
+        self.interpreter.packer.reset();
         self.release_heap();
         if self.memory_bytes() > IDLE_BYTES_MAX {
             self.interpreter = Interpreter::default();
@@ -207,12 +211,13 @@ impl Machine {
 
     /// The size of the buffers that this machine owns.
     pub fn memory_bytes(&self) -> usize {
-        let Interpreter { heap, stack, frames, stop, collector, .. } = &self.interpreter;
+        let Interpreter { heap, stack, frames, stop, collector, packer, .. } = &self.interpreter;
         (heap.words.capacity() + heap.remembered.capacity() + heap.expanded_dicts.capacity() + stack.capacity())
             * WORD_BYTES
             + frames.capacity() * size_of::<Frame>()
             + stop.get_buffer_bytes()
             + collector.get_buffer_bytes()
+            + packer.get_buffer_bytes()
     }
 }
 

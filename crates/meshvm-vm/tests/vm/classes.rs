@@ -1,6 +1,6 @@
 //! The cost of objects, and the errors that replace an answer which the VM cannot give.
 
-use crate::support::{Runner, format_result};
+use crate::support::{Runner, format_result, measure_heap};
 
 /// Each hop is inside a special method that another kind of instruction or builtin has called.
 pub(crate) const HOPPING_SOURCE: &str = r#"
@@ -89,7 +89,7 @@ fn state_does_not_grow_with_the_members_of_unchanged_classes() {
              def main(request):\n Row.m0 += 7\n meshvm.hop('a')\n return Row.m0, Row().m0, len(Kind)\n"
         ));
         assert_eq!(format_result(&runner.run("null")).replace(' ', ""), format!("[7,0,{count}]"));
-        runner.states[0].image.len()
+        measure_heap(&runner.states[0])
     });
     assert!(small == large && large < 1024, "{small} and {large} bytes");
 }

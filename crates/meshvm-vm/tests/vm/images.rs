@@ -1,7 +1,9 @@
-use meshvm_vm::{Budget, Machine, State, StateError, read_summary};
+use meshvm_vm::{Budget, Machine, State, StateError, Step, read_summary, unpack_image};
 
 use crate::new_runner;
-use crate::support::{Runner, count_changed_bytes, format_result, new_manifest, new_reconcile_request};
+use crate::support::{
+    Runner, count_changed_bytes, format_result, measure_heap, new_manifest, new_reconcile_request, parse_json,
+};
 
 /// Mutates old objects of every kind between hops, and makes enough garbage for collections within a stop.
 pub(crate) const MIXED_SOURCE: &str = "
@@ -86,7 +88,7 @@ fn reconciliation_changes_few_bytes_and_never_copies_its_input() {
     let changed_bytes: usize = runner.states.windows(2).map(|pair| count_changed_bytes(&pair[0], &pair[1])).sum();
     assert!(changed_bytes / 39 < 150, "{changed_bytes} bytes changed");
     for (state, hop_count) in runner.states.iter().zip(1..) {
-        assert!(state.image.len() < 8000);
+        assert!(measure_heap(state) < 8000);
         assert_eq!(state.input.as_ptr(), runner.states[0].input.as_ptr());
         let summary = read_summary(&state.image).unwrap();
         assert_eq!((summary.partition, summary.usage.hop_count), ("manifest", hop_count));
@@ -104,7 +106,7 @@ fn old_objects_keep_their_offsets() {
     ",
     );
     runner.run("null");
-    assert!(runner.states[0].image.len() > 50_000);
+    assert!(measure_heap(&runner.states[0]) > 50_000);
     assert!(runner.states.windows(2).all(|pair| count_changed_bytes(&pair[0], &pair[1]) < 40));
 }
 
@@ -136,14 +138,14 @@ fn dead_registers_and_garbage_do_not_travel() {
     ",
     );
     assert_eq!(format_result(&runner.run("null")), "14950");
-    assert!(runner.states.iter().all(|state| state.image.len() < 14_000));
+    assert!(runner.states.iter().all(|state| measure_heap(state) < 14_000));
 }
 
 #[test]
 fn dropped_object_stops_travelling() {
     let mut runner = new_runner("items = [0] * 10_000; hop('a'); items.clear(); hop('a'); return items");
     runner.run("null");
-    assert!(runner.states[0].image.len() > 80_000 && runner.states[1].image.len() < 500);
+    assert!(measure_heap(&runner.states[0]) > 80_000 && measure_heap(&runner.states[1]) < 500);
 }
 
 #[test]
@@ -151,7 +153,7 @@ fn input_is_dropped_once_little_of_it_is_referenced() {
     let mut runner = new_runner("text = request['text']; hop('a'); text = text[:3]; hop('a'); return text");
     let outcome = runner.run(&format!(r#"{{"text": "{}"}}"#, "abcd".repeat(5000)));
     assert_eq!(format_result(&outcome), r#""abc""#);
-    let lengths: Vec<_> = runner.states.iter().map(|state| (state.image.len() < 500, state.input.len())).collect();
+    let lengths: Vec<_> = runner.states.iter().map(|state| (measure_heap(state) < 500, state.input.len())).collect();
     assert_eq!(lengths, [(true, 20_009), (true, 0)]);
 }
 
@@ -184,7 +186,7 @@ fn dicts_with_the_same_keys_share_them() {
     let outcome = runner.run(&format!("[{}]", [row; 1000].join(",")));
     assert!(format_result(&outcome).ends_with(r#""fifth field":5,"state":"seen"}"#));
     // An item of the list, three fields and six values for each row.
-    assert!(runner.states[1].image.len() < 1000 * 10 * 8 + 1000, "{}", runner.states[1].image.len());
+    assert!(measure_heap(&runner.states[1]) < 1000 * 10 * 8 + 1000, "{}", measure_heap(&runner.states[1]));
 }
 
 #[test]
@@ -202,4 +204,44 @@ def main(request):
     let outcome = runner.run_to_end("a".to_owned());
     assert_eq!(runner.machine.get_missing_input(), None);
     assert_eq!((format_result(&outcome).as_str(), &outcome), (r#"["invoice/12345",10000]"#, &expected));
+}
+
+#[test]
+fn image_of_format_version_1_resumes_with_the_same_outcome() {
+    let mut runner = new_mixed_runner();
+    runner.machine.start(&runner.module, runner.budget, parse_json(&new_mixed_request(70, 10))).unwrap();
+    let mut partition = String::new();
+    let outcome = loop {
+        match runner.machine.run(runner.partitions.entry(partition.clone()).or_default(), u64::MAX) {
+            Step::Hopped(state) => {
+                let image = unpack_image(&state.image).unwrap().into();
+                let state = State { image, ..state };
+                assert!(state.image.starts_with(b"MSI\x01"));
+                read_summary(&state.image).unwrap().partition.clone_into(&mut partition);
+                runner.machine.resume(&runner.module, runner.budget, &state).unwrap();
+            }
+            Step::Finished(outcome) => break outcome,
+            Step::Yielded => {}
+        }
+    };
+    assert_eq!(outcome, new_mixed_runner().run(&new_mixed_request(70, 10)));
+}
+
+#[test]
+fn hop_appends_its_changes_to_the_packed_image_until_those_dominate() {
+    let mut runner = new_runner(
+        "
+        rows = [{'id': index, 'name': f'row {index}', 'total': 1} for index in range(1000)]
+        for index in range(1000):
+            hop('a')
+            for row in rows[index % 50::50]:
+                row['total'] += index
+    ",
+    );
+    runner.run("null");
+    assert!(runner.states.iter().all(|state| state.image.len() < measure_heap(state) / 2));
+    assert!(runner.states[0].image.len() < measure_heap(&runner.states[0]) / 4);
+    let is_appended = |pair: &&[State]| pair[1].image[64..].starts_with(&pair[0].image[64..pair[0].image.len() - 9]);
+    let appended_count = runner.states.windows(2).filter(is_appended).count();
+    assert!((980..999).contains(&appended_count), "{appended_count}");
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use meshvm_vm::bytecode::MAGIC;
-use meshvm_vm::{Budget, Module, State};
+use meshvm_vm::{Budget, Module, State, unpack_image};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -100,6 +100,8 @@ fn check_state_mutations(source: &str, request: &str) {
     let states = runner.states.clone();
     check_mutations(|random| {
         let State { image, input, input_parts } = states[random.random_range(0..states.len())].clone();
+        // Only in the unpacked form does a mutation hit a single value.
+        let image = if random.random_bool(0.7) { unpack_image(&image).unwrap().into() } else { image };
         let state = match input.is_empty() || random.random_bool(0.9) {
             true => State { image: mutate(&image, random).into(), input, input_parts },
             false => State { image, input: mutate(&input, random).into(), input_parts },

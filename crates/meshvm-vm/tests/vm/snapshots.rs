@@ -2,7 +2,7 @@
 
 use meshvm_vm::{Budget, Status};
 
-use crate::support::{Runner, format_result};
+use crate::support::{Runner, format_result, measure_heap};
 
 fn new_table_runner(top_level: &str, statement: &str) -> Runner {
     Runner::new(&format!(
@@ -17,7 +17,7 @@ fn module_level_tables_are_not_carried() {
     for top_level in [format!("TABLE = {table}"), format!("TABLE = json.loads(json.dumps({table}))")] {
         let mut runner = new_table_runner(&top_level, "total += TABLE[str(index)][0]");
         assert_eq!(format_result(&runner.run("null")), "[2415,20000]");
-        assert!(runner.states.iter().all(|state| state.image.len() < 500));
+        assert!(runner.states.iter().all(|state| measure_heap(state) < 500));
         assert!(runner.machine.memory_bytes() < 100_000);
     }
 }
@@ -51,7 +51,7 @@ fn classes_are_not_carried() {
                      class Zone(Enum):\n    NORTH = 1\n@dataclass\nclass Parcel:\n    zone: Zone\nTABLE = {Zone.NORTH: 2}";
     let mut runner = new_table_runner(top_level, "total += TABLE[Parcel(Zone(1)).zone] * Counter('aa')['a']");
     assert_eq!(format_result(&runner.run("null")), "[280,1]");
-    assert!(runner.states.iter().all(|state| state.image.len() < 1000));
+    assert!(runner.states.iter().all(|state| measure_heap(state) < 1000));
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn parameters_are_not_carried_and_each_program_sees_only_its_own_changes() {
         let mut runner = Runner { module: meshvm_vm::Module::load(&module).unwrap().into(), ..Runner::new(&source) };
         for request in ["1", "2"] {
             assert_eq!(format_result(&runner.run(request)), format!("[[7,{request}],[19999]]"));
-            assert!(runner.states[0].image.len() < 500);
+            assert!(measure_heap(&runner.states[0]) < 500);
         }
     }
 }

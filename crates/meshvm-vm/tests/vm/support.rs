@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshvm_vm::{Budget, Machine, Module, Outcome, State, Step, read_summary};
+use meshvm_vm::{Budget, Machine, Module, Outcome, State, Step, read_summary, unpack_image};
 
 pub(crate) type Partition = BTreeMap<String, Vec<u8>>;
 
@@ -77,10 +77,16 @@ pub(crate) fn format_result(outcome: &Outcome) -> String {
     String::from_utf8(json).unwrap()
 }
 
-/// The number of bytes that differ at equal offsets, where the shorter image is padded with zeros.
+/// The length of the image when it is unpacked.
+pub(crate) fn measure_heap(state: &State) -> usize {
+    unpack_image(&state.image).unwrap().len()
+}
+
+/// The number of bytes that differ at equal offsets, where the shorter unpacked image is padded with zeros.
 pub(crate) fn count_changed_bytes(before: &State, after: &State) -> usize {
-    let padded = before.image.iter().chain(std::iter::repeat(&0));
-    after.image.iter().zip(padded).filter(|(after, before)| after != before).count()
+    let [before, after] = [before, after].map(|state| unpack_image(&state.image).unwrap());
+    let padded = before.iter().chain(std::iter::repeat(&0));
+    after.iter().zip(padded).filter(|(after, before)| after != before).count()
 }
 
 /// A record of `workload/reconcile.py`, as JSON.

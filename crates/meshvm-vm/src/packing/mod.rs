@@ -1,0 +1,100 @@
+//! The words of a heap as they travel: a sequence of segments, each of which has the changes of one stop.
+//!
+//! A hop appends a segment, so it encodes only what its stop has changed, and consecutive images share all earlier
+//! bytes. Once much of those is overwritten, one new segment replaces them.
+
+mod segment;
+
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+
+use self::segment::{PADDING_BYTES, SegmentEncoder, apply_segment};
+use crate::value::Value;
+
+/// The segments are replaced when they have overwritten this fraction of the words, plus the minimum.
+const OVERWRITTEN_DIVISOR: usize = 4;
+const OVERWRITTEN_COUNT_MIN: usize = 64;
+
+/// Follows the segments and the suffix.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Footer {
+    segment_bytes: u32,
+    overwritten_count: u32,
+}
+
+const _: () = assert!(size_of::<Footer>() >= PADDING_BYTES);
+
+pub(crate) struct PackedWords<'a> {
+    /// The segments, and everything that follows them.
+    bytes: &'a [u8],
+    footer: Footer,
+}
+
+impl<'a> PackedWords<'a> {
+    /// Splits what [`Packer::pack`] wrote after its prefix into the words and the suffix.
+    pub(crate) fn parse(bytes: &'a [u8], suffix_bytes: usize) -> Option<(Self, &'a [u8])> {
+        let (rest, footer) = bytes.split_last_chunk::<{ size_of::<Footer>() }>()?;
+        let footer: Footer = bytemuck::pod_read_unaligned(footer);
+        let suffix = rest.get(footer.segment_bytes as usize..).filter(|suffix| suffix.len() == suffix_bytes)?;
+        Some((Self { bytes, footer }, suffix))
+    }
+
+    /// `words` must be zero. `None` if a segment is corrupt.
+    pub(crate) fn unpack_into(&self, words: &mut [Value]) -> Option<()> {
+        let mut rest = self.bytes;
+        while self.bytes.len() - rest.len() < self.footer.segment_bytes as usize {
+            rest = apply_segment(rest, bytemuck::cast_slice_mut(words))?;
+        }
+        Some(())
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Packer {
+    /// The segments from which the stop started, and the words that they yield.
+    previous_segments: Bytes,
+    previous_words: Vec<u64>,
+    overwritten_count: usize,
+    encoder: SegmentEncoder,
+}
+
+impl Packer {
+    pub(crate) fn get_buffer_bytes(&self) -> usize {
+        self.previous_words.capacity() * size_of::<u64>() + self.encoder.get_buffer_bytes()
+    }
+
+    /// Makes the next image start with a new first segment.
+    pub(crate) fn reset(&mut self) {
+        (self.previous_segments, self.overwritten_count) = (Bytes::new(), 0);
+        self.previous_words.clear();
+    }
+
+    /// `packed` is a part of `image`, and unpacks to `words`.
+    pub(crate) fn set_previous(&mut self, image: &Bytes, packed: &PackedWords<'_>, words: &[Value]) {
+        self.previous_segments = image.slice_ref(&packed.bytes[..packed.footer.segment_bytes as usize]);
+        self.overwritten_count = packed.footer.overwritten_count as usize;
+        bytemuck::cast_slice(words).clone_into(&mut self.previous_words);
+    }
+
+    /// Returns `prefix`, the segments of `words`, `suffix` and the footer.
+    pub(crate) fn pack(&mut self, prefix: &[u8], words: &[Value], suffix: &[u8]) -> Bytes {
+        let words = bytemuck::cast_slice(words);
+        let added_count = (words.len() / OVERWRITTEN_DIVISOR + OVERWRITTEN_COUNT_MIN)
+            .checked_sub(self.overwritten_count)
+            .filter(|_| words.len() >= self.previous_words.len())
+            .and_then(|added_count_max| self.encoder.encode(&self.previous_words, words, added_count_max));
+        if added_count.is_none() {
+            self.reset();
+            self.encoder.encode(&[], words, 0);
+        }
+        let mut length_buffer = [0; _];
+        let [length, codes, operands] = self.encoder.get_parts(&mut length_buffer);
+        let footer = Footer {
+            segment_bytes: (self.previous_segments.len() + length.len() + codes.len() + operands.len()) as u32,
+            // The segment itself counts, so that there is a limit to their number.
+            overwritten_count: (self.overwritten_count + added_count.unwrap_or(0) + 1) as u32,
+        };
+        [prefix, &self.previous_segments, length, codes, operands, suffix, bytemuck::bytes_of(&footer)].concat().into()
+    }
+}
