@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::State;
+use crate::value::Span;
 
 /// A stop passes on at most this many of the parts that it has read, because the next stop often reads them too.
 const RETAINED_PART_COUNT_MAX: usize = 16;
@@ -14,6 +15,7 @@ const RETAINED_PART_BYTES_MAX: usize = 1024;
 /// A program that has not reused a part passes its parts on only at the end of its first stop, and of one in this many.
 /// The interval is odd, so that it meets both halves of a program that reads each part in two consecutive stops.
 const RETENTION_TRIAL_INTERVAL: u32 = 7;
+const SCATTERED_REGION_COUNT_MIN: u32 = 8;
 
 /// An observed stop that reads more than this misses its input.
 const OBSERVED_RANGE_COUNT_MAX: usize = 16;
@@ -69,6 +71,8 @@ pub(crate) struct Input {
     /// Serves the reads that `parts` cannot, which `observed_ranges` then covers.
     observed: Bytes,
     observed_ranges: RefCell<Vec<Range<usize>>>,
+    /// One bit for each of 32 to 64 equal regions, set if the stop has used a dict that starts there.
+    used_regions: Cell<u64>,
 }
 
 impl From<Bytes> for Input {
@@ -129,6 +133,20 @@ impl Input {
 
     pub(crate) fn take_observed_ranges(&mut self) -> Vec<Range<usize>> {
         self.observed_ranges.take()
+    }
+
+    /// Must accompany every search in, and every decoding of, the dict with the encoding `document`.
+    #[inline]
+    pub(crate) fn record_dict_use(&self, document: Span) {
+        if document.is_in_input {
+            let region = document.offset >> (self.length | 32).ilog2().saturating_sub(5);
+            self.used_regions.update(|regions| regions | 1 << (region % 64));
+        }
+    }
+
+    /// Whether the stop has used dicts in so many regions that it needs all of the input, wherever that is.
+    pub(crate) fn has_scattered_uses(&self) -> bool {
+        self.used_regions.get().count_ones() >= SCATTERED_REGION_COUNT_MIN
     }
 
     pub(crate) fn get_missing(&self) -> Option<MissingInput> {

@@ -26,6 +26,8 @@ pub(crate) struct CopyOptions {
     /// Drops the unused capacity of lists, dicts and strs.
     pub trims_capacity: bool,
     pub packs_dicts: bool,
+    /// Also packs the small dicts of scalars in the input that are not decoded yet.
+    pub decodes_input: bool,
 }
 
 #[derive(Debug, Default)]
@@ -43,8 +45,8 @@ pub(crate) struct Collector {
     short_span_offsets: FxHashMap<u64, u32>,
     /// The blocks of `survivors` that still hold old references.
     pending_blocks: Vec<Block>,
-    /// The tuples of keys that were last used for packing, most recent first, each with the entries that it came from.
-    recent_layouts: Vec<(Block, Value)>,
+    /// The tuples of keys that were last used for packing, most recent first.
+    recent_layouts: Vec<packing::KeyLayout>,
     options: CopyOptions,
     /// The total length of the references into the input that the last collection found.
     pub input_bytes: usize,

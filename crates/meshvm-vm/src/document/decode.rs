@@ -90,6 +90,7 @@ impl Heap {
     }
 
     pub(crate) fn decode_dict(&mut self, dict: Value) -> Result<()> {
+        self.input.record_dict_use(self.read_fields::<2>(dict)?[1].to_span());
         let entries = self.decode_children(dict)?;
         // A key that is not a str could be a dict, whose hash would decode it in turn.
         if !self.read(entries)?.iter().step_by(2).all(|key| key.has_tag(Kind::Str)) {
@@ -98,12 +99,26 @@ impl Heap {
         self.set_entries(dict, entries, entries.length / 2)
     }
 
+    /// Decodes the dict `document` into alternating keys and values, and returns their number. `None` if they exceed
+    /// `entries`, or one needs an allocation.
+    #[inline]
+    pub(crate) fn read_entries(&self, document: Span, entries: &mut [Value]) -> Option<usize> {
+        let mut reader = Reader::new(self.try_read_span(document)?);
+        let Item::Map(length) = reader.read_item().ok()? else { return None };
+        for word in entries.get_mut(..2 * length)? {
+            let Element::Immediate(value) = read_element(&mut reader, document)? else { return None };
+            *word = value;
+        }
+        Some(2 * length)
+    }
+
     /// [`Self::find_field`] for the encoded dict `document`. It does not allocate, and so returns `None` for a field that
     /// is a container, which must have one identity.
     #[inline(never)]
     pub(crate) fn find_encoded_field(&self, document: Value, key: Value) -> Option<Field> {
         let span = Some(document.to_span()).filter(|span| span.length <= SEARCH_BYTES_MAX && key.has_tag(Kind::Str))?;
         let bytes = self.try_read_span(span)?;
+        self.input.record_dict_use(span);
         match locate_field(bytes, self.try_read_span(key.to_span())?)? {
             offset if offset == span.length => Some(Field::new(Value::UNBOUND, offset / SEARCHED_BYTES_PER_GAS)),
             offset => self.read_field(bytes, offset, document),

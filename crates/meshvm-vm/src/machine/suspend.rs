@@ -25,6 +25,8 @@ const INPUT_COPY_BYTES_MAX: usize = 64 << 10;
 /// up to `SHORT_INPUT_COPY_BYTES`, because each would cost a later stop a round trip.
 const REMOTE_INPUT_BYTES_MIN: usize = 8 << 10;
 const SHORT_INPUT_COPY_BYTES: usize = 256;
+/// A larger input and heap stay apart, so that the input cannot bring a state near its limit.
+const ABSORPTION_BYTES_MAX: usize = STATE_BYTES_MAX / 8;
 
 impl Interpreter {
     pub(super) fn suspend(&mut self, module: &Module, partition: Value) -> Result<State> {
@@ -50,30 +52,20 @@ impl Interpreter {
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
         self.clear_dead_registers(module);
-        let may_leave_input = self.stop.hop_count == 0 && self.heap.input.len() >= REMOTE_INPUT_BYTES_MIN;
-        let short_input_bytes = if may_leave_input { SHORT_INPUT_COPY_BYTES } else { 0 };
-        self.collect_garbage(module, CopyOptions { packs_dicts: true, short_input_bytes, ..CopyOptions::default() })?;
         let patch_length = if module.snapshot.is_some() { self.heap.patches.get_saved_length() } else { 0 };
         let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES) + patch_length;
-        let get_image_length = |interpreter: &Self| interpreter.heap.words.len() - module.shared_words.len();
-        let is_too_long = (get_image_length(self) + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
         let hop_count = self.stop.hop_count + 1;
-        // At the first hop, the collection above has seen nearly all objects.
-        if hop_count == 1 && !is_too_long && self.collector.input_bytes > self.heap.input.len() / INPUT_COPY_DIVISOR {
-            self.layout.census_threshold = (get_image_length(self) * 2 + root_length + GARBAGE_WORDS_MIN) as u32;
-        } else if is_too_long
-            || get_image_length(self) > self.layout.census_threshold as usize
-            || CENSUS_HOP_COUNTS.contains(&hop_count)
-            || hop_count.is_multiple_of(CENSUS_HOP_INTERVAL)
-        {
-            self.take_census(module, is_too_long)?;
+        let is_census_hop = CENSUS_HOP_COUNTS.contains(&hop_count) || hop_count.is_multiple_of(CENSUS_HOP_INTERVAL);
+        if !(is_census_hop && self.try_absorb_input(module)?) {
+            self.collect_at_hop(module, root_length, is_census_hop)?;
         }
         if root_length > self.layout.root_capacity as usize {
             let capacity = root_length + root_length / 4;
-            (self.layout.root_offset, self.layout.root_capacity) = (get_image_length(self) as u32, capacity as u32);
+            (self.layout.root_offset, self.layout.root_capacity) =
+                (self.get_image_length(module) as u32, capacity as u32);
             self.heap.words.resize(self.heap.words.len() + capacity, Value::ZERO);
         }
-        let image_bytes = get_image_length(self) * WORD_BYTES;
+        let image_bytes = self.get_image_length(module) * WORD_BYTES;
         if image_bytes > STATE_BYTES_MAX {
             return Err(new_limit_error("the state of the program at this hop", image_bytes, STATE_BYTES_MAX));
         }
@@ -81,6 +73,68 @@ impl Interpreter {
         self.stop.hop_count = hop_count;
         let image = self.write_image(module, partition);
         Ok(self.heap.input.build_state(image, hop_count))
+    }
+
+    /// In words.
+    fn get_image_length(&self, module: &Module) -> usize {
+        self.heap.words.len() - module.shared_words.len()
+    }
+
+    fn collect_at_hop(&mut self, module: &Module, root_length: usize, is_census_hop: bool) -> Result<()> {
+        let is_first_hop = self.stop.hop_count == 0;
+        let may_leave_input = is_first_hop && self.heap.input.len() >= REMOTE_INPUT_BYTES_MIN;
+        let short_input_bytes = if may_leave_input { SHORT_INPUT_COPY_BYTES } else { 0 };
+        self.collect_garbage(module, CopyOptions { packs_dicts: true, short_input_bytes, ..CopyOptions::default() })?;
+        let image_length = self.get_image_length(module);
+        let is_too_long = (image_length + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
+        // At the first hop, the collection above has seen nearly all objects.
+        if is_first_hop && !is_too_long && self.collector.input_bytes > self.heap.input.len() / INPUT_COPY_DIVISOR {
+            self.layout.census_threshold = (image_length * 2 + root_length + GARBAGE_WORDS_MIN) as u32;
+        } else if is_too_long || is_census_hop || image_length > self.layout.census_threshold as usize {
+            self.take_census(module, is_too_long)?;
+        }
+        Ok(())
+    }
+
+    /// If the stop has used dicts all over the input, compacts the heap, decodes all small dicts of the input into it,
+    /// and drops the input. Otherwise, the program would carry both the input and a reference to each dict.
+    fn try_absorb_input(&mut self, module: &Module) -> Result<bool> {
+        let byte_count = self.get_image_length(module) * WORD_BYTES + self.heap.input.len();
+        if !self.heap.input.has_scattered_uses() || byte_count > ABSORPTION_BYTES_MAX {
+            return Ok(false);
+        }
+        let options = CopyOptions { copies_input: true, packs_dicts: true, decodes_input: true, ..Default::default() };
+        let roots = self.copy_all_objects(module, options)?;
+        let image_length = self.collector.get_end() - module.shared_words.len();
+        // Long strs are better left in the input, which no link repeats.
+        if self.collector.input_bytes > self.heap.input.len() / 2 || image_length * WORD_BYTES > ABSORPTION_BYTES_MAX {
+            return Ok(false);
+        }
+        self.commit_compaction(module, &roots);
+        self.heap.input.release();
+        self.layout.census_threshold = (image_length * 2 + GARBAGE_WORDS_MIN) as u32;
+        Ok(true)
+    }
+
+    /// Copies all that is reachable into the collector. Returns the new stack, followed by the new patched values.
+    fn copy_all_objects(&mut self, module: &Module, options: CopyOptions) -> Result<Vec<Value>> {
+        let patched_values = self.heap.patches.iterate_value_offsets().map(|offset| self.heap.words[offset]);
+        let stack = &self.stack[..self.get_stack_length(module)];
+        let mut roots: Vec<_> = stack.iter().copied().chain(patched_values).collect();
+        self.collector.copy_reachable(&self.heap, module.shared_words.len() + HEADER_WORDS, options, &mut roots)?;
+        Ok(roots)
+    }
+
+    /// Replaces the heap with the result of [`Self::copy_all_objects`].
+    fn commit_compaction(&mut self, module: &Module, roots: &[Value]) {
+        self.collector.commit(&mut self.heap);
+        let (stack, patched_values) = roots.split_at(self.get_stack_length(module));
+        self.stack[..stack.len()].copy_from_slice(stack);
+        for (offset, value) in self.heap.patches.iterate_value_offsets().zip(patched_values) {
+            self.heap.words[offset] = *value;
+        }
+        self.layout.root_capacity = 0;
+        self.packer.reset();
     }
 
     fn save_output(&mut self) -> Result<()> {
@@ -119,23 +173,14 @@ impl Interpreter {
     /// Measures what is reachable, and compacts the heap if garbage dominates or the input can be dropped.
     fn take_census(&mut self, module: &Module, must_compact: bool) -> Result<()> {
         let (image_start, stack_length) = (module.shared_words.len(), self.get_stack_length(module));
-        let patched_values = self.heap.patches.iterate_value_offsets().map(|offset| self.heap.words[offset]);
-        let original_roots: Vec<_> = self.stack[..stack_length].iter().copied().chain(patched_values).collect();
-        let mut roots = original_roots.clone();
         let options = CopyOptions { trims_capacity: must_compact, packs_dicts: true, ..CopyOptions::default() };
-        self.collector.copy_reachable(&self.heap, image_start + HEADER_WORDS, options, &mut roots)?;
+        let mut roots = self.copy_all_objects(module, options)?;
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
         let copy_bytes_max = if is_near_limit { 0 } else { INPUT_COPY_BYTES_MAX };
         let drops_input = self.collector.input_bytes <= copy_bytes_max.min(self.heap.input.len() / INPUT_COPY_DIVISOR);
         let copies_input = drops_input && self.collector.input_bytes > 0;
         if copies_input {
-            roots = original_roots;
-            self.collector.copy_reachable(
-                &self.heap,
-                image_start + HEADER_WORDS,
-                CopyOptions { copies_input, ..options },
-                &mut roots,
-            )?;
+            roots = self.copy_all_objects(module, CopyOptions { copies_input, ..options })?;
         }
         let live_length = self.collector.get_end() - image_start + stack_length + 2 * self.heap.patches.list.len();
         let garbage_length = (self.heap.words.len() - image_start).saturating_sub(live_length);
@@ -143,12 +188,7 @@ impl Interpreter {
         let is_rewritten = self.heap.words.len() - self.heap.nursery_start > live_length / 2;
         let garbage_length_max = if is_rewritten { live_length / 2 } else { live_length };
         if must_compact || copies_input || garbage_length > garbage_length_max.max(GARBAGE_WORDS_MIN) {
-            self.collector.commit(&mut self.heap);
-            self.stack[..stack_length].copy_from_slice(&roots[..stack_length]);
-            for (offset, value) in self.heap.patches.iterate_value_offsets().zip(&roots[stack_length..]) {
-                self.heap.words[offset] = *value;
-            }
-            self.layout.root_capacity = 0;
+            self.commit_compaction(module, &roots);
         }
         if drops_input {
             self.heap.input.release();

@@ -14,7 +14,7 @@ use crate::value::{Block, Kind, Value};
 const COUNTS_FIELD: usize = 0;
 const ENTRIES_FIELD: usize = 1;
 const INDEX_FIELD: usize = 2;
-const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
+pub(crate) const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 /// The width of each of the two counts, and of the entry number in a bucket. A bucket's other 8 bits are hash bits.
 const COUNT_BITS: u32 = 24;
 const COUNT_MASK: usize = (1 << COUNT_BITS) - 1;
@@ -74,6 +74,11 @@ fn get_bucket_tag(hash: u64) -> usize {
 /// The number of words of its storage that a dict with the field `counts` uses.
 pub(crate) fn get_used_entry_words(counts: Value) -> usize {
     2 * (counts.to_usize() >> COUNT_BITS)
+}
+
+/// The first field of a new dict with `length` entries.
+pub(crate) fn new_counts(length: usize) -> Value {
+    Value::from_usize(length << COUNT_BITS | length)
 }
 
 /// The entries of the dict with `fields`, if it is decoded, not packed and small, and no entry has been removed.
@@ -414,7 +419,7 @@ impl Heap {
         };
         if pairs.len() <= LINEAR_SEARCH_CAPACITY_MAX && pairs.iter().enumerate().all(is_new_key) {
             self.charge(entries.len())?;
-            let counts = Value::from_usize(pairs.len() << COUNT_BITS | pairs.len());
+            let counts = new_counts(pairs.len());
             let storage = self.new_object(Kind::Storage, pairs.as_flattened())?;
             return self.new_object(Kind::Dict, &[counts, storage, Value::ZERO]);
         }

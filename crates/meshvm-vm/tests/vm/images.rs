@@ -245,3 +245,20 @@ fn hop_appends_its_changes_to_the_packed_image_until_those_dominate() {
     let appended_count = runner.states.windows(2).filter(is_appended).count();
     assert!((980..999).contains(&appended_count), "{appended_count}");
 }
+
+#[test]
+fn input_of_rows_moves_into_the_image_only_if_a_stop_uses_rows_all_over_it() {
+    let run = |selection: &str, note: &str| {
+        let mut runner = new_runner(&format!(
+            "hop('a'); total = sum(row['id'] for row in request[{selection}]); hop('a'); return [total, request]"
+        ));
+        let format_row = |id| format!(r#"{{"id":{id},"carrier":"ups","weight":{id}.5,"note":{note}}}"#);
+        let rows = format!("[{}]", (0..1000).map(format_row).collect::<Vec<_>>().join(","));
+        assert!(format_result(&runner.run(&rows)).ends_with(&format!(",{rows}]")));
+        runner.states.iter().map(|state| !state.input.is_empty()).collect::<Vec<_>>()
+    };
+    assert_eq!(run("::50", "null"), [true, false]);
+    assert_eq!(run("100:150", "null"), [true, true]);
+    assert_eq!(run("::50", &format!("{:?}", "long".repeat(30))), [true, true]);
+    assert_eq!(run("::50", "[1,2]"), [true, true]);
+}
