@@ -1,9 +1,12 @@
 //! A copying garbage collector. It leaves its source intact, so a full collection can be measured and then discarded.
 //!
-//! The order of the copies depends only on the object graph, which makes images deterministic.
+//! The order of the copies depends only on the object graph, which makes images deterministic. It is breadth-first, which
+//! puts similar objects in long runs that pack well.
 
 mod folding;
 mod packing;
+
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
@@ -44,7 +47,7 @@ pub(crate) struct Collector {
     /// The new word offset of each shorter span, by its zero-padded content.
     short_span_offsets: FxHashMap<u64, u32>,
     /// The blocks of `survivors` that still hold old references.
-    pending_blocks: Vec<Block>,
+    pending_blocks: VecDeque<Block>,
     /// The tuples of keys that were last used for packing, most recent first.
     recent_layouts: Vec<packing::KeyLayout>,
     options: CopyOptions,
@@ -117,7 +120,7 @@ impl Collector {
     }
 
     fn scan_pending_blocks(&mut self, heap: &Heap) -> Result<()> {
-        while let Some(block) = self.pending_blocks.pop() {
+        while let Some(block) = self.pending_blocks.pop_front() {
             for index in block.to_range() {
                 let value = self.survivors[index];
                 if value.is_reference() {
@@ -166,7 +169,7 @@ impl Collector {
                 self.survivors.extend_from_slice(&fields);
                 return Ok(value.with_block_offset(self.block_offsets[index] as usize));
             }
-            self.pending_blocks.push(Block { offset: self.survivors.len(), length: block.length });
+            self.pending_blocks.push_back(Block { offset: self.survivors.len(), length: block.length });
             self.survivors.extend_from_slice(words);
             if self.options.trims_capacity {
                 let start = self.survivors.len() - block.length;
@@ -213,7 +216,7 @@ impl Collector {
     }
 
     fn forward_short_span(&mut self, heap: &Heap, value: Value) -> Result<Value> {
-        let content = heap.get_bytes(value)?.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+        let content = load_short_bytes(heap.get_bytes(value)?);
         let end = self.get_end();
         let offset = *self.short_span_offsets.entry(content).or_insert(end as u32) as usize;
         if offset == end {
@@ -231,6 +234,16 @@ impl Collector {
         bytemuck::cast_slice_mut(&mut self.survivors[index..])[..bytes.len()].copy_from_slice(bytes);
         Ok(offset)
     }
+}
+
+/// The word that starts with `bytes`, of which there are 1 to 8, and ends with zeros.
+#[inline(always)]
+fn load_short_bytes(bytes: &[u8]) -> u64 {
+    let length = bytes.len();
+    if let Some((first, last)) = bytes.first_chunk().zip(bytes.last_chunk()) {
+        return u64::from(u32::from_le_bytes(*first)) | u64::from(u32::from_le_bytes(*last)) << (8 * (length - 4));
+    }
+    [0, length / 2, length - 1].into_iter().fold(0, |word, index| word | u64::from(bytes[index]) << (8 * index))
 }
 
 /// Shortens the storage of the list or dict with `fields` to the part that is in use.

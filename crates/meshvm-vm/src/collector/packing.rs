@@ -60,7 +60,7 @@ impl Collector {
     fn pack_entries(&mut self, heap: &Heap, counts: Value, entries: &[Value]) -> Result<Option<[Value; 3]>> {
         let entries = entries.as_chunks().0;
         let Some(keys) = self.intern_keys(heap, entries)? else { return Ok(None) };
-        self.pending_blocks.push(Block { offset: self.survivors.len(), length: entries.len() });
+        self.pending_blocks.push_back(Block { offset: self.survivors.len(), length: entries.len() });
         let values = self.append_block(Kind::PackedValues, entries.iter().map(|[_, value]| *value))?;
         Ok(Some([counts, values, keys]))
     }

@@ -15,6 +15,7 @@ const IMAGE_BYTES_PER_GAS: usize = 64;
 /// Less garbage than this, in words, is not worth the large difference between two images that compaction causes.
 const GARBAGE_WORDS_MIN: usize = 256;
 /// Besides growth, these hop counts and the multiples of the interval trigger a census, which finds dropped objects.
+/// From the third on, one is skipped if the growth of its stop would trigger one before the hop count has doubled.
 const CENSUS_HOP_COUNTS: [u32; 4] = [1, 2, 8, 24];
 const CENSUS_HOP_INTERVAL: u32 = 64;
 /// The input stops travelling once the referenced parts, which are then copied, are at most this fraction of it.
@@ -87,10 +88,16 @@ impl Interpreter {
         self.collect_garbage(module, CopyOptions { packs_dicts: true, short_input_bytes, ..CopyOptions::default() })?;
         let image_length = self.get_image_length(module);
         let is_too_long = (image_length + 2 * root_length) * WORD_BYTES > STATE_BYTES_MAX;
+        let growth = self.heap.words.len() - self.heap.nursery_start;
+        let is_census_near = self.stop.hop_count >= CENSUS_HOP_COUNTS[1]
+            && image_length + growth * self.stop.hop_count as usize > self.layout.census_threshold as usize;
         // At the first hop, the collection above has seen nearly all objects.
         if is_first_hop && !is_too_long && self.collector.input_bytes > self.heap.input.len() / INPUT_COPY_DIVISOR {
             self.layout.census_threshold = (image_length * 2 + root_length + GARBAGE_WORDS_MIN) as u32;
-        } else if is_too_long || is_census_hop || image_length > self.layout.census_threshold as usize {
+        } else if is_too_long
+            || (is_census_hop && !is_census_near)
+            || image_length > self.layout.census_threshold as usize
+        {
             self.take_census(module, is_too_long)?;
         }
         Ok(())

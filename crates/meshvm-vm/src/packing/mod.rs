@@ -4,16 +4,23 @@
 //! bytes. Once much of those is overwritten, one new segment replaces them.
 
 mod segment;
+mod table;
+mod word_codes;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use self::segment::{PADDING_BYTES, SegmentEncoder, apply_segment};
+use self::segment::{SegmentEncoder, apply_segment};
 use crate::value::Value;
 
 /// The segments are replaced when they have overwritten this fraction of the words, plus the minimum.
 const OVERWRITTEN_DIVISOR: usize = 4;
 const OVERWRITTEN_COUNT_MIN: usize = 64;
+
+/// The bytes that must follow the last segment, because an operand is loaded as a whole word.
+const PADDING_BYTES: usize = 8;
 
 /// Follows the segments and the suffix.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -88,13 +95,36 @@ impl Packer {
             self.reset();
             self.encoder.encode(&[], words, 0);
         }
-        let mut length_buffer = [0; _];
-        let [length, codes, operands] = self.encoder.get_parts(&mut length_buffer);
+        let body_bytes = self.previous_segments.len() + self.encoder.measure_segment();
+        let mut image = Vec::with_capacity(prefix.len() + body_bytes + suffix.len() + size_of::<Footer>());
+        image.extend_from_slice(prefix);
+        image.extend_from_slice(&self.previous_segments);
+        self.encoder.append_segment(&mut image);
         let footer = Footer {
-            segment_bytes: (self.previous_segments.len() + length.len() + codes.len() + operands.len()) as u32,
+            segment_bytes: (image.len() - prefix.len()) as u32,
             // The segment itself counts, so that there is a limit to their number.
             overwritten_count: (self.overwritten_count + added_count.unwrap_or(0) + 1) as u32,
         };
-        [prefix, &self.previous_segments, length, codes, operands, suffix, bytemuck::bytes_of(&footer)].concat().into()
+        image.extend_from_slice(suffix);
+        image.extend_from_slice(bytemuck::bytes_of(&footer));
+        image.into()
     }
+}
+
+#[inline]
+fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
+    let mut buffer = [0; 32];
+    output.extend_from_slice(postcard::to_slice(value, &mut buffer).expect("a header has at most 32 bytes"));
+}
+
+#[inline(always)]
+fn take_serialized<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+#[inline(always)]
+fn hash_word(word: u64, bit_count: u32) -> usize {
+    (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bit_count)) as usize
 }
