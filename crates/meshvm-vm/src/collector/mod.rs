@@ -21,9 +21,9 @@ const SHORT_INPUT_SPAN_BYTES_MAX: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CopyOptions {
-    /// Also copies the referenced parts of the input.
-    pub copies_input: bool,
-    /// Even without `copies_input`, short spans of the input are copied up to this total length. They are not counted
+    /// The referenced parts of the input are copied while [`Collector::input_bytes`] does not exceed this.
+    pub input_copy_bytes_max: usize,
+    /// Besides those, short spans of the input are copied up to this total length. They are not counted
     /// in [`Collector::input_bytes`], so the collection must be committed.
     pub short_input_bytes: usize,
     /// Drops the unused capacity of lists, dicts and strs.
@@ -212,7 +212,7 @@ impl Collector {
             return true;
         }
         self.input_bytes += span.length;
-        self.options.copies_input
+        self.input_bytes <= self.options.input_copy_bytes_max
     }
 
     fn forward_short_span(&mut self, heap: &Heap, value: Value) -> Result<Value> {

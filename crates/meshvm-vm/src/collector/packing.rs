@@ -39,7 +39,8 @@ impl Collector {
         heap: &Heap,
         fields @ [counts, storage, metadata]: [Value; 3],
     ) -> Result<Option<[Value; 3]>> {
-        if self.options.decodes_input && storage.has_tag(Kind::Document) && storage.to_span().is_in_input {
+        let is_in_input = storage.has_tag(Kind::Document) && storage.to_span().is_in_input;
+        if self.options.decodes_input && is_in_input && metadata == Value::ZERO {
             let mut entries = [Value::ZERO; 2 * LINEAR_SEARCH_CAPACITY_MAX];
             let Some(length @ 1..) = heap.read_entries(storage.to_span(), &mut entries) else { return Ok(None) };
             return self.pack_entries(heap, new_counts(length / 2), &entries[..length]);

@@ -110,11 +110,13 @@ impl Interpreter {
         if !self.heap.input.has_scattered_uses() || byte_count > ABSORPTION_BYTES_MAX {
             return Ok(false);
         }
-        let options = CopyOptions { copies_input: true, packs_dicts: true, decodes_input: true, ..Default::default() };
+        // Long strs are better left in the input, which no link repeats.
+        let input_copy_bytes_max = self.heap.input.len() / 2;
+        let options =
+            CopyOptions { input_copy_bytes_max, packs_dicts: true, decodes_input: true, ..Default::default() };
         let roots = self.copy_all_objects(module, options)?;
         let image_length = self.collector.get_end() - module.shared_words.len();
-        // Long strs are better left in the input, which no link repeats.
-        if self.collector.input_bytes > self.heap.input.len() / 2 || image_length * WORD_BYTES > ABSORPTION_BYTES_MAX {
+        if self.collector.input_bytes > input_copy_bytes_max || image_length * WORD_BYTES > ABSORPTION_BYTES_MAX {
             return Ok(false);
         }
         self.commit_compaction(module, &roots);
@@ -187,7 +189,7 @@ impl Interpreter {
         let drops_input = self.collector.input_bytes <= copy_bytes_max.min(self.heap.input.len() / INPUT_COPY_DIVISOR);
         let copies_input = drops_input && self.collector.input_bytes > 0;
         if copies_input {
-            roots = self.copy_all_objects(module, CopyOptions { copies_input, ..options })?;
+            roots = self.copy_all_objects(module, CopyOptions { input_copy_bytes_max: usize::MAX, ..options })?;
         }
         let live_length = self.collector.get_end() - image_start + stack_length + 2 * self.heap.patches.list.len();
         let garbage_length = (self.heap.words.len() - image_start).saturating_sub(live_length);

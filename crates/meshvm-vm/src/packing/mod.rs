@@ -53,7 +53,8 @@ impl<'a> PackedWords<'a> {
         while self.bytes.len() - rest.len() < self.footer.segment_bytes as usize {
             rest = apply_segment(rest, bytemuck::cast_slice_mut(words))?;
         }
-        Some(())
+        // A segment that read beyond its end would decode differently once another is appended.
+        (self.bytes.len() - rest.len() == self.footer.segment_bytes as usize).then_some(())
     }
 }
 

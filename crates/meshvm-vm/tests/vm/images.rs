@@ -262,3 +262,18 @@ fn input_of_rows_moves_into_the_image_only_if_a_stop_uses_rows_all_over_it() {
     assert_eq!(run("::50", &format!("{:?}", "long".repeat(30))), [true, true]);
     assert_eq!(run("::50", "[1,2]"), [true, true]);
 }
+
+#[test]
+fn overlapping_slices_of_an_input_of_rows_do_not_count_against_the_memory_limit() {
+    let mut runner = new_runner(
+        "
+        total = sum(row['id'] for row in request['rows'])
+        text = request['text']
+        suffixes = [text[index:] for index in range(5000)]
+        hop('a')
+        return [total, len(suffixes[-1])]
+    ",
+    );
+    let (rows, text) = ([r#"{"id": 1}"#; 10_000].join(","), "x".repeat(40_000));
+    assert_eq!(format_result(&runner.run(&format!(r#"{{"rows": [{rows}], "text": "{text}"}}"#))), "[10000,35001]");
+}

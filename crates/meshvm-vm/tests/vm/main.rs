@@ -6,6 +6,7 @@ mod conflicts;
 mod images;
 mod limits;
 mod mutation;
+mod random_heaps;
 mod records;
 mod snapshots;
 mod support;
