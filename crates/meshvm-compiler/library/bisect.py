@@ -3,12 +3,16 @@
 from collections.abc import Sequence
 from typing import Any
 
+from _native import find_position
+
 
 def _find_position(items: Sequence[Any], target: Any, low: int, high: int | None, key: Any, is_after: bool) -> int:
     if low < 0:
         raise ValueError("lo must be non-negative")
     if high is None or high == -1:
         high = len(items)
+    if key is None and (position := find_position(items, target, low, high, is_after)) is not None:
+        return position
     while low < high:
         middle = (low + high) >> 1
         rank = items[middle] if key is None else key(items[middle])

@@ -270,6 +270,10 @@ class deque:
         return self._pull(self._front, self._back)
 
     def extend(self, iterable: Iterable[Any], /) -> None:
+        if self._limit is None and type(iterable) in (list, tuple, range):
+            self._back += iterable
+            self._version += 1 if iterable else 0
+            return
         for item in self._list_items() if iterable is self else iterable:
             self._push(self._back, self._front, item)
 

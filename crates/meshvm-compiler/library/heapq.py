@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from _native import iterate, unwrap
+from _native import iterate, pop_heap, push_heap, unwrap
 
 
 def _check_heap(heap: Any) -> list[Any]:
@@ -31,9 +31,10 @@ def _restore_subtree(heap: list[Any], root: int) -> None:
 
 
 def heappush(heap: list[Any], item: Any, /) -> None:
-    heap = _check_heap(heap)
-    heap.append(item)
-    _move_up(heap, len(heap) - 1, 0)
+    if push_heap(heap, item) is None:
+        heap = _check_heap(heap)
+        heap.append(item)
+        _move_up(heap, len(heap) - 1, 0)
 
 
 def heapreplace(heap: list[Any], item: Any, /) -> Any:
@@ -45,6 +46,8 @@ def heapreplace(heap: list[Any], item: Any, /) -> Any:
 
 
 def heappop(heap: list[Any], /) -> Any:
+    if (result := pop_heap(heap)) is not None:
+        return result[0]
     if not (heap := _check_heap(heap)):
         raise IndexError("index out of range")
     last = heap.pop()

@@ -210,6 +210,14 @@ impl<'a> Reader<'a> {
 pub struct MapEntries<'a> {
     reader: Reader<'a>,
     remaining_count: usize,
+    is_valid: bool,
+}
+
+impl MapEntries<'_> {
+    /// For a document that has been validated. Its last value, often by far the largest, is then not traversed.
+    pub fn assume_valid(self) -> Self {
+        Self { is_valid: true, ..self }
+    }
 }
 
 impl<'a> Iterator for MapEntries<'a> {
@@ -217,7 +225,9 @@ impl<'a> Iterator for MapEntries<'a> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.remaining_count = self.remaining_count.checked_sub(1)?;
-        let entry = self.reader.read_str().and_then(|key| Ok((key, self.reader.read_value()?)));
+        let is_rest = self.is_valid && self.remaining_count == 0;
+        let entry = (self.reader.read_str())
+            .and_then(|key| Ok((key, if is_rest { self.reader.remaining } else { self.reader.read_value()? })));
         if entry.is_err() {
             self.remaining_count = 0;
         }
@@ -247,7 +257,7 @@ pub fn read_int(document: &[u8]) -> Result<i64, DocumentError> {
 pub fn read_map(document: &[u8]) -> Result<MapEntries<'_>, DocumentError> {
     let mut reader = Reader::new(document);
     match reader.read_item()? {
-        Item::Map(entry_count) => Ok(MapEntries { reader, remaining_count: entry_count }),
+        Item::Map(entry_count) => Ok(MapEntries { reader, remaining_count: entry_count, is_valid: false }),
         item => Err(item.to_type_error("an object")),
     }
 }

@@ -91,6 +91,23 @@ fn invalid_json_is_refused_and_leaves_output_unchanged() {
 }
 
 #[test]
+fn edited_json_is_read_as_by_serde_json() {
+    let original = br#"{"a": [1, -20, 0.5, 123456789012345678, true, null], "b":{"k":"0123456789abcde","k":"\u00e9"}, "":[], "last":"0123456789abcdef"}"#;
+    for (index, byte, removed_count) in (0..original.len()).flat_map(|index| {
+        (0..=u8::MAX).flat_map(move |byte| (0..=2.min(original.len() - index)).map(move |count| (index, byte, count)))
+    }) {
+        let json = [&original[..index], &[byte], &original[index + removed_count..]].concat();
+        let (text, mut document) = (String::from_utf8_lossy(&json), Vec::new());
+        match (encode_json(&json, &mut document), serde_json::from_slice::<Value>(&json)) {
+            // serde_json reads `-0` as a float, and refuses a float that overflows.
+            (Ok(()), Ok(value)) => assert!(text.contains("-0") || Ok(document) == encode(&value.to_string()), "{text}"),
+            (Ok(()), Err(error)) => assert!(error.to_string().starts_with("number out of range"), "{text}"),
+            (Err(error), expected) => assert!(expected.is_err(), "{text}: {error}"),
+        }
+    }
+}
+
+#[test]
 fn validate_refuses_everything_outside_the_subset() {
     let too_deep = [vec![0x91; 128], vec![0x90]].concat();
     let documents: [&[u8]; 11] = [
@@ -117,6 +134,7 @@ fn fields_are_documents() {
     let entries: Vec<_> = read_map(&document).unwrap().map(Result::unwrap).collect();
     assert_eq!((entries[0].0, read_str(entries[0].1)), ("id", Ok("é")));
     assert_eq!(read_int(find_field(entries[1].1, "n").unwrap().unwrap()), Ok(7));
+    assert_eq!(Vec::from_iter(read_map(&document).unwrap().assume_valid().map(Result::unwrap)), entries);
     assert_eq!(find_field(&document, "n"), Ok(None));
     assert_eq!(read_int(&document).unwrap_err().to_string(), "expected an integer, found an object");
 }

@@ -2,6 +2,7 @@
 
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
+use crate::objects::are_bytes_equal;
 use crate::value::{Kind, Value, copy_values};
 
 /// The names and the values of keyword arguments.
@@ -84,22 +85,20 @@ impl Signature {
         if !name.has_tag(Kind::Str) {
             return Err(exception!(TypeError, "keywords must be strings"));
         }
-        heap.charge(4 + self.parameters.len())?;
-        let (function_name, text) = (&self.function_name, heap.get_str(name)?);
-        match self.parameters.iter().position(|(parameter, _)| parameter == text) {
-            Some(index) if index >= self.positional_only_count => {
-                if std::mem::replace(&mut slots[index], value) != Value::UNBOUND {
-                    return Err(exception!(TypeError, "{function_name}() got multiple values for argument '{text}'"));
-                }
-                Ok(())
+        let bytes = heap.get_bytes(name)?;
+        heap.charge(4 + self.parameters.len() + bytes.len() / 16)?;
+        let index = self.parameters.iter().position(|(parameter, _)| are_bytes_equal(parameter.as_bytes(), bytes));
+        let problem = match index {
+            Some(index) if index >= self.positional_only_count && slots[index] == Value::UNBOUND => {
+                slots[index] = value;
+                return Ok(());
             }
-            _ if self.has_variadic_keyword => heap.set_dict_item(slots[self.get_slot_count() - 1], name, value),
-            Some(_) => Err(exception!(
-                TypeError,
-                "{function_name}() got some positional-only arguments passed as keyword arguments: '{text}'"
-            )),
-            None => Err(exception!(TypeError, "{function_name}() got an unexpected keyword argument '{text}'")),
-        }
+            Some(index) if index >= self.positional_only_count => "multiple values for argument",
+            _ if self.has_variadic_keyword => return heap.set_dict_item(slots[self.get_slot_count() - 1], name, value),
+            Some(_) => "some positional-only arguments passed as keyword arguments:",
+            None => "an unexpected keyword argument",
+        };
+        Err(exception!(TypeError, "{}() got {problem} '{}'", self.function_name, heap.get_str(name)?))
     }
 
     fn describe_excess(&self, given_count: usize) -> String {

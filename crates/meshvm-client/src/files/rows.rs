@@ -123,7 +123,7 @@ impl<const N: usize> RowShape<N> {
         }
         let mut names = [const { None }; N];
         let mut payload = None;
-        for entry in read_map(document).map_err(|error| error.to_string())? {
+        for entry in read_map(document).map_err(|error| error.to_string())?.assume_valid() {
             let (key, value) = entry.map_err(|error| error.to_string())?;
             if key == self.payload.0 {
                 check_length(self.payload, value.len())?;

@@ -109,3 +109,7 @@ def test_defaults_and_captures():
     calls = [lambda: combine(), lambda: combine(1), lambda: combine(1, 1, 1, 1, 1), lambda: combine(1, 1, 1, 1, 1, 1)]
     calls += [lambda: require_keyword(1), lambda: read_unassigned(1, True), lambda: read_unassigned(1, False)]
     return [attempt(call) for call in calls]
+
+
+def test_zero_padded_ints():
+    return [f"{number:02d} {number:09} {number:01d} {number:010d}" for number in (0, 7, -7, 123, True, 2**62 - 1, 2**70)]

@@ -90,6 +90,9 @@ fn pop_item(heap: &mut Heap, &[list, index, ..]: &Arguments) -> Result<Value> {
     }
     let index = resolve_index(index, items.length).ok_or_else(|| exception!(IndexError, "pop index out of range"))?;
     let item = heap.load(items.offset + index)?;
+    if index + 1 == items.length {
+        return heap.remove_last_item(list, items).map(|()| item);
+    }
     heap.replace_items(list, index..index + 1, &[]).map(|()| item)
 }
 

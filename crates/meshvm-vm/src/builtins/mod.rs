@@ -12,6 +12,7 @@ pub(crate) use data::{STOP_FUNCTIONS, Stop, StopFunction};
 pub(crate) use dict::update_dict;
 pub(crate) use list::{copy_sequence, extend_list};
 pub(crate) use set::{combine_sets, combine_views};
+pub(crate) use sort::is_less;
 
 use crate::native::Native;
 

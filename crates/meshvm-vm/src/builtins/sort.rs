@@ -80,17 +80,20 @@ fn sort_pairs(heap: &mut Heap, pairs: &mut [Pair]) -> Result<()> {
     Ok(())
 }
 
-fn is_less(heap: &mut Heap, left: Pair, right: Pair) -> Result<bool> {
+/// `left < right`.
+#[inline]
+pub(crate) fn is_less(heap: &mut Heap, left: Value, right: Value) -> Result<bool> {
     heap.charge(2)?;
-    if left.0.has_tag(Kind::Tuple) && right.0.has_tag(Kind::Tuple) {
+    let (mut first, mut second) = (left, right);
+    if left.has_tag(Kind::Tuple) && right.has_tag(Kind::Tuple) {
         // Most comparisons of tuples end at their first items.
-        let (left, right) = (heap.read(left.0.to_block())?, heap.read(right.0.to_block())?);
-        let ints = left.iter().zip(right).take(4).find(|(left, right)| left != right);
-        if let Some((left, right)) = ints.and_then(|(left, right)| left.to_doubled_ints(*right)) {
-            return Ok(left < right);
-        }
+        let items = heap.read(left.to_block())?.iter().copied().zip(heap.read(right.to_block())?.iter().copied());
+        (first, second) = items.take(4).find(|(left, right)| left != right).unwrap_or((left, right));
     }
-    heap.compare(CompareOperator::Less, left.0, right.0)
+    match first.to_doubled_ints(second) {
+        Some((first, second)) => Ok(first < second),
+        None => heap.compare(CompareOperator::Less, left, right),
+    }
 }
 
 /// Unlike the sort of the standard library, this accepts comparisons that fail or are inconsistent.
@@ -101,14 +104,14 @@ fn merge_sort(heap: &mut Heap, pairs: &mut [Pair], buffer: &mut Vec<Pair>) -> Re
     let middle = pairs.len() / 2;
     merge_sort(heap, &mut pairs[..middle], buffer)?;
     merge_sort(heap, &mut pairs[middle..], buffer)?;
-    if !is_less(heap, pairs[middle], pairs[middle - 1])? {
+    if !is_less(heap, pairs[middle].0, pairs[middle - 1].0)? {
         return Ok(());
     }
     buffer.clear();
     buffer.extend_from_slice(&pairs[..middle]);
     let (mut left, mut right) = (0, middle);
     while left < middle {
-        let takes_right = right < pairs.len() && is_less(heap, pairs[right], buffer[left])?;
+        let takes_right = right < pairs.len() && is_less(heap, pairs[right].0, buffer[left].0)?;
         pairs[left + right - middle] = if takes_right { pairs[right] } else { buffer[left] };
         *(if takes_right { &mut right } else { &mut left }) += 1;
     }
@@ -120,9 +123,9 @@ fn insertion_sort(heap: &mut Heap, pairs: &mut [Pair]) -> Result<()> {
     if pairs.len() < 2 {
         return Ok(());
     }
-    let is_descending = is_less(heap, pairs[1], pairs[0])?;
+    let is_descending = is_less(heap, pairs[1].0, pairs[0].0)?;
     let mut run_length = 2;
-    while run_length < pairs.len() && is_less(heap, pairs[run_length], pairs[run_length - 1])? == is_descending {
+    while run_length < pairs.len() && is_less(heap, pairs[run_length].0, pairs[run_length - 1].0)? == is_descending {
         run_length += 1;
     }
     if is_descending {
@@ -132,7 +135,7 @@ fn insertion_sort(heap: &mut Heap, pairs: &mut [Pair]) -> Result<()> {
         let (mut low, mut high) = (0, index);
         while low < high {
             let middle = low.midpoint(high);
-            if is_less(heap, pairs[index], pairs[middle])? {
+            if is_less(heap, pairs[index].0, pairs[middle].0)? {
                 high = middle;
             } else {
                 low = middle + 1;

@@ -12,7 +12,7 @@ use crate::objects::ExceptionClass;
 use crate::registry::get_attributes;
 use crate::value::{Kind, Value};
 
-const CACHE_LENGTH: usize = 256;
+const SET_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Member {
@@ -32,10 +32,13 @@ struct CacheEntry {
     member: Option<Member>,
 }
 
+/// Two entries, the newer first, so that two frequent queries with the same hash do not evict each other.
+type CacheSet = [Cell<CacheEntry>; 2];
+
 /// A miss costs gas, so the content must depend only on what the current stop has done.
 #[derive(Debug, Default)]
 pub(crate) struct MemberCache {
-    entries: std::cell::OnceCell<Box<[Cell<Option<CacheEntry>>; CACHE_LENGTH]>>,
+    sets: std::cell::OnceCell<Box<[CacheSet; SET_COUNT]>>,
     generation: u64,
 }
 
@@ -51,14 +54,21 @@ impl MemberCache {
         query: Query,
         search: impl FnOnce() -> Result<Option<Member>>,
     ) -> Result<Option<Member>> {
+        const UNUSED: CacheEntry = CacheEntry { generation: u64::MAX, query: [Value::UNBOUND; 3], member: None };
         let (class, start, name) = (query[0].to_payload(), query[1].to_payload(), query[2].to_payload());
         let hash = (class.wrapping_add(start).wrapping_mul(0x85eb_ca6b) ^ name).wrapping_mul(0x9e37_79b9);
-        let entries = self.entries.get_or_init(|| Box::new([const { Cell::new(None) }; CACHE_LENGTH]));
-        let slot = &entries[(hash >> (u32::BITS - CACHE_LENGTH.ilog2())) as usize];
-        match slot.get() {
-            Some(entry) if entry.generation == self.generation && entry.query == query => Ok(entry.member),
-            _ => search().inspect(|&member| slot.set(Some(CacheEntry { generation: self.generation, query, member }))),
+        let sets = self.sets.get_or_init(|| Box::new([const { [const { Cell::new(UNUSED) }; 2] }; SET_COUNT]));
+        let [newer, older] = &sets[(hash >> (u32::BITS - SET_COUNT.ilog2())) as usize];
+        let is_hit = |CacheEntry { generation, query: other, .. }| {
+            other[2] == query[2] && other[0] == query[0] && other[1] == query[1] && generation == self.generation
+        };
+        if is_hit(newer.get()) {
+            return Ok(newer.get().member);
+        } else if is_hit(older.get()) {
+            return Ok(older.get().member);
         }
+        std::hint::cold_path();
+        search().inspect(|&member| older.set(newer.replace(CacheEntry { generation: self.generation, query, member })))
     }
 }
 
@@ -129,7 +139,7 @@ impl Heap {
     }
 
     /// The member of `class` with the str `name`. Unless `start` is `None`, only the classes after it are searched.
-    #[inline]
+    #[inline(always)]
     pub(super) fn find_member(&self, class: Value, start: Value, name: Value) -> Result<Option<Member>> {
         self.members.get_or_search([class, start, name], || self.search_member(class, start, self.get_bytes(name)?))
     }

@@ -33,6 +33,7 @@ use crate::value::{Kind, Value};
 const OBJECT_TYPE: Value = get_builtin_value("object");
 const HASH_FIELD: usize = 1;
 const INSTANCE_ATTRIBUTES_FIELD: usize = 2;
+const ATTRIBUTE_CAPACITY: usize = 4;
 
 /// The fields of a class after its metaclass and its hash.
 #[derive(Clone, Copy)]
@@ -87,8 +88,10 @@ impl Heap {
     }
 
     pub(crate) fn new_instance(&mut self, class: Value, wrapped: Option<Value>) -> Result<Value> {
+        // An instance of a builtin type's subclass rarely has attributes.
+        let capacity = if wrapped.is_some() { 0 } else { ATTRIBUTE_CAPACITY };
         let fields =
-            [class, self.choose_identity_hash(), self.new_table(Kind::Dict, 0)?, wrapped.unwrap_or(Value::NONE)];
+            [class, self.choose_identity_hash(), self.new_table(Kind::Dict, capacity)?, wrapped.unwrap_or(Value::NONE)];
         self.new_object(Kind::Instance, &fields[..3 + usize::from(wrapped.is_some())])
     }
 

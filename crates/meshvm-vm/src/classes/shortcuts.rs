@@ -8,6 +8,8 @@ use crate::value::{Kind, Value};
 
 /// Marks the cached answers to whether an assignment only changes the instance's dict.
 const ASSIGNMENT_QUERY: Value = Value::TRUE;
+/// Marks the cached members that are bound to an instance.
+const METHOD_QUERY: Value = Value::FALSE;
 
 impl Heap {
     /// The class and the attributes of `value`, if that is an instance.
@@ -22,7 +24,10 @@ impl Heap {
         let Some((class, attributes)) = self.split_instance(instance) else { return Ok(None) };
         match self.find_member(class, Value::NONE, name)? {
             Some(Member::Defined(member)) if member.has_tag(Kind::Instance) => Ok(None),
-            _ => self.get_dict_item(attributes, name),
+            _ if let Some(Some(offset)) = self.locate_field(attributes, name) => {
+                self.charge(2).and_then(|()| self.load(offset)).map(Some)
+            }
+            _ => Ok(None),
         }
     }
 
@@ -30,11 +35,18 @@ impl Heap {
     #[inline(never)]
     pub(crate) fn try_find_method(&mut self, instance: Value, name: Value) -> Result<Option<Value>> {
         let Some((class, attributes)) = self.split_instance(instance) else { return Ok(None) };
-        let Some(Member::Defined(method)) = self.find_member(class, Value::NONE, name)? else { return Ok(None) };
-        let is_bound = self.symbols.runtime.is_method(method)
-            && self.get_bytes(name)? != b"__new__"
-            && self.get_dict_item(attributes, name)?.is_none();
-        Ok(is_bound.then_some(method))
+        let member = self.members.get_or_search([class, METHOD_QUERY, name], || self.search_method(class, name))?;
+        let Some(Member::Defined(method)) = member else { return Ok(None) };
+        self.charge(2)?;
+        Ok((self.locate_field(attributes, name) == Some(None)).then_some(method))
+    }
+
+    #[cold]
+    fn search_method(&self, class: Value, name: Value) -> Result<Option<Member>> {
+        let is_method =
+            |member: &Member| matches!(member, Member::Defined(value) if self.symbols.runtime.is_method(*value));
+        let is_static = self.get_bytes(name)? == b"__new__";
+        Ok(self.find_member(class, Value::NONE, name)?.filter(|member| is_method(member) && !is_static))
     }
 
     #[inline(never)]

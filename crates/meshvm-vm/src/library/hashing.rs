@@ -47,7 +47,9 @@ pub(super) const NATIVES: &[Native] = &[
     }),
     Native::new("_hashlib.HASH.digest", "self, /", |heap, &[hash, ..]| heap.new_bytes(&compute_digest(heap, hash)?)),
     Native::new("_hashlib.HASH.hexdigest", "self, /", |heap, &[hash, ..]| {
-        heap.new_str(&compute_digest(heap, hash)?.into_iter().flat_map(format_byte).collect::<String>())
+        let digits: Vec<_> =
+            compute_digest(heap, hash)?.iter().map(|byte| format_byte(*byte).map(|digit| digit as u8)).collect();
+        heap.new_ascii_str(digits.as_flattened())
     }),
 ];
 

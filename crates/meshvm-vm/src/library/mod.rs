@@ -10,6 +10,7 @@ mod format;
 mod hashing;
 mod json;
 mod number;
+mod ordered_lists;
 mod regex;
 mod text;
 
@@ -36,6 +37,7 @@ pub(crate) const NATIVES: &[&[Native]] = &[
     number::builtins::NATIVES,
     number::math::NATIVES,
     number::methods::NATIVES,
+    ordered_lists::NATIVES,
     regex::MATCH_NATIVES,
     regex::PATTERN_NATIVES,
     regex::SEARCH_NATIVES,

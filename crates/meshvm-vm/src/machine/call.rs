@@ -239,13 +239,12 @@ impl Interpreter {
         let registers = &mut self.stack[base..base + function.register_count];
         function.signature.bind(&mut self.heap, positional, keywords, registers)?;
         let mut closure_values = self.heap.read(closure)?.iter().copied();
-        for (register, parameter) in registers.iter_mut().zip(&function.code.parameters) {
-            let default = match parameter.default {
-                ParameterDefault::Required => None,
-                ParameterDefault::Constant(index) => Some(module.constants[usize::from(index)]),
-                ParameterDefault::Computed => closure_values.next(),
-            };
-            *register = register.to_option().or(default).unwrap_or(Value::UNBOUND);
+        for ((register, default), parameter) in
+            registers.iter_mut().zip(&function.defaults).zip(&function.code.parameters)
+        {
+            let is_computed = parameter.default == ParameterDefault::Computed;
+            let default = if is_computed { closure_values.next().unwrap_or(*default) } else { *default };
+            *register = register.to_option().unwrap_or(default);
         }
         let captures = &mut registers[function.signature.get_slot_count()..];
         captures.iter_mut().zip(closure_values).for_each(|(register, value)| *register = value);

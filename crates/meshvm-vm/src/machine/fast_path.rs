@@ -3,6 +3,7 @@
 use std::hint::{black_box, cold_path};
 
 use super::attribute::find_instance_method;
+use super::frames::{SMALL_CALL_SLOT_COUNT, fill_frame, fill_small_frame};
 use super::instruction::{build_collection, execute_instruction};
 use super::native_call::try_call_native;
 use super::shortcuts::{
@@ -13,10 +14,8 @@ use super::{FRAME_HEADER_LENGTH, Frame, GLOBALS_START, Interpreter, WINDOW_LENGT
 use crate::fault::{Result, new_corruption_error};
 use crate::limits::CALL_DEPTH_MAX;
 use crate::module::specialize::{COLLECTIONS, Opcode};
-use crate::module::{Function, Module, SMALL_REGISTER_COUNT_MAX};
+use crate::module::{Module, SMALL_REGISTER_COUNT_MAX};
 use crate::value::{Kind, Value, copy_values};
-
-const SMALL_ARGUMENT_COUNT_MAX: usize = 4;
 
 /// In all but the last two cases, the current instruction is paid for.
 pub(super) enum Exit {
@@ -27,24 +26,6 @@ pub(super) enum Exit {
     Yield(Value),
     HeapFull,
     SliceEnd,
-}
-
-/// Writes the header and the registers of a frame at the start of `slots`. The number of `arguments`, with the receiver,
-/// is among `Function::plain_argument_counts`.
-#[inline(never)]
-fn fill_frame(
-    slots: &mut [Value],
-    callee: &Function,
-    receiver: Option<Value>,
-    arguments: &[Value],
-    captures: &[Value],
-) {
-    slots[..FRAME_HEADER_LENGTH + callee.register_count].fill(Value::UNBOUND);
-    let (registers, first_index) = (&mut slots[FRAME_HEADER_LENGTH..], usize::from(receiver.is_some()));
-    copy_values(registers, receiver.as_slice());
-    copy_values(&mut registers[first_index..], arguments);
-    copy_values(&mut registers[first_index + arguments.len()..], &callee.defaults[first_index + arguments.len()..]);
-    copy_values(&mut registers[callee.defaults.len()..], captures);
 }
 
 impl Interpreter {
@@ -192,22 +173,59 @@ impl Interpreter {
                         }
                     };
                 }
+                /// Enters a function. With `is_small`, the arguments are known to match its `small_argument_count`.
+                macro_rules! call_function {
+                    ($index:expr, $captures:expr, $receiver:expr, $is_small:expr) => {{
+                        let (index, captures, receiver): (usize, &[Value], Option<Value>) =
+                            ($index, $captures, $receiver);
+                        let callee = require!(module.functions.get(index).filter(|_| frames.len() < CALL_DEPTH_MAX));
+                        let argument_count = usize::from(operation.target);
+                        let given_count = usize::from(receiver.is_some()) + argument_count;
+                        let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
+                        if ($is_small || (callee.small_argument_count == given_count && captures.is_empty()))
+                            && let Ok(register_count) = u8::try_from(function.register_count)
+                            && let Some(slots) = stack[frame.base..].first_chunk_mut()
+                        {
+                            fill_small_frame(slots, register_count, receiver, operation.left, operation.target as u8);
+                        } else {
+                            cold_path();
+                            if !callee.plain_argument_counts.contains(&given_count)
+                                || callee.closure_length != captures.len()
+                            {
+                                exit!(Ok(Exit::Control));
+                            }
+                            // A small call arrives here if the stack must grow, which its gas must not depend on.
+                            charge!(callee.register_count.saturating_sub(SMALL_REGISTER_COUNT_MAX) / 4);
+                            if stack.len() < base + SMALL_CALL_SLOT_COUNT {
+                                stack.resize(base + SMALL_CALL_SLOT_COUNT, Value::UNBOUND);
+                            }
+                            let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
+                            let arguments = &caller_slots[frame.base + usize::from(operation.left)..][..argument_count];
+                            fill_frame(slots, callee, receiver, arguments, captures);
+                        }
+                        let depth = frames.len();
+                        let caller = &mut frames[depth - 1];
+                        (caller.address, caller.result_register) =
+                            (get_next_address!() - 1, operation.destination.into());
+                        frame = Frame { function: index, address: 0, base, result_register: 0 };
+                        frames.push(frame);
+                        (function, address) = (callee, 0);
+                        continue 'frames;
+                    }};
+                }
                 /// Follows a `ForNext` whose iterator has no shortcut to an item.
                 macro_rules! end_iteration {
                     () => {{
-                        let is_at_head = usize::from(operation.next) == get_next_address!();
-                        if is_at_head && heap.is_pending_generator(register!(left)).unwrap_or(false) {
+                        // The operation may be a copy at the end of the loop.
+                        upcoming = operations[operation.next.into()..].iter();
+                        if heap.is_pending_generator(register!(left)).unwrap_or(false) {
                             exit!(Ok(Exit::Resume(register!(left))))
                         }
-                        if heap.try_finish_iterator(register!(left)).is_some() {
-                            jump!(operation.target)
-                        } else if is_at_head {
-                            break 'operations;
-                        }
-                        jump!(operation.next - 1)
+                        require!(heap.try_finish_iterator(register!(left)));
+                        jump!(operation.target)
                     }};
                 }
-                let (callee, receiver) = match operation.opcode {
+                match operation.opcode {
                     Opcode::Generic => break 'operations,
                     Opcode::Move => assign!(Some(register!(right))),
                     Opcode::MoveConstant => assign!(Some(operation.constant)),
@@ -399,10 +417,16 @@ impl Interpreter {
                         assign_and_check_heap!(Value::NONE)
                     }
                     Opcode::Length => assign!(get_length(heap, register!(left)).map(Value::from_usize)),
-                    Opcode::Call => (right!(), None),
+                    Opcode::CallSmall => call_function!(operation.next.into(), &[], None, true),
+                    Opcode::Call => {
+                        let (index, captures) = require!(get_callee(heap, right!()));
+                        call_function!(index, captures, None, false)
+                    }
                     Opcode::CallMethod if register!(right).has_tag(Kind::Instance) => {
                         let receiver = register!(right);
-                        (require!(call_heap!(heap.try_find_method(receiver, operation.constant))), Some(receiver))
+                        let method = require!(call_heap!(heap.try_find_method(receiver, operation.constant)));
+                        let (index, captures) = require!(get_callee(heap, method));
+                        call_function!(index, captures, Some(receiver), false)
                     }
                     Opcode::CallMethod => {
                         let receiver = register!(right);
@@ -430,44 +454,7 @@ impl Interpreter {
                         (function, address) = (&module.functions[frame.function], frame.address + 1);
                         continue 'frames;
                     }
-                };
-                let (callee_index, captures) = require!(get_callee(heap, callee));
-                let callee = require!(module.functions.get(callee_index));
-                let (receiver_count, argument_count) = (usize::from(receiver.is_some()), usize::from(operation.target));
-                require!((frames.len() < CALL_DEPTH_MAX && callee.closure_length == captures.len()).then_some(()));
-                let base = frame.base + function.register_count + FRAME_HEADER_LENGTH;
-                let first_argument = usize::from(operation.left);
-                if callee.small_argument_count == Some((receiver_count + argument_count) as u8)
-                    && argument_count <= SMALL_ARGUMENT_COUNT_MAX
-                    && let Some(&arguments) = registers[first_argument..].first_chunk::<SMALL_ARGUMENT_COUNT_MAX>()
-                    && let Some(slots) = stack.get_mut(base - FRAME_HEADER_LENGTH..base + WINDOW_LENGTH)
-                {
-                    // Copies of constant length take no branches. Each overwrites the excess of the one before.
-                    let (header, slots) = slots.split_at_mut(FRAME_HEADER_LENGTH);
-                    header.fill(Value::UNBOUND);
-                    slots[0] = receiver.unwrap_or(Value::UNBOUND);
-                    slots[receiver_count..][..SMALL_ARGUMENT_COUNT_MAX].copy_from_slice(&arguments);
-                    slots[receiver_count + argument_count..][..SMALL_REGISTER_COUNT_MAX].fill(Value::UNBOUND);
-                } else {
-                    if !callee.plain_argument_counts.contains(&(receiver_count + argument_count)) {
-                        exit!(Ok(Exit::Control));
-                    }
-                    // A small call arrives here if the stack must grow, which its gas must not depend on.
-                    charge!(callee.register_count.saturating_sub(SMALL_REGISTER_COUNT_MAX) / 4);
-                    if stack.len() < base + WINDOW_LENGTH {
-                        stack.resize(base + WINDOW_LENGTH, Value::UNBOUND);
-                    }
-                    let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
-                    let arguments = &caller_slots[frame.base + first_argument..][..argument_count];
-                    fill_frame(slots, callee, receiver, arguments, captures);
                 }
-                if let Some(caller) = frames.last_mut() {
-                    (caller.address, caller.result_register) = (get_next_address!() - 1, operation.destination.into());
-                }
-                frame = Frame { function: callee_index, address: 0, base, result_register: 0 };
-                frames.push(frame);
-                (function, address) = (callee, 0);
-                continue 'frames;
             }
             match call_heap!(execute_instruction(heap, module, function, globals, window, get_next_address!() - 1)) {
                 Some(next_address) => address = next_address,

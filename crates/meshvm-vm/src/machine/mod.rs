@@ -4,6 +4,7 @@ mod attribute;
 mod call;
 mod delegation;
 mod fast_path;
+mod frames;
 mod generator;
 mod image;
 mod instruction;

@@ -25,7 +25,8 @@ pub(crate) use name::QualifiedName;
 use snapshot::Snapshot;
 use specialize::Operation;
 
-/// The number of registers that a call clears without a loop.
+/// The numbers of arguments and of registers that a call copies and clears without a loop.
+pub(crate) const SMALL_ARGUMENT_COUNT_MAX: usize = 4;
 pub(crate) const SMALL_REGISTER_COUNT_MAX: usize = 14;
 
 /// Why bytes are not a valid module.
@@ -81,9 +82,9 @@ pub(crate) struct Function {
     pub register_count: usize,
     /// The numbers of positional arguments with which a call only has to copy them, `defaults` and the captures.
     pub plain_argument_counts: std::ops::Range<usize>,
-    /// The number of parameters, if calls with that many arguments are plain, there are no captures, and there are at most
-    /// `SMALL_REGISTER_COUNT_MAX` registers.
-    pub small_argument_count: Option<u8>,
+    /// The number of parameters if that is a plain count, there are no captures, and the `SMALL_..` limits hold. Otherwise
+    /// `usize::MAX`.
+    pub small_argument_count: usize,
     /// For each parameter, its constant default or unbound.
     pub defaults: Box<[Value]>,
     /// The number of values of `MakeFunction`.
@@ -153,12 +154,13 @@ impl Module {
             let plain_argument_counts = if is_plain { signature.get_plain_argument_counts() } else { 0..0 };
             let is_small = plain_argument_counts.contains(&code.parameters.len())
                 && code.capture_count == 0
+                && code.parameters.len() <= SMALL_ARGUMENT_COUNT_MAX
                 && usize::from(code.register_count) <= SMALL_REGISTER_COUNT_MAX;
             functions.push(Function {
                 operations: specialize::specialize(&code, &liveness, &program.constants, &pool.values),
                 register_count: code.register_count.into(),
                 plain_argument_counts,
-                small_argument_count: is_small.then_some(code.parameters.len() as u8),
+                small_argument_count: if is_small { code.parameters.len() } else { usize::MAX },
                 defaults: code.parameters.iter().map(get_default).collect(),
                 closure_length: get_closure_length(&code),
                 signature,
@@ -166,6 +168,7 @@ impl Module {
                 liveness,
             });
         }
+        specialize::select_small_calls(&mut functions);
         Ok(Self {
             hash: blake3::hash(bytes).into(),
             is_atomic: program.is_atomic,

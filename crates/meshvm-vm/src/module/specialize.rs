@@ -102,6 +102,8 @@ pub(crate) enum Opcode {
     Length,
     /// Calls `right` with `target` arguments from `left` on.
     Call,
+    /// `Call` of the function number `next`, whose `small_argument_count` is `target`.
+    CallSmall,
     /// Calls the method named `constant` (constant number `next`) of the register `right`, with arguments as in `Call`.
     CallMethod,
     /// `destination = left.constant`, for an instance.
@@ -177,6 +179,20 @@ pub(super) fn specialize(
         }
     }
     operations
+}
+
+/// Replaces each `Call` of a constant function with `CallSmall` where that applies.
+pub(super) fn select_small_calls(functions: &mut [super::Function]) {
+    let argument_counts: Vec<_> = functions.iter().map(|function| function.small_argument_count).collect();
+    for operation in functions.iter_mut().flat_map(|function| &mut function.operations) {
+        let index = operation.constant.to_payload() as u16;
+        if operation.opcode == Opcode::Call
+            && operation.constant.has_tag(Kind::Function)
+            && argument_counts[usize::from(index)] == usize::from(operation.target)
+        {
+            (operation.opcode, operation.next) = (Opcode::CallSmall, index);
+        }
+    }
 }
 
 impl Specializer<'_> {

@@ -94,10 +94,9 @@ pub(crate) fn get_packable_entries([counts, storage, metadata]: [Value; 3]) -> O
 impl Heap {
     /// An empty dict, set or frozenset with room for `capacity` entries.
     pub(crate) fn new_table(&mut self, kind: Kind, capacity: usize) -> Result<Value> {
-        let dict =
-            self.new_object(kind, &[Value::ZERO, Value::from_block(Kind::Storage, Block::default()), Value::ZERO])?;
-        if capacity > 0 {
-            let entries = self.allocate(capacity.saturating_mul(2))?;
+        let entries = if capacity > 0 { self.allocate(capacity.saturating_mul(2))? } else { Block::default() };
+        let dict = self.new_object(kind, &[Value::ZERO, Value::from_block(Kind::Storage, entries), Value::ZERO])?;
+        if capacity > LINEAR_SEARCH_CAPACITY_MAX {
             self.set_entries(dict, entries, 0)?;
         }
         Ok(dict)
@@ -342,7 +341,7 @@ impl Heap {
 
     /// The heap offset of the value of `key`, if `dict` has one. The outer `None` means that this needs the general search.
     #[inline(always)]
-    fn locate_field(&self, dict: Value, key: Value) -> Option<Option<usize>> {
+    pub(crate) fn locate_field(&self, dict: Value, key: Value) -> Option<Option<usize>> {
         let fields @ [counts, storage, metadata] = self.try_read_fields(dict)?;
         if !storage.has_tag(Kind::Storage) {
             let [keys, values] = self.get_packed_blocks(fields)?;

@@ -90,6 +90,13 @@ impl Heap {
         self.replace_items(list, length..length, &[item])
     }
 
+    /// `items` are those of `list`, and not empty.
+    #[inline]
+    pub(crate) fn remove_last_item(&mut self, list: Value, items: Block) -> Result<()> {
+        self.store(items.offset + items.length - 1, Value::ZERO)?;
+        self.store_field(list, LENGTH_FIELD, Value::from_usize(items.length - 1))
+    }
+
     /// `list[range] = replacement`.
     pub(crate) fn replace_items(&mut self, list: Value, range: Range<usize>, replacement: &[Value]) -> Result<()> {
         let items = self.get_item_block(list)?;

@@ -12,6 +12,10 @@ impl Heap {
         Ok(Value::from_span(Kind::Str, Span { is_known_ascii: text.is_ascii(), ..span }))
     }
 
+    pub(crate) fn new_ascii_str(&mut self, ascii: &[u8]) -> Result<Value> {
+        Ok(Value::from_span(Kind::Str, Span { is_known_ascii: true, ..self.new_span(ascii)? }))
+    }
+
     pub(crate) fn new_bytes(&mut self, content: &[u8]) -> Result<Value> {
         Ok(Value::from_span(Kind::Bytes, self.new_span(content)?))
     }

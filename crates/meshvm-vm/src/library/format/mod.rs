@@ -39,7 +39,7 @@ pub(super) fn convert_to_str(heap: &mut Heap, value: Value, conversion: Conversi
         return Ok(value);
     } else if let Some(int) = value.to_small_int() {
         heap.charge(8)?;
-        return heap.new_str(itoa::Buffer::new().format(int));
+        return heap.new_ascii_str(itoa::Buffer::new().format(int).as_bytes());
     }
     let mut output = String::new();
     write_value(heap, value, conversion, &mut output)?;
@@ -58,6 +58,16 @@ pub(crate) fn format_field(
     }
     if heap.get_str(specification)?.is_empty() {
         return convert_to_str(heap, value, conversion);
+    }
+    // As in `f"{index:04d}"`, from which most keys are made.
+    if let (Some(int @ 0..), Conversion::None) = (value.to_small_int(), conversion)
+        && let [b'0', width @ b'1'..=b'9'] | [b'0', width @ b'1'..=b'9', b'd'] = *heap.get_bytes(specification)?
+    {
+        let (mut buffer, mut text) = (itoa::Buffer::new(), [b'0'; 20]);
+        let digits = buffer.format(int).as_bytes();
+        text[20 - digits.len()..].copy_from_slice(digits);
+        heap.charge(12)?;
+        return heap.new_ascii_str(&text[20 - digits.len().max(usize::from(width - b'0'))..]);
     }
     let value = if conversion == Conversion::None {
         heap.unwrap_instance(value)

@@ -50,9 +50,16 @@ pub(crate) fn parse_int(text: &[u8], base: u32) -> Result<Option<BigInt>> {
         (_, 0) => (10, unsigned),
         _ => (base, unsigned),
     };
-    let values = digits.iter().filter(|byte| **byte != b'_').map(|byte| Some(char::from(*byte).to_digit(radix)? as u8));
-    let has_empty_group = digits.split(|byte| *byte == b'_').any(<[u8]>::is_empty);
-    let Some(values) = values.collect::<Option<Vec<u8>>>().filter(|_| !has_empty_group) else { return Ok(None) };
+    let mut values = Vec::with_capacity(digits.len());
+    for group in digits.split(|byte| *byte == b'_') {
+        if group.is_empty() {
+            return Ok(None);
+        }
+        values.extend(group.iter().map(|byte| char::from(*byte).to_digit(36).unwrap_or(36) as u8));
+    }
+    if values.iter().any(|value| u32::from(*value) >= radix) {
+        return Ok(None);
+    }
     if values.len() > DECIMAL_DIGIT_COUNT_MAX && !radix.is_power_of_two() {
         return Err(new_digit_count_error());
     }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use regex_automata::nfa::thompson::{NFA, State};
+use regex_automata::nfa::thompson::{NFA, State, Transition};
 use regex_automata::util::look::Look;
 use regex_automata::util::primitives::StateID;
 
@@ -16,6 +16,8 @@ pub(super) const UNSET: u32 = u32::MAX;
 
 /// The bound on the memory of one search.
 const WORKSPACE_BYTES_MAX: usize = 64 << 20;
+const SKIPPED_BYTES_PER_STEP: usize = 4;
+const INITIAL_STACK_CAPACITY: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Anchor {
@@ -38,6 +40,28 @@ pub(super) struct Automaton {
     /// For each state, its index among the branching states.
     branch_indices: Vec<usize>,
     branch_count: usize,
+    /// For each byte, whether a match can start at it.
+    first_bytes: [bool; 256],
+}
+
+/// Ignores assertions, so it may include too many bytes.
+fn find_first_bytes(nfa: &NFA) -> [bool; 256] {
+    let (mut first_bytes, mut is_visited) = ([false; 256], vec![false; nfa.states().len()]);
+    let mut pending = vec![nfa.start_anchored()];
+    while let Some(state) = pending.pop() {
+        let mut add_range = |range: &Transition| first_bytes[range.start.into()..=range.end.into()].fill(true);
+        match nfa.state(state) {
+            _ if std::mem::replace(&mut is_visited[state], true) => {}
+            State::ByteRange { trans } => add_range(trans),
+            State::Sparse(sparse) => sparse.transitions.iter().for_each(add_range),
+            State::Look { next, .. } | State::Capture { next, .. } => pending.push(*next),
+            State::Union { alternates } => pending.extend(alternates),
+            State::BinaryUnion { alt1, alt2 } => pending.extend([alt1, alt2]),
+            State::Fail => {}
+            State::Dense(_) | State::Match { .. } => return std::array::from_fn(|byte| is_character_start(byte as u8)),
+        }
+    }
+    first_bytes
 }
 
 impl Automaton {
@@ -48,7 +72,8 @@ impl Automaton {
             branch_count += usize::from(matches!(state, State::Union { .. } | State::BinaryUnion { .. }));
             index
         };
-        Automaton { branch_indices: nfa.states().iter().map(assign_index).collect(), nfa, branch_count }
+        let branch_indices = nfa.states().iter().map(assign_index).collect();
+        Automaton { branch_indices, first_bytes: find_first_bytes(&nfa), nfa, branch_count }
     }
 
     pub(super) fn count_states(&self) -> usize {
@@ -119,7 +144,7 @@ impl<'a> Matcher<'a> {
         Matcher {
             automaton,
             subject,
-            stack: Vec::new(),
+            stack: Vec::with_capacity(INITIAL_STACK_CAPACITY),
             visited: Vec::new(),
             slots,
             remaining_steps: 0,
@@ -135,7 +160,11 @@ impl<'a> Matcher<'a> {
         self.consume_steps(self.slots.len())?;
         let end_min = if anchor == Anchor::Both { self.subject.len() } else { start + usize::from(must_advance) };
         let last_start = if anchor == Anchor::None { self.subject.len() } else { start };
-        for offset in (start..=last_start).filter(|offset| is_character_boundary(self.subject, *offset)) {
+        for offset in start..=last_start {
+            if self.subject.get(offset).is_some_and(|byte| !self.automaton.first_bytes[usize::from(*byte)]) {
+                self.consume_steps(usize::from(offset % SKIPPED_BYTES_PER_STEP == 0))?;
+                continue;
+            }
             self.stack.push(Frame::Explore { state: self.automaton.nfa.start_anchored(), offset: offset as u32 });
             while let Some(frame) = self.stack.pop() {
                 match frame {
@@ -184,7 +213,7 @@ impl<'a> Matcher<'a> {
     }
 
     /// Returns the first alternative and defers the others, unless the branch was already explored at `offset`.
-    #[inline]
+    #[inline(always)]
     fn branch(
         &mut self,
         state: StateID,
@@ -207,9 +236,12 @@ impl<'a> Matcher<'a> {
         }
         self.visited[word_index] |= mask;
         self.consume_steps(alternatives.len() / 4)?;
-        let deferred = alternatives.iter().skip(1).rev();
-        self.stack.extend(deferred.map(|state| Frame::Explore { state: *state, offset: offset as u32 }));
-        Ok(alternatives.first().copied())
+        let Some((first, deferred)) = alternatives.split_first() else { return Ok(None) };
+        deferred
+            .iter()
+            .rev()
+            .for_each(|state| self.stack.push(Frame::Explore { state: *state, offset: offset as u32 }));
+        Ok(Some(*first))
     }
 
     fn check_assertion(&self, look: Look, offset: usize) -> bool {

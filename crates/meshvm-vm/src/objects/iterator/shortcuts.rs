@@ -19,26 +19,27 @@ impl Heap {
         self.try_read_fields(iterator)
     }
 
-    /// Stores the int `value` in an iterator that `try_read_iterator` has accepted, which needs no write barrier.
+    /// Stores ints, or previous values, in an iterator that `try_read_iterator` has accepted. That needs no write barrier.
     #[inline(always)]
-    fn set_iterator_field(&mut self, iterator: Value, index: usize, value: Value) {
-        self.words[iterator.to_block().offset + index] = value;
+    fn set_iterator_fields<const N: usize>(&mut self, iterator: Value, first_index: usize, values: [Value; N]) {
+        let offset = iterator.to_block().offset;
+        self.words[offset..offset + 4][first_index..][..N].copy_from_slice(&values);
     }
 
     /// The next item of an iterator over a range, a decoded sequence, ASCII text, or the keys or values of a table.
     #[inline(always)]
     pub(crate) fn try_advance_iterator(&mut self, iterator: Value) -> Option<Value> {
-        match self.try_read_iterator(iterator)?[MODE_FIELD] {
-            SEQUENCE => self.try_advance_in_sequence(iterator),
-            RANGE => {
-                let [_, item, remaining_count, step] = self.words[iterator.to_block().offset..].first_chunk_mut()?;
-                let (doubled_item, doubled_step) = item.to_doubled_ints(*step)?;
-                let next_item = doubled_item.checked_add(doubled_step)?;
-                *remaining_count = Value::from_usize(remaining_count.to_usize().checked_sub(1)?);
-                Some(std::mem::replace(item, Value::from_doubled_int(next_item)))
-            }
-            _ => self.try_advance_in_collection(iterator),
+        let [mode, item, remaining_count, step] = self.try_read_iterator(iterator)?;
+        if mode == SEQUENCE {
+            return self.try_advance_in_sequence(iterator);
+        } else if mode != RANGE {
+            return self.try_advance_in_collection(iterator);
         }
+        let (doubled_item, doubled_step) = item.to_doubled_ints(step)?;
+        let (doubled_count, _) = remaining_count.to_doubled_ints(Value::ZERO).filter(|(count, _)| *count > 0)?;
+        let fields = [doubled_item.checked_add(doubled_step)?, doubled_count - 2].map(Value::from_doubled_int);
+        self.set_iterator_fields(iterator, SOURCE_FIELD, fields);
+        Some(item)
     }
 
     #[inline(always)]
@@ -47,7 +48,7 @@ impl Heap {
         let index = position.to_usize();
         let items = self.try_get_item_block(source).filter(|items| index < items.length)?;
         let item = *self.words.get(items.offset + index)?;
-        self.set_iterator_field(iterator, POSITION_FIELD, Value::from_usize(index + 1));
+        self.set_iterator_fields(iterator, POSITION_FIELD, [Value::from_usize(index + 1)]);
         Some(item)
     }
 
@@ -69,7 +70,7 @@ impl Heap {
             }
             _ => return None,
         };
-        self.set_iterator_field(iterator, POSITION_FIELD, Value::from_usize(index + 1));
+        self.set_iterator_fields(iterator, POSITION_FIELD, [Value::from_usize(index + 1)]);
         Some(item)
     }
 
@@ -91,7 +92,7 @@ impl Heap {
             ZIP if source.to_block().length == 2 => return self.try_advance_both(self.try_read_fields(source)?),
             _ => return None,
         };
-        self.set_iterator_field(iterator, POSITION_FIELD, next_position);
+        self.set_iterator_fields(iterator, POSITION_FIELD, [next_position]);
         Some(pair)
     }
 
@@ -100,8 +101,7 @@ impl Heap {
         let [_, source, position, _] = self.try_read_iterator(first)?;
         let first_item = self.try_advance_iterator(first)?;
         let Some(second_item) = self.try_advance_iterator(second) else {
-            self.set_iterator_field(first, SOURCE_FIELD, source);
-            self.set_iterator_field(first, POSITION_FIELD, position);
+            self.set_iterator_fields(first, SOURCE_FIELD, [source, position]);
             return None;
         };
         Some([first_item, second_item])
@@ -114,9 +114,7 @@ impl Heap {
             [SEQUENCE, source, position, _] => position.to_usize() >= self.try_get_item_block(source)?.length,
             [mode, _, position, _] => mode == RANGE && position == Value::ZERO,
         };
-        has_ended.then(|| {
-            self.set_iterator_field(iterator, MODE_FIELD, IteratorMode::Exhausted.to_value());
-            self.set_iterator_field(iterator, SOURCE_FIELD, Value::ZERO);
-        })
+        has_ended
+            .then(|| self.set_iterator_fields(iterator, MODE_FIELD, [IteratorMode::Exhausted.to_value(), Value::ZERO]))
     }
 }
