@@ -33,7 +33,10 @@ pub use reader::{
 };
 pub use to_json::{write_json, write_json_string};
 pub use validate::validate;
-pub use writer::{write_array_header, write_bool, write_float, write_int, write_map_header, write_nil, write_str};
+pub use writer::{
+    write_array_header, write_bool, write_float, write_int, write_map_header, write_nil, write_short_ascii_str,
+    write_str,
+};
 
 /// The largest number of containers that may enclose one another.
 pub const NESTING_DEPTH_MAX: usize = 128;

@@ -44,6 +44,19 @@ pub fn write_str(value: &str, output: &mut Vec<u8>) {
     output.extend_from_slice(value.as_bytes());
 }
 
+/// Writes the first `length` of `bytes` as a str if they are ASCII, and returns whether it has.
+#[inline(always)]
+pub fn write_short_ascii_str(bytes: &[u8; 16], length: usize, output: &mut Vec<u8>) -> bool {
+    let high_bits = u128::from_le_bytes(*bytes) & u128::from_le_bytes([0x80; 16]);
+    let is_ascii = length <= high_bits.trailing_zeros() as usize / 8;
+    if is_ascii {
+        let end = output.len() + 1 + length;
+        write_marked(0xa0 | length as u8, *bytes, output);
+        output.truncate(end);
+    }
+    is_ascii
+}
+
 /// # Panics
 /// If `element_count` exceeds `u32::MAX`.
 #[inline]

@@ -1,6 +1,8 @@
 //! Encoding, with the conversions of Python's `json`. A container that was never decoded is copied as it is.
 
-use meshvm_document::{NESTING_DEPTH_MAX, write_array_header, write_bool, write_float, write_int, write_map_header};
+use meshvm_document::{
+    NESTING_DEPTH_MAX, write_array_header, write_bool, write_float, write_int, write_map_header, write_short_ascii_str,
+};
 
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception, new_corruption_error};
@@ -36,9 +38,26 @@ impl Encoder<'_> {
     }
 
     /// `depth` is the number of enclosing containers.
-    #[inline]
+    #[inline(always)]
     fn write_value(&mut self, value: Value, depth: usize) -> Result<()> {
         self.heap.charge(3)?;
+        if let Some(int) = value.to_small_int() {
+            write_int(int, self.output);
+            return Ok(());
+        }
+        // Most strs are short keys, for which validation as UTF-8 and a call of `memcpy` would cost more than all the rest.
+        let span = value.to_span();
+        if value.has_tag(Kind::Str)
+            && !span.is_in_input
+            && let Some(bytes) = self.heap.get_heap_bytes().get(span.offset..).and_then(<[u8]>::first_chunk)
+            && write_short_ascii_str(bytes, span.length, self.output)
+        {
+            return Ok(());
+        }
+        self.write_other_value(value, depth)
+    }
+
+    fn write_other_value(&mut self, value: Value, depth: usize) -> Result<()> {
         match (value.kind(), self.heap.get_number(value)) {
             (Kind::None, _) => meshvm_document::write_nil(self.output),
             (Kind::Bool, _) => write_bool(value == Value::TRUE, self.output),
@@ -52,14 +71,7 @@ impl Encoder<'_> {
             }
             (Kind::Str, _) => {
                 self.check_length(value.to_span().length)?;
-                match self.heap.get_bytes(value)? {
-                    // Validating a key as UTF-8 would cost more than all the rest.
-                    bytes if bytes.len() < 32 && bytes.is_ascii() => {
-                        self.output.push(0xa0 | bytes.len() as u8);
-                        self.output.extend_from_slice(bytes);
-                    }
-                    _ => meshvm_document::write_str(self.heap.get_str(value)?, self.output),
-                }
+                meshvm_document::write_str(self.heap.get_str(value)?, self.output);
             }
             (Kind::List | Kind::Tuple | Kind::Dict, _) => self.write_container(value, depth)?,
             (Kind::Instance, _) if self.heap.unwrap_instance(value) != value => {

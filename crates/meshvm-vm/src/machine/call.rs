@@ -196,7 +196,12 @@ impl Interpreter {
         let arguments = bind_native_arguments(heap, module, builtin, positional, keywords)?;
         let result = match builtin.implementation {
             Implementation::Function(function) | Implementation::Property(function) => function(heap, &arguments),
-            Implementation::StopFunction(function) => function(heap, &mut self.stop, host, &arguments),
+            Implementation::StopFunction(function) => {
+                let start = heap.words.len();
+                let result = function(heap, &mut self.stop, host, &arguments);
+                self.postpone_collection(start);
+                result
+            }
             Implementation::Hop => return Ok(Flow::Hop { partition: heap.unwrap_instance(arguments[0]) }),
             Implementation::RepeatInstruction => Err(new_corruption_error()),
             Implementation::Abstract => Err(unsupported!("cannot create '{}' instances in meshvm", builtin.name)),

@@ -45,6 +45,8 @@ const FRAME_HEADER_LENGTH: usize = 2;
 const WINDOW_LENGTH: usize = 256;
 /// The least growth of the heap, in words, between two collections within a stop.
 const COLLECTION_INTERVAL_MIN: usize = 32 << 10;
+/// A larger read is followed by a collection, which enforces the memory limit.
+const POSTPONING_READ_WORDS_MAX: usize = 1 << 20;
 /// The size of the buffers that an idle machine may keep for the next stop.
 const IDLE_BYTES_MAX: usize = 2 << 20;
 
@@ -308,6 +310,15 @@ impl Interpreter {
                 Flow::Continue => {}
                 flow => return Ok(flow),
             }
+        }
+    }
+
+    /// Follows a read of records, which the heap has from `start` on. They are all reachable, so a collection would only
+    /// copy them, unless the nursery has much else.
+    fn postpone_collection(&mut self, start: usize) {
+        let length = self.heap.words.len();
+        if start - self.heap.nursery_start < COLLECTION_INTERVAL_MIN && length - start < POSTPONING_READ_WORDS_MAX {
+            self.collection_threshold = self.collection_threshold.max(length + (length - start));
         }
     }
 

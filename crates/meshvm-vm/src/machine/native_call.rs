@@ -21,7 +21,9 @@ pub(super) fn bind_native_arguments(
 ) -> Result<Arguments> {
     heap.charge(NATIVE_CALL_GAS)?;
     let mut arguments = [Value::UNBOUND; NATIVE_PARAMETER_COUNT_MAX];
-    if let Err(fault) = builtin.signature.bind(heap, positional, keywords, &mut arguments) {
+    if keywords.is_empty() && builtin.plain_argument_counts.contains(&positional.len()) {
+        copy_values(&mut arguments, positional);
+    } else if let Err(fault) = builtin.signature.bind(heap, positional, keywords, &mut arguments) {
         return Err(
             crate::omissions::refuse_omitted_parameter(heap, builtin, positional.len(), keywords).unwrap_or(fault)
         );

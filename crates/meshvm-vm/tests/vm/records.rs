@@ -115,3 +115,24 @@ fn key_offsets_change_neither_results_nor_gas_nor_images() {
         assert_eq!(run_on_host(&mut runner, &mut IndexedPartition(partition)), (outcome, states), "seed {seed}");
     }
 }
+
+#[test]
+fn short_strs_are_encoded_without_the_bytes_that_follow_them() {
+    for text in ["0123456789abcdefgh", "0123456é89abcdefgh", "0123456789abcdefäh"] {
+        let source = format!("def main(request):\n    return ['{text}'[:length] for length in range(19)]");
+        let prefixes: Vec<String> = (0..19).map(|length| text.chars().take(length).collect()).collect();
+        let expected = parse_json(&format!("{prefixes:?}"));
+        assert_eq!(Runner::new(&source).run("null").value.as_deref(), Some(&expected[..]));
+    }
+}
+
+#[test]
+fn large_scan_costs_no_more_gas_per_record_than_a_small_one() {
+    let mut runner =
+        Runner::new("from meshvm import hop, scan\ndef main(request):\n    hop('a')\n    return len(scan())");
+    let [small_gas, large_gas] = [100, 10_000].map(|record_count| {
+        let records = (0..record_count).map(|index| (format!("{index:05}"), parse_json(r#"{"zone": 1}"#).into()));
+        run_on_host(&mut runner, &mut Partition::from_iter(records)).0.usage.gas_used
+    });
+    assert!(large_gas <= 100 * small_gas, "{small_gas} and {large_gas} gas");
+}
