@@ -164,3 +164,42 @@ In the relayed profile, system calls take 79 µs and the socket tasks, with thei
 |---|---|---|---|---|
 | Thin LTO | 71.4, 64.5, 59.7, 67.3, 67.7 | 284, 315 | 55 MB | About 4 min |
 | Fat LTO, one codegen unit | 61.3, 70.5, 56.4, 68.4, 65.0 | 271, 302 | 41 MB | 16 min |
+
+## Third pass: what bounds the wall time
+
+**Half the CPU per stop was missed again.** `bench main --seed 1` ran on 32 nodes of an idle 32-vCPU VM, at `b9d852a` with
+switches, alternating. Each row changes one thing. The job has 1.13 million stops.
+
+| Option | Wall time, s | Last launch acknowledged, s | Nodes' CPU, s |
+|---|---|---|---|
+| None, six runs | 4.17 to 4.80 | 2.77 to 3.49 | 88 to 101 |
+| The data directories on tmpfs, as a control | 3.49, 3.72, 3.58 | 1.53, 1.63, 1.53 | 87, 93, 90 |
+| Huge pages for the heap; the largest node takes 240 MB instead of 155 | 4.30, 4.22, 4.34 | 2.12, 2.34, 2.69 | 99, 91, 97 |
+| The allocator never returns memory | 4.41, 4.30, 4.70 | 3.02, 2.88, 3.42 | 92, 91, 98 |
+| One shard per node | 4.33, 4.45, 4.37 | 3.24, 3.14, 3.18 | 89, 94, 88 |
+| Rounds of 8 ms | 5.18, 4.69, 4.83 | 3.03, 2.92, 3.16 | 93, 89, 88 |
+| I/O threads for any node above 93% of a core | 4.59, 4.73, 4.68 | 3.09, 3.46, 3.41 | 97, 102, 98 |
+| `SCHED_BATCH` | 4.44, 4.45, 4.56 | 3.30, 3.29, 3.10 | 95, 91, 96 |
+| Each core thread pinned to a vCPU, which its later threads inherit | 10.07, 7.90, 11.60 | 2.78, 3.27, 3.23 | 143, 128, 161 |
+
+- **The disk bounds the launches, and the client does not.** On tmpfs, the same client finishes them in half the time. The third row
+  led to [a huge page for the log's buffer](log-writes.md#a-huge-page-for-direct-writes), the only change that was kept.
+- **The CPUs bound the job.** With the client's 10 s, it needs about 105 CPU-seconds, which is 3.3 s on 32 vCPUs. On tmpfs they are 87% busy.
+- **Skew limits the end.** After the launches, the busiest core thread runs for about 95% of the time, and the average one for 70%.
+
+On top of the huge page (4.35 to 4.83 s, on another VM), a launch window that never shrinks took 4.45, 4.44 and 4.59 s, and rounds of 2 ms
+took 4.62, 4.51 and 4.25 s. Both are within the spread.
+
+Simultaneous runs of `main --nodes 8 --programs 12000 -- --io-threads 0` on a busy machine, in CPU-seconds of the nodes:
+
+| Option | With it | Without it |
+|---|---|---|
+| Thin LTO with one codegen unit | 15.6, 16.5, 15.7, 15.6 | 15.0, 16.8, 15.5, 16.5 |
+| Huge pages for the heap; the gain did not recur on 32 nodes | 14.0, 13.5, 14.2 | 15.0, 14.4, 15.3 |
+
+In a call-graph profile of that cluster, the largest single use of copying, hashing or compression is LZ4 for commands, with about 2% of
+the core threads' samples. No single copy of a state exceeds 1.5%.
+
+**Stops still run twice on one machine.** [Run-ahead](run-ahead.md) needs relays, so it is off there. It would not save a run either: it moves the first
+one to the home, and fetches a partition instead of a part of the input. Reading the input from a local replica of the home would save the second run
+for 3 stops in 32. Neither was timed.

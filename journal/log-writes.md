@@ -43,3 +43,25 @@ from the disk, and so do a follower's checkpoint and replay.
 
 No page is written both ways: the partial pages at the ends of a run are buffered. The kernel's read-ahead is off, because it
 could cache the zeros beyond the log's end during a direct write. The reader requests its own, up to the synced end.
+
+## A huge page for direct writes
+
+With huge pages for the whole heap, `main` used no less CPU time, but its launches ended 0.8 s earlier. The buffer of the direct
+writes explains most of that. From ordinary pages, a request to the virtual disk has up to one segment per 4 KiB; from a huge page it has
+one. The buffer grew from 1 to 2 MiB, and exists only after a node's first direct write.
+
+`bench main --seed 1`, 32 nodes on an idle 32-vCPU VM, one binary with switches, alternating. All rows have the larger buffer.
+
+| Option | Last launch acknowledged, s | Wall time, s |
+|---|---|---|
+| Ordinary pages | 3.74, 3.15, 3.21, 3.43, 3.47, 3.05 | 5.15, 4.66, 4.65, 4.77, 4.89, 4.53 |
+| **A huge page** | 2.96, 2.52, 2.60, 2.67, 2.78, 2.60 | 4.83, 4.44, 4.68, 4.56, 4.56, 4.35 |
+| The same, and leaders' entries direct too | 2.52, 2.40, 2.68, 2.79, 2.66, 2.18 | 4.79, 4.44, 4.92, 4.84, 4.87, 4.18 |
+
+Launches take 21% less time. The job's median gains 3%, which is within the spread, because [the CPUs limit it next](cpu-per-stop.md#third-pass-what-bounds-the-wall-time).
+
+## Tried without gain: a later sync for leaders
+
+A leader waits for its followers anyway, so its entries could share the sync of the next round. In simultaneous runs of
+`main --nodes 8 --programs 12000 -- --io-threads 0`, the nodes used 15.0, 14.4 and 15.3 CPU-seconds, against 14.7, 14.2 and 16.0 without it.
+It was not timed on several hosts, where syncs are smaller and it might pay.

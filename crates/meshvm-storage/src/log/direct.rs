@@ -6,16 +6,39 @@ use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use memmap2::MmapMut;
+
 /// A shorter run does not pay for its own request to the device.
 pub(super) const DIRECT_BYTES_MIN: u64 = 64 << 10;
-const BUFFER_BYTES: usize = 1 << 20;
+/// The size and the alignment of a huge page.
+const BUFFER_BYTES: usize = 2 << 20;
+
+/// A huge page, if the kernel has one. It is physically contiguous, so a request to the device has one segment instead
+/// of up to one per page.
+struct AlignedBuffer(MmapMut);
+
+impl AlignedBuffer {
+    fn new() -> io::Result<Self> {
+        // The pages outside the aligned range are never touched, and take no memory.
+        let mapping = MmapMut::map_anon(2 * BUFFER_BYTES)?;
+        // This fails on a kernel without transparent huge pages, which then maps ordinary pages.
+        #[cfg(target_os = "linux")]
+        let _ = mapping.advise(memmap2::Advice::HugePage);
+        Ok(Self(mapping))
+    }
+
+    fn as_mut_slice(&mut self) -> &mut [u8] {
+        let padding = self.0.as_ptr().align_offset(BUFFER_BYTES);
+        &mut self.0[padding..][..BUFFER_BYTES]
+    }
+}
 
 #[derive(Default)]
 pub(super) struct DirectWriter {
     /// The current segment with `O_DIRECT`, or `None` if its file system does not support that.
     file: Option<File>,
     /// Allocated at the first write.
-    buffer: Vec<u8>,
+    buffer: Option<AlignedBuffer>,
 }
 
 impl DirectWriter {
@@ -38,8 +61,8 @@ impl DirectWriter {
         mut slices: &mut [IoSlice<'_>],
     ) -> io::Result<u64> {
         let page_bytes = rustix::param::page_size();
-        self.buffer.resize(BUFFER_BYTES + page_bytes, 0);
-        let padding = self.buffer.as_ptr().align_offset(page_bytes);
+        let buffer = self.buffer.take().map_or_else(AlignedBuffer::new, Ok)?;
+        let buffer = self.buffer.insert(buffer).as_mut_slice();
         let (mut remaining_bytes, mut direct_bytes) = (slices.iter().map(|slice| slice.len()).sum::<usize>(), 0);
         while remaining_bytes > 0 {
             let page_offset = offset as usize % page_bytes;
@@ -49,7 +72,7 @@ impl DirectWriter {
             } else {
                 remaining_bytes.min(page_bytes - page_offset)
             };
-            let part = &mut self.buffer[padding..][..length];
+            let part = &mut buffer[..length];
             let copied_bytes = (&mut *part).write_vectored(slices)?;
             assert_eq!(copied_bytes, length, "a byte slice takes all of a vectored write that fits");
             IoSlice::advance_slices(&mut slices, length);
