@@ -143,5 +143,15 @@ per stop would be needed, of which the network has more than the node.
 ## Open
 
 On 3,960 nodes of 990 machines, each node's own message rate in `main` was too low for the schedule, although four nodes saturated their core, and
-pings and pongs were over a third of all messages. Not tried: thresholds and phases that follow the nodes per core, and a longer deferral of pongs.
-The leader broadcast was not timed by itself.
+pings and pongs were over a third of all messages. The leader broadcast was not timed by itself.
+
+We tried a factor that multiplies the phase, the rounds and the ping and deferral times, and divides the rate thresholds. On 40 machines with
+four nodes each, and the three clusters side by side, it gained nothing beyond the spread, so it was dropped:
+
+| Factor | 20,000 uniform programs | Elections |
+|---|---|---|
+| 1 | 11.68, 11.98, 11.85, 11.54 | 36 to 88 |
+| 2 | 10.97, 11.67, 11.57, 11.00 | 32 to 96 |
+| 4 | 12.64, 13.22, 13.77, 11.69 | 8 to 60 |
+
+With a factor of 4 a machine still had 228,000 TCP segments instead of about 256,000, so at this load the tunnel's cost follows the bytes.
