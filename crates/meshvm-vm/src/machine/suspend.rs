@@ -61,7 +61,10 @@ impl Interpreter {
             self.collect_at_hop(module, root_length, is_census_hop)?;
         }
         if root_length > self.layout.root_capacity as usize {
-            let capacity = root_length + root_length / 4;
+            // Each new root area is encoded whole, so a growing stack gets twice its room, unless the limit is near.
+            let is_small = (self.get_image_length(module) + root_length) * WORD_BYTES < STATE_BYTES_MAX / 4;
+            let capacity =
+                root_length + if self.layout.root_capacity > 0 && is_small { root_length } else { root_length / 4 };
             (self.layout.root_offset, self.layout.root_capacity) =
                 (self.get_image_length(module) as u32, capacity as u32);
             self.heap.words.resize(self.heap.words.len() + capacity, Value::ZERO);

@@ -16,6 +16,8 @@ const ROW_COUNT_MIN: usize = 6;
 const WORD_COUNT_MIN: usize = 16;
 /// A row is an outlier if it differs from its neighbour by this many bits more than other rows do.
 const OUTLIER_BITS: u32 = 16;
+/// If this many differences are no narrower than the words of their column, the others are not measured.
+const SAMPLE_LENGTH: usize = 6;
 const DICTIONARY_LENGTH_MAX: usize = 32;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -102,11 +104,12 @@ fn measure_difference(row: &[u64], other_row: &[u64]) -> u32 {
 
 impl Scale {
     #[inline(always)]
-    fn fit(values: &[u64]) -> Self {
+    fn fit(values: impl Iterator<Item = u64> + Clone) -> Self {
+        let first = values.clone().next().unwrap_or_default();
         let (mut minimum, mut maximum, mut varying_bits) = (i64::MAX, i64::MIN, 0);
-        for &value in values {
+        for value in values {
             (minimum, maximum) = (minimum.min(value as i64), maximum.max(value as i64));
-            varying_bits |= value ^ values[0];
+            varying_bits |= value ^ first;
         }
         let shift = varying_bits.trailing_zeros() % u64::BITS;
         let width = (u64::BITS - (maximum.abs_diff(minimum) >> shift).leading_zeros()).div_ceil(8);
@@ -119,20 +122,20 @@ impl Scale {
     }
 
     #[inline(always)]
-    fn append_operands(self, values: &[u64], output: &mut Vec<u8>) {
-        let (start, width) = (output.len(), usize::from(self.width));
+    fn append_operands(self, values: impl ExactSizeIterator<Item = u64>, output: &mut Vec<u8>) {
+        let (start, width, count) = (output.len(), usize::from(self.width), values.len());
         if width > 0 {
-            output.resize(start + values.len() * width + 8, 0);
+            output.resize(start + count * width + 8, 0);
             let operands = &mut output[start..];
-            for (index, value) in values.iter().enumerate() {
+            for (index, value) in values.enumerate() {
                 let operand = value.wrapping_sub(self.minimum as u64) >> self.shift;
                 operands[index * width..][..8].copy_from_slice(&operand.to_le_bytes());
             }
-            output.truncate(start + values.len() * width);
+            output.truncate(start + count * width);
         }
     }
 
-    /// Stores `convert` of the value of each operand in the first word of each of `rows`.
+    /// Stores `convert` of the value of each operand in `words`.
     #[inline(always)]
     fn decode_operands<'a>(
         self,
@@ -149,7 +152,9 @@ impl Scale {
             2 => words
                 .zip(exact.as_chunks().0)
                 .for_each(|(word, bytes)| *word = scale(u16::from_le_bytes(*bytes).into())),
-            8 => words.zip(exact.as_chunks().0).for_each(|(word, bytes)| *word = scale(u64::from_le_bytes(*bytes))),
+            8 if self.minimum == 0 && factor == 1 => {
+                words.zip(exact.as_chunks().0).for_each(|(word, bytes)| *word = convert(u64::from_le_bytes(*bytes)))
+            }
             _ => {
                 let mask = u64::MAX >> 64_usize.checked_sub(8 * width)?;
                 for (index, word) in words.enumerate() {
@@ -166,29 +171,31 @@ impl Scale {
 pub(super) fn encode_table(shape: Shape, words: &[u64], output: &mut Vec<u8>) {
     append_serialized(&shape, output);
     let (column_count, row_count) = (usize::from(shape.column_count), usize::from(shape.row_count));
-    let (mut column, mut differences) = ([0; ROW_COUNT_MAX], [0; ROW_COUNT_MAX]);
-    let (column, differences) = (&mut column[..row_count], &mut differences[..row_count]);
+    if column_count == 1 {
+        return encode_column(&words[..row_count], output);
+    }
+    let column = &mut [0; ROW_COUNT_MAX][..row_count];
     for column_index in 0..column_count {
-        let mut previous = 0;
-        for (index, row) in words.chunks_exact(column_count).take(row_count).enumerate() {
-            (column[index], differences[index]) = (row[column_index], row[column_index].wrapping_sub(previous));
-            previous = row[column_index];
-        }
-        encode_column(column, &differences[1..], output);
+        column.iter_mut().zip(words.chunks_exact(column_count)).for_each(|(word, row)| *word = row[column_index]);
+        encode_column(column, output);
     }
 }
 
-#[inline(always)]
-fn encode_column(words: &[u64], differences: &[u64], output: &mut Vec<u8>) {
-    let difference_scale = Scale::fit(differences);
-    let scale = (difference_scale.width > 0 || difference_scale.minimum == 0).then(|| Scale::fit(words));
-    let (column, scale, values) = match scale.filter(|scale| scale.width <= difference_scale.width) {
-        Some(scale) => (Column::Words(scale), scale, words),
-        None => (Column::Differences { first: words[0], scale: difference_scale }, difference_scale, differences),
-    };
-    if !try_append_dictionary(words, words.len() * usize::from(scale.width), output) {
-        append_serialized(&column, output);
-        scale.append_operands(values, output);
+fn encode_column(words: &[u64], output: &mut Vec<u8>) {
+    let differences = words[1..].iter().zip(words).map(|(word, previous)| word.wrapping_sub(*previous));
+    let scale = Scale::fit(words.iter().copied());
+    let fit_differences =
+        |count| Some(Scale::fit(differences.clone().take(count))).filter(|fit| fit.width < scale.width);
+    let difference_scale = fit_differences(SAMPLE_LENGTH).and_then(|_| fit_differences(words.len()));
+    if try_append_dictionary(words, words.len() * usize::from(difference_scale.unwrap_or(scale).width), output) {
+        return;
+    }
+    if let Some(scale) = difference_scale {
+        append_serialized(&Column::Differences { first: words[0], scale }, output);
+        scale.append_operands(differences, output);
+    } else {
+        append_serialized(&Column::Words(scale), output);
+        scale.append_operands(words.iter().copied(), output);
     }
 }
 
@@ -222,25 +229,35 @@ fn try_append_dictionary(words: &[u64], byte_count: usize, output: &mut Vec<u8>)
 pub(super) fn decode_table(operands: &mut &[u8], words: &mut [u64]) -> Option<usize> {
     let shape: Shape = take_serialized(operands)?;
     let (words, column_count) = (words.get_mut(..shape.count_words())?, usize::from(shape.column_count));
-    for column_index in 0..column_count {
-        let mut column = words.chunks_exact_mut(column_count).map(|row| &mut row[column_index]);
-        match take_serialized(operands)? {
-            Column::Words(scale) => scale.decode_operands(operands, column, |word| word)?,
-            Column::Differences { mut first, scale } => {
-                *column.next()? = first;
-                scale.decode_operands(operands, column, |difference| {
-                    first = first.wrapping_add(difference);
-                    first
-                })?;
-            }
-            Column::Dictionary(length) => {
-                let dictionary = operands.split_off(..8 * usize::from(length))?.as_chunks().0;
-                let indexes = operands.split_off(..column.len())?;
-                for (word, index) in column.zip(indexes) {
-                    *word = u64::from_le_bytes(*dictionary.get(usize::from(*index))?);
-                }
-            }
+    if column_count == 1 {
+        // Consecutive words, such as those of a str or of a list of numbers, are decoded with vector instructions.
+        decode_column(operands, words.iter_mut())?;
+    } else {
+        for column_index in 0..column_count {
+            decode_column(operands, words.chunks_exact_mut(column_count).map(|row| &mut row[column_index]))?;
         }
     }
     Some(words.len())
+}
+
+#[inline(always)]
+fn decode_column<'a>(operands: &mut &[u8], mut column: impl ExactSizeIterator<Item = &'a mut u64>) -> Option<()> {
+    match take_serialized(operands)? {
+        Column::Words(scale) => scale.decode_operands(operands, column, |word| word)?,
+        Column::Differences { mut first, scale } => {
+            *column.next()? = first;
+            scale.decode_operands(operands, column, |difference| {
+                first = first.wrapping_add(difference);
+                first
+            })?;
+        }
+        Column::Dictionary(length) => {
+            let dictionary = operands.split_off(..8 * usize::from(length))?.as_chunks().0;
+            let indexes = operands.split_off(..column.len())?;
+            for (word, index) in column.zip(indexes) {
+                *word = u64::from_le_bytes(*dictionary.get(usize::from(*index))?);
+            }
+        }
+    }
+    Some(())
 }
