@@ -10,7 +10,8 @@ one appended object shifts most of their bytes. The floor is two copies of the s
 
 The heap is an array of 64-bit words with offsets instead of pointers, and the image is that array. A stop allocates in a
 nursery. `hop()` clears dead registers, copies the nursery's survivors behind the old objects, rewrites the stack in
-place, and copies the array out. The launch input stays outside the image.
+place, and copies the array out. The launch input stays outside the image. The array has since been
+[packed](vm-packed-images.md); the figures below are from before that.
 
 All figures are from `cargo bench -p meshvm-vm --bench vm` on a 32-core AMD EPYC VM that other jobs were using (load
 average 40), with one mechanism disabled at a time. Times are per stop, as the least and the worst of three alternating
