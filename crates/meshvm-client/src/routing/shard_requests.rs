@@ -15,7 +15,11 @@ use crate::{ClientError, Result};
 
 /// How long the first attempt waits for a leader that has no successor. Doubles with each expiry.
 const INITIAL_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
-const BACKOFF_MAX: Duration = Duration::from_millis(50);
+/// The delay between two attempts grows to this during a failover. Then it is a fixed part of the time waited so far, so
+/// that the clients of a stalled shard leave the CPU to its recovery.
+const FAILOVER_BACKOFF: Duration = Duration::from_millis(50);
+const STALL_BACKOFF_DIVISOR: u32 = 16;
+const STALL_BACKOFF_MAX: Duration = Duration::from_secs(1);
 /// Each repetition of a refused batch sends all its bytes again.
 const BUSY_BACKOFF_MAX: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -33,6 +37,12 @@ pub(super) struct Route {
     leader: AtomicU32,
     /// The highest epoch that a probe has reported.
     pub(super) epoch: AtomicU64,
+}
+
+fn compute_backoff(failure_count: u32, elapsed: Duration) -> Duration {
+    let backoff_max = (elapsed / STALL_BACKOFF_DIVISOR).clamp(FAILOVER_BACKOFF, STALL_BACKOFF_MAX);
+    // A request that has waited long for one answer first tries the other replicas quickly.
+    (Duration::from_millis(5) * (failure_count - 1).saturating_mul(failure_count.div_ceil(10))).min(backoff_max)
 }
 
 impl Client {
@@ -112,7 +122,7 @@ impl Client {
             }
 
             failure_count += 1;
-            let backoff = (Duration::from_millis(5) * (failure_count - 1)).min(BACKOFF_MAX);
+            let backoff = compute_backoff(failure_count, stopwatch.read_elapsed());
             let delay = busy_delay.map_or(backoff, |hint| (hint * failure_count).min(BUSY_BACKOFF_MAX).max(hint));
             if stopwatch.read_elapsed() + delay >= self.shared.options.request_timeout {
                 let causes = topology.describe_causes(&causes);
@@ -152,4 +162,17 @@ impl Client {
         }
         is_due
     }
+}
+
+#[test]
+fn attempts_at_a_stalled_shard_become_rare_and_delay_the_request_by_a_fraction() {
+    let (mut elapsed, mut failure_count) = (Duration::ZERO, 0);
+    while elapsed < Duration::from_secs(60) {
+        failure_count += 1;
+        let backoff = compute_backoff(failure_count, elapsed);
+        assert!(backoff <= FAILOVER_BACKOFF.max(elapsed / 10));
+        elapsed += backoff;
+    }
+    assert!(failure_count < 150, "{failure_count}");
+    assert_eq!(compute_backoff(1, elapsed), Duration::ZERO);
 }
