@@ -11,7 +11,7 @@ into it, and shared one queue with all jobs.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Interrupting a builtin | Only one slice of the budget is spendable. A charge that would fail takes the next slice, unless a flag is set. | A check in every charge, which costs short stops too |
-| A stop at the end of its first slice | It starts again. The slice rose from 200,000 to 1,000,000 gas, and after four long stops in a row a job skips it. | Moving the machine: every short stop would have to record its reads |
+| A stop at the end of its first slice | It starts again. The slice rose from 200,000 to 1,000,000 gas, and [adapts to the job](#the-adaptive-slice). | Moving the machine: every short stop would have to record its reads |
 | Reads of a worker | Pages that the core copies on request, validated at the end | A snapshot: the active memtables and the tail are mutable. A whole copy: partitions can be large. |
 | The partition | Not held. Conflicts are detected by key, and only a repeated run makes writers wait. | Holding it, which makes a small job wait for each long stop |
 | Fairness | Preemption by restart, with one worker that is never preempted | A thread per stop: each can hold a heap of 128 MiB |
@@ -37,6 +37,15 @@ A stop of 0.65 s took 0.76 and 1.69 s beside an import into its partition every 
 
 `bench main --programs 5000 --nodes 3`, alternately, in µs of CPU per stop: 85, 79 and 103 before the workers, and 79, 84 and 85
 with them and with unwinding.
+
+## The adaptive slice
+
+At first a job skipped its slice after four long stops in a row. Any short stop reset that count, so a job with both kinds kept
+wasting whole slices. Now a long stop halves the job's slice, down to 1/256, and a short one raises it only to twice its own gas.
+
+With all processes on one core, the slowest of 15 small jobs after the launch of 3,000 bad programs took 1.86, 1.50 and 1.52 s with the count,
+and 0.17, 0.16 and 0.17 s with the adaptive slice, alternately. The second build also had other changes, among them the
+[rejected suspension](large-jobs.md#rejected-suspending-the-busiest-job).
 
 ## What failed
 

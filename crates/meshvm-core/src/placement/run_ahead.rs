@@ -71,8 +71,7 @@ impl RunAhead {
     ) -> bool {
         let is_useful = context.router.has_relays()
             && job.prediction_score.is_positive()
-            && job.scanned_bytes.get() <= RECORD_BYTES_MAX
-            && !job.has_long_stops();
+            && job.scanned_bytes.get() <= RECORD_BYTES_MAX;
         let Some(reservation) =
             context.memory.run_ahead.try_reserve(size_of::<Run>() + image.len()).filter(|_| is_useful)
         else {

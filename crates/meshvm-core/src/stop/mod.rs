@@ -3,6 +3,7 @@
 
 mod attempt;
 mod host;
+mod inline_slice;
 mod locking_host;
 mod modules;
 mod panics;
@@ -62,6 +63,7 @@ pub(crate) struct RunningStop {
     gaps: GapCache,
     /// The gas that the program had used before this stop.
     initial_gas: u64,
+    inline_gas_max: u64,
     pub slice_gas_used: u64,
     pub scanned_bytes: usize,
     /// If the caller sets it, the ranges of record keys that the stop has read.
@@ -73,7 +75,7 @@ impl RunningStop {
     pub(crate) fn start(job: &LoadedJob, packed_input: &[u8], runtime: &mut Runtime) -> Result<Self, String> {
         let input = unpack(packed_input, INPUT_BYTES_MAX).map_err(|error| error.to_string())?;
         // The VM refuses data access before the first hop, so the partition is not used.
-        let mut stop = Self::new("", 0, runtime);
+        let mut stop = Self::new(job, "", 0, runtime);
         catch_vm_panic(|| stop.machine.start(&job.module, job.budget, input))?.map_err(|error| error.to_string())?;
         // The gas of the module's top-level code is charged, but that code does not run.
         stop.initial_gas = stop.machine.get_usage().gas_used;
@@ -83,13 +85,13 @@ impl RunningStop {
     /// Begins the stop that `state`, without its trailers, has hopped to. The error says why the state is unusable.
     pub(crate) fn resume(job: &LoadedJob, state: &State, runtime: &mut Runtime) -> Result<Self, String> {
         let summary = read_summary(&state.image).map_err(|error| error.to_string())?;
-        let mut stop = Self::new(summary.partition, summary.usage.gas_used, runtime);
+        let mut stop = Self::new(job, summary.partition, summary.usage.gas_used, runtime);
         catch_vm_panic(|| stop.machine.resume_with_parts(&job.module, job.budget, state))?
             .map_err(|error| error.to_string())?;
         Ok(stop)
     }
 
-    fn new(partition: &str, gas_used: u64, runtime: &mut Runtime) -> Self {
+    fn new(job: &LoadedJob, partition: &str, gas_used: u64, runtime: &mut Runtime) -> Self {
         let machine = runtime.spare_machine.take().unwrap_or_else(|| Box::new(Machine::new()));
         Self {
             machine,
@@ -97,8 +99,8 @@ impl RunningStop {
             writes: Memtable::default(),
             gaps: GapCache::default(),
             initial_gas: gas_used,
+            inline_gas_max: job.inline_slice.get_gas_max(),
             slice_gas_used: 0,
-
             scanned_bytes: 0,
             reads: None,
         }
@@ -124,7 +126,8 @@ impl RunningStop {
             reads: self.reads.as_mut(),
             failure: None,
         };
-        let limits = RunLimits::new(&self.partition_prefix, None, &context.config);
+        let slice_gas = self.inline_gas_max.min(context.config.slice_gas);
+        let limits = RunLimits { slice_gas, ..RunLimits::new(&self.partition_prefix, None, &context.config) };
         let ending = if let Some((locks, tracker)) = locking {
             let mut locking_host = LockingHost { records: host, locks: LockView::Table(locks), earlier, tracker };
             let ending = run_machine(&mut self.machine, &mut locking_host, limits);

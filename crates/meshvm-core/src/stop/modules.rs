@@ -10,6 +10,7 @@ use meshvm_protocol::{Budget, JobDefinition, JobNumber, Placement};
 use meshvm_vm::{LoadError, Module};
 use rustc_hash::FxHashMap;
 
+use super::inline_slice::InlineSlice;
 use super::predicted_parts::PredictionScore;
 use crate::codec::{decode, encode};
 use crate::error::FatalError;
@@ -33,16 +34,9 @@ pub(crate) struct LoadedJob {
     pub scanned_bytes: Rc<Cell<usize>>,
     /// How many parts of its input the job's last delegated stop on this node requested.
     pub input_request_count: Rc<Cell<usize>>,
-    /// How many of the job's last stops on this node were long: of stop 0, and of the later ones.
-    pub long_stop_counts: Rc<[Cell<u32>; 2]>,
     pub prediction_score: PredictionScore,
+    pub inline_slice: Rc<InlineSlice>,
     pub max_attempts: Option<NonZeroU32>,
-}
-
-impl LoadedJob {
-    pub(crate) fn has_long_stops(&self) -> bool {
-        self.long_stop_counts.iter().any(|count| count.get() > 0)
-    }
 }
 
 struct CachedJob {
@@ -111,8 +105,8 @@ impl ModuleCache {
             placement: definition.placement,
             scanned_bytes: Rc::default(),
             input_request_count: Rc::default(),
-            long_stop_counts: Rc::default(),
             prediction_score: PredictionScore::default(),
+            inline_slice: Rc::default(),
             max_attempts: definition.max_attempts,
         };
         self.remove(number);

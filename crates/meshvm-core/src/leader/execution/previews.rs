@@ -127,7 +127,6 @@ impl StopRunner<'_> {
         if let Some(preview) = self.executor.previews.programs.get_mut(&(home, serial))
             && matches!(preview.progress, Progress::Queued)
             && let Some(job) = runtime.modules.find_job(job, shard)?
-            && !job.has_long_stops()
             && let state = (State { image: strip_trace(&preview.state.image), ..preview.state.clone() })
             && let Ok(mut stop) = RunningStop::resume(&job, &state, runtime)
         {

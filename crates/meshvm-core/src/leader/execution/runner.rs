@@ -3,8 +3,6 @@
 //! A stop has no effect until its record is proposed, and it keeps its arrival state, so it can be abandoned at
 //! any point and run again.
 
-use std::cell::Cell;
-
 use bytes::Bytes;
 use meshvm_protocol::{Outcome, Placement, ProgramError, Status};
 use meshvm_vm::{State, read_output, read_summary};
@@ -30,13 +28,6 @@ use crate::stop::{
 use crate::store::{LOAD_COUNT_MAX, Memtable};
 use crate::token::{FencingToken, InputReference, TransferKind};
 use crate::wire::{PredictedStop, PreparedStop};
-
-/// After this many long stops in a row, a job's next stop goes to a worker without a first slice.
-const LONG_STOP_COUNT_MAX: u32 = 4;
-
-fn get_long_stop_count<'a>(job: &'a LoadedJob, arrival: &Arrival) -> &'a Cell<u32> {
-    &job.long_stop_counts[usize::from(matches!(arrival.origin, Origin::Transfer { .. }))]
-}
 
 fn create_error(type_name: &str, message: String) -> ProgramError {
     ProgramError { type_name: type_name.to_owned(), message, traceback: Vec::new(), limit: None, partition: None }
@@ -117,10 +108,6 @@ impl StopRunner<'_> {
         };
         if let Some(partition) = find_foreign_partition(&arrival, &state.image, shard, context) {
             return self.run_cached_stop(arrival, partition, &job, shard, context);
-        }
-        if get_long_stop_count(&job, &arrival).get() >= LONG_STOP_COUNT_MAX {
-            self.queue_for_worker(arrival, job, context);
-            return Ok(0);
         }
         let mut stop = match self.begin_stop(&arrival, &job, state) {
             Ok(stop) => stop,
@@ -203,8 +190,7 @@ impl StopRunner<'_> {
             let error = create_size_error(&tracker.footprint, footprint_bytes);
             return self.end_program(arrival, attempt, Status::Failed, Some(error), shard, context).map(|()| 0);
         }
-        let is_long = matches!(end, RunEnd::Interrupted) || gas > context.config.slice_gas;
-        get_long_stop_count(&job, &arrival).update(|count| if is_long { count.saturating_add(1) } else { 0 });
+        job.inline_slice.record_run((!matches!(end, RunEnd::Interrupted)).then_some(gas), context.config.slice_gas);
         let mut ending = match end {
             RunEnd::Ended(ending) => ending,
             RunEnd::Panicked(message) => {
