@@ -11,7 +11,7 @@ use futures_util::stream::FuturesOrdered;
 use meshvm_protocol::{BackupId, Record, Response, RestoreRequest, ShardId, ShardRequest};
 
 use super::ImportProgress;
-use crate::batching::{BatchReceiver, PIPELINE_DEPTH};
+use crate::batching::{BatchReceiver, IMPORT_BATCH_LENGTH_MAX, PIPELINE_DEPTH};
 use crate::routing::Stopwatch;
 use crate::{Client, ClientError, Result};
 
@@ -38,13 +38,8 @@ impl ImportSession {
         Self { client, progress, restored_backup, open_imports: Arc::new(Mutex::new(Some(BTreeMap::new()))) }
     }
 
-    pub(super) async fn import_shard(
-        self,
-        shard: ShardId,
-        mut queue: BatchReceiver<Record>,
-        is_merge: bool,
-    ) -> Result<()> {
-        let client = &self.client;
+    pub(super) async fn import_shard(self, shard: ShardId, queue: BatchReceiver<Record>, is_merge: bool) -> Result<()> {
+        let (client, mut queue) = (&self.client, queue.limit_batch_length(IMPORT_BATCH_LENGTH_MAX));
         let nonce = rand::random();
         let request = match self.restored_backup {
             Some(backup) => ShardRequest::Restore(backup, RestoreRequest::OpenImport { nonce }),

@@ -1,8 +1,8 @@
-//! Reserves the last part of the memtables for small jobs.
+//! Reserves the last part of the memtables for small jobs and imports.
 //!
 //! A node lags while its memtables are due for a checkpoint and the previous one is still being written. If they grow by
-//! another half, all its writes wait. So meanwhile each job has a small quota of launches and stops, on that node
-//! and on the peers whose entries it replicates (journal/large-jobs.md).
+//! another half, all its writes wait. So meanwhile each job and each import has a small quota, on that node and on
+//! the peers whose entries it replicates (journal/large-jobs.md).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,21 +18,29 @@ const ANNOUNCEMENT_DURATION_MAX: Duration = Duration::from_secs(5);
 const PEER_TIMEOUT: Duration = Duration::from_millis(300);
 /// A launch or a stop adds a few hundred bytes to three nodes, so about 16 jobs can use their whole quota.
 const MEMTABLE_BYTES_PER_QUOTA_UNIT: usize = 64 << 10;
+/// The memtable bytes of an import that count as much as one launch or stop.
+const IMPORT_BYTES_PER_QUOTA_UNIT: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Writer {
+    Job(JobNumber),
+    Import(u128),
+}
 
 #[derive(Default)]
 pub(crate) struct CheckpointLag {
-    job_quota: usize,
+    quota: usize,
     /// When this node began to lag.
     start_time: Option<Timestamp>,
     /// Each with the time of its last announcement.
     lagging_peers: BTreeMap<NodeId, Timestamp>,
-    /// The launches and stops since the lag began. `None` while no node lags.
-    write_counts: Option<FxHashMap<JobNumber, usize>>,
+    /// The units of quota used since the lag began. `None` while no node lags.
+    write_counts: Option<FxHashMap<Writer, usize>>,
 }
 
 impl CheckpointLag {
     pub(super) fn new(memtable_limit: usize) -> Self {
-        Self { job_quota: memtable_limit.div_ceil(MEMTABLE_BYTES_PER_QUOTA_UNIT), ..Self::default() }
+        Self { quota: memtable_limit.div_ceil(MEMTABLE_BYTES_PER_QUOTA_UNIT), ..Self::default() }
     }
 
     pub(crate) fn record_peer(&mut self, peer: NodeId, is_lagging: bool, now: Timestamp) {
@@ -58,14 +66,33 @@ impl CheckpointLag {
         self.start_time.is_some_and(|start_time| now - start_time < ANNOUNCEMENT_DURATION_MAX)
     }
 
+    /// Whether this node or one of its peers lags.
+    pub(crate) fn is_active(&self) -> bool {
+        self.write_counts.is_some()
+    }
+
     pub(crate) fn record_writes(&mut self, job: JobNumber, count: usize) {
         if let Some(write_counts) = &mut self.write_counts {
-            *write_counts.entry(job).or_default() += count;
+            *write_counts.entry(Writer::Job(job)).or_default() += count;
         }
     }
 
     pub(crate) fn has_quota(&self, job: JobNumber) -> bool {
-        self.write_counts.as_ref().and_then(|counts| counts.get(&job)).is_none_or(|&count| count < self.job_quota)
+        self.write_counts
+            .as_ref()
+            .and_then(|counts| counts.get(&Writer::Job(job)))
+            .is_none_or(|&count| count < self.quota)
+    }
+
+    /// Counts a batch of `byte_count` bytes against the quota of its import, or returns `false` if it does not fit.
+    pub(crate) fn try_record_import(&mut self, import_id: u128, byte_count: usize) -> bool {
+        let Some(write_counts) = &mut self.write_counts else { return true };
+        let count = write_counts.entry(Writer::Import(import_id)).or_default();
+        let new_count = *count + byte_count.div_ceil(IMPORT_BYTES_PER_QUOTA_UNIT);
+        if new_count <= self.quota {
+            *count = new_count;
+        }
+        new_count <= self.quota
     }
 }
 
@@ -74,15 +101,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn quota_applies_per_job_and_outlasts_neither_a_silent_peer_nor_a_stalled_disk() {
+    fn quota_applies_per_writer_and_outlasts_neither_a_silent_peer_nor_a_stalled_disk() {
         let (mut lag, start) = (CheckpointLag::new(2 * MEMTABLE_BYTES_PER_QUOTA_UNIT), Timestamp::default());
         lag.record_peer(NodeId(2), true, start);
         assert!(!lag.update_state(false, start) && !lag.is_announced(start));
         lag.record_writes(JobNumber(1), 2);
         lag.record_writes(JobNumber(2), 1);
         assert_eq!([1, 2, 3].map(|job| lag.has_quota(JobNumber(job))), [false, true, true]);
+        let batches = [(1, 513), (1, 512), (1, 1), (2, 1)];
+        assert_eq!(batches.map(|(id, byte_count)| lag.try_record_import(id, byte_count)), [false, true, false, true]);
         let now = start + PEER_TIMEOUT;
-        assert!(lag.update_state(false, now) && lag.has_quota(JobNumber(1)));
+        assert!(lag.update_state(false, now) && lag.has_quota(JobNumber(1)) && lag.try_record_import(1, 513));
         lag.update_state(true, now);
         assert!(lag.is_announced(now) && !lag.is_announced(now + ANNOUNCEMENT_DURATION_MAX));
     }

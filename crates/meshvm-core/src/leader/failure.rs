@@ -2,7 +2,8 @@
 
 use meshvm_protocol::{RequestError, ShardId};
 
-use crate::error::FatalError;
+use crate::context::Context;
+use crate::error::{FatalError, create_busy_error};
 
 pub(crate) enum Failure {
     /// Follows from the request or from this node's load, so it is sent at once.
@@ -34,4 +35,10 @@ pub(crate) fn check_shard(name: &str, expected: ShardId, actual: ShardId) -> Res
         return Err(create_invalid_failure(format!("{name:?} belongs to shard {expected}, not to shard {actual}")));
     }
     Ok(())
+}
+
+/// Refuses a request of `writer`, which has used its quota of `CheckpointLag`.
+pub(super) fn create_quota_failure(writer: &str, context: &Context) -> Failure {
+    let reason = format!("{writer} waits for a checkpoint of node {} or of its peers", context.node);
+    Failure::Immediate(create_busy_error(reason))
 }

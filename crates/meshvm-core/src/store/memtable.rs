@@ -8,7 +8,7 @@ use super::{Key, LoggedValue, Value, ValueRef, WrittenValue};
 use crate::io::LogPosition;
 
 /// The memory that a key takes beyond its bytes and its value's: the tree slot, its slack and the allocator's.
-const SLOT_OVERHEAD_BYTES: usize = 96;
+pub(crate) const SLOT_OVERHEAD_BYTES: usize = 96;
 
 #[derive(Clone, Debug)]
 struct Slot {

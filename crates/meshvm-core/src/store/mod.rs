@@ -20,7 +20,7 @@ pub(crate) use self::disk::{Disk, SharedLog, Tables};
 pub(crate) use self::gaps::GapCache;
 pub(crate) use self::key_range::{KeyRange, get_key_range, get_prefix_range, get_whole_range};
 pub(crate) use self::keys::{Key, LinkId};
-pub(crate) use self::memtable::Memtable;
+pub(crate) use self::memtable::{Memtable, SLOT_OVERHEAD_BYTES};
 pub(crate) use self::non_blocking::{LOAD_COUNT_MAX, LoadQueue};
 pub(crate) use self::pages::PageCache;
 pub use self::pages::RecordPage;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::io::Timestamp;
+use crate::io::{NEXT_TICK, Timestamp};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Proposal, Tail};
 use crate::state::link::get_previous_link;
@@ -18,11 +18,15 @@ use crate::wire::CustodyMessage;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval doubles up to this while the shard has no stops and one sweep covers its links. Each costs three syncs.
 const IDLE_SWEEP_INTERVAL_MAX: Duration = Duration::from_secs(4);
-/// A sweep examines this many links, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
+/// A sweep ends after it has passed this many links that are still needed, plus `SWEEP_LINKS_PER_STOP` for each stop since the last one.
 const SWEEP_LINK_COUNT_MIN: u64 = 4096;
 const SWEEP_LINKS_PER_STOP: u64 = 2;
+/// A sweep takes several ticks, because all replicas delete the links of one tick in one step.
+const TICK_LINK_COUNT_MAX: u64 = 1024;
 /// A shard with this many stops per interval is busy.
 const BUSY_STOP_COUNT: u64 = 128;
+/// The needed links after which the sweep of a busy shard ends, while there is memory for more.
+const BUSY_SWEEP_LINK_COUNT: u64 = 256;
 
 /// A cursor that goes round the shard's links, the oldest first.
 pub(crate) struct LinkCollector {
@@ -30,6 +34,8 @@ pub(crate) struct LinkCollector {
     next_time: Timestamp,
     interval: Duration,
     stop_count: u64,
+    /// The needed links that the sweep in progress may still pass.
+    remaining_count: u64,
 }
 
 impl LinkCollector {
@@ -39,11 +45,30 @@ impl LinkCollector {
             next_time: Timestamp::default(),
             interval: SWEEP_INTERVAL,
             stop_count: shard.stop_count,
+            remaining_count: 0,
         }
     }
 
     pub(crate) fn get_deadline(&self, shard: &Shard) -> Option<Timestamp> {
-        (!shard.ledger.link_counts.is_empty()).then_some(self.next_time)
+        (!shard.ledger.link_counts.is_empty()).then_some(if self.remaining_count > 0 {
+            NEXT_TICK
+        } else {
+            self.next_time
+        })
+    }
+
+    fn begin_sweep(&mut self, shard: &Shard, context: &Context) {
+        let new_stop_count = shard.stop_count - self.stop_count;
+        let is_idle = new_stop_count == 0 && shard.ledger.count_links() <= SWEEP_LINK_COUNT_MIN;
+        self.interval = if is_idle { IDLE_SWEEP_INTERVAL_MAX.min(2 * self.interval) } else { SWEEP_INTERVAL };
+        (self.next_time, self.stop_count) = (context.now + self.interval, shard.stop_count);
+        if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
+            // A later sweep finds more garbage for the same work. But the oldest links of short programs are all garbage,
+            // and a checkpoint would store them.
+            (self.next_key, self.remaining_count) = (Key::new(), BUSY_SWEEP_LINK_COUNT);
+        } else {
+            self.remaining_count = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
+        }
     }
 
     /// Collects the links of the programs that the node knows to be finished.
@@ -54,29 +79,29 @@ impl LinkCollector {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
-        if context.now < self.next_time || shard.ledger.link_counts.is_empty() {
+        if self.remaining_count == 0 && context.now >= self.next_time && !shard.ledger.link_counts.is_empty() {
+            self.begin_sweep(shard, context);
+        }
+        // The tombstones would take the room that is reserved for small jobs.
+        if context.memory.checkpoint_lag.is_active() {
+            self.remaining_count = 0;
+        }
+        if self.remaining_count == 0 {
             return Ok(());
         }
-        let new_stop_count = shard.stop_count - self.stop_count;
-        let is_idle = new_stop_count == 0 && shard.ledger.count_links() <= SWEEP_LINK_COUNT_MIN;
-        self.interval = if is_idle { IDLE_SWEEP_INTERVAL_MAX.min(2 * self.interval) } else { SWEEP_INTERVAL };
-        (self.next_time, self.stop_count) = (context.now + self.interval, shard.stop_count);
-        // Under load, a later sweep finds more garbage for the same work.
-        if new_stop_count >= BUSY_STOP_COUNT && !context.memory.has_many_links() {
-            return Ok(());
-        }
-        let mut budget = SWEEP_LINK_COUNT_MIN + SWEEP_LINKS_PER_STOP * new_stop_count;
+        let (mut budget, mut examined_count) = (std::mem::take(&mut self.remaining_count), 0);
         let first_key = std::mem::take(&mut self.next_key);
         let mut links = Vec::new();
         tail.read(shard).scan(&keys::get_link_prefix(), &first_key, |key, _| {
-            if budget == 0 {
-                self.next_key = key.into();
+            if budget == 0 || examined_count == TICK_LINK_COUNT_MAX {
+                (self.next_key, self.remaining_count) = (key.into(), budget);
                 return Ok(ControlFlow::Break(()));
             }
-            budget -= 1;
-            links.extend(
-                keys::decode_link(key).filter(|link| services.finished_programs.contains(link.home, link.serial)),
-            );
+            examined_count += 1;
+            match keys::decode_link(key).filter(|link| services.finished_programs.contains(link.home, link.serial)) {
+                Some(link) => links.push(link),
+                None => budget -= 1,
+            }
             Ok(ControlFlow::Continue(()))
         })?;
         if !links.is_empty() {

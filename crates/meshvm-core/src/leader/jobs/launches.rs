@@ -7,9 +7,8 @@ use meshvm_protocol::{INPUT_BYTES_MAX, JobDefinition, JobNumber, Launch, NAME_BY
 use super::launcher::Launcher;
 use crate::codec::{decode, encode};
 use crate::context::Context;
-use crate::error::create_busy_error;
 use crate::io::RequestId;
-use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
+use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
 use crate::state::{Command, LaunchRecord, Shard};
@@ -46,8 +45,7 @@ impl Launcher {
             return Err(Failure::Confirmed(RequestError::JobDeleted));
         }
         if !context.memory.checkpoint_lag.has_quota(job) {
-            let reason = format!("job number {job} waits for a checkpoint of node {} or of its peers", context.node);
-            return Err(Failure::Immediate(create_busy_error(reason)));
+            return Err(create_quota_failure(&format!("job number {job}"), context));
         }
         context.memory.checkpoint_lag.record_writes(job, launches.len());
         let reader = tail.read(shard);

@@ -17,11 +17,11 @@ use crate::flow::Reservation;
 use crate::io::{RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
-use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
+use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure, create_quota_failure};
 use crate::leader::tail::{REQUEST_BYTES_MAX, Tail};
 use crate::locks::{Access, LockTable, Owner};
 use crate::state::Shard;
-use crate::store::{Key, Memtable, ValueRef, keys};
+use crate::store::{Key, Memtable, SLOT_OVERHEAD_BYTES, ValueRef, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked batch drops its claims and is refused with the reason, and its client tries again.
@@ -121,6 +121,10 @@ impl Imports {
             let reason =
                 format!("import batch {} arrived before batch {next_index}, row {row_index}", batch.batch_index);
             return Err(Failure::Immediate(create_busy_error(reason)));
+        }
+        let byte_count = batch.records.iter().map(|record| SLOT_OVERHEAD_BYTES + measure_record(record)).sum();
+        if !context.memory.checkpoint_lag.try_record_import(batch.import_id, byte_count) {
+            return Err(create_quota_failure("the import", context));
         }
         check_records(&batch.records, shard.id, context)?;
         Ok(self.admit_batch(batch, locks, tail, shard, context)?)
