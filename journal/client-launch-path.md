@@ -73,7 +73,8 @@ For programs of one hop, 2 million cost the client 11.0 CPU-seconds and the node
 (one run each). In a profile of one node, the checkpoint thread had 24% of the larger job, and none of the smaller.
 
 With `--partitions`, the client's peak RSS was 127 MB for 200,000 and 301 MB for 2 million. Counting 512 bytes per launch
-against the window gave 130 and 261 MB. The rest is probably the pages of results, of which each shard has one.
+against the window gave 130 and 261 MB. Counting the entries of a result batch against its size, and
+[limiting the unfinished programs](large-jobs.md#cpu-per-program), together gave 86 and 121 MB in one run.
 
 ## Polling for results
 

@@ -48,9 +48,47 @@ other work, at times so much that it took 1 s alone. Each row is one run of a bu
 Batches below 256 showed no gain, and the launch took 58 and over 100 s instead of 31 s. Of changes 1 to 3, only the quota was
 measured by itself: in the simulator, with slow checkpoints, a small job takes 1.4 s without it, and at most 0.22 s with it.
 
+## CPU per program
+
+A job of 200,000 programs has one checkpoint, and one of 2 million had 27. They stored waiting launches and the links of finished programs.
+
+5. The client launches only about 8,000 programs per node ahead of their results.
+6. A busy shard still sweeps its oldest links, at most 1,024 per tick. No shard sweeps while the quota of change 2 applies,
+   because tombstones fill the memtables too.
+
+Node CPU for programs of one hop on 3 fresh nodes, in three alternating runs at a load average of 14 to 38, without that pause:
+
+| Build | 200,000 | 2 million | Ratio |
+|---|---|---|---|
+| 5 and 6 | 10.9, 10.6, 10.9 s | 146, 150, 146 s | 13.4, 14.1, 13.4 |
+| Without 5 | 11.1, 10.6, 9.8 s | 194, 177, 161 s | 17.5, 16.7, 16.4 |
+| Without the sweep of a busy shard | 10.4, 9.7, 8.1 s | 162, 152, 158 s | 15.6, 15.7, 19.6 |
+
+A later build with the pause gave ratios of 13.5 and 13.8. An earlier ratio of 11 to 12.2 included the CPU of small jobs on both sides.
+All these builds had the suspension below, which does nothing while one job runs.
+
+## Imports
+
+An import has the quota of change 2, and batches of at most 1,024 records. Beside 2 million records, the small job's median and
+maximum were 0.03 / 0.14 and 0.03 / 0.13 s with the quota, and 0.08 / 0.42 and 0.06 / 0.15 s without it, at a load average of 17 to 35.
+At 96 they were 0.20 / 0.36 s with it. The batch limit was not measured by itself.
+
+## Rejected: suspending the busiest job
+
+A majority vote, weighted by gas, found the job that kept a node busy. That job waited for up to 0.5 s while a new one ran there.
+The small job's median / maximum, in two alternating runs at a load average of 15 to 35:
+
+| Beside 2 million programs | With suspension | Without (chosen) |
+|---|---|---|
+| Run | 0.07 / 0.22, 0.07 / 0.52 s | 0.19 / 0.36, 0.17 / 0.38 s |
+| Detached launch of endless ones | 0.14 / 1.02, 0.17 / 1.41 s | 0.38 / 1.16, 0.47 / 1.88 s |
+| Their cancellation | 0.07 / 0.60, 0.08 / 0.98 s | 0.20 / 0.91, 0.21 / 0.96 s |
+
+It lowered the median but not the maximum, and the large run took 69 and 76 s instead of 54 and 50. In the simulator one small job of 20
+took 675 ms instead of 17, and at a load average of 100 a real one took 21 s. Neither was traced. No run had an election.
+
 ## Misses
 
-- The maximum is still above the target of 0.5 s. No idle machine has been measured.
-- 2 million programs took 227 s of node CPU, and 200,000 took 18.6 and 20.6 s, each with the small jobs beside them. That is 11 to
-  12.2 times, against a target of 11. The smaller job has one checkpoint and the larger 27, whose thread takes a third of its CPU.
-- Imports have no quota, so they can still make all writes wait for a checkpoint.
+- Beside a detached launch or a cancellation, the maximum is above the target of 0.5 s. No idle machine has been measured.
+- Cancelling 2 million programs takes about 40 s until the last result.
+- Ten times the programs cost 13.4 to 14.1 times the CPU, against a target of 11.

@@ -12,6 +12,7 @@ use meshvm_protocol::{BATCH_BYTES, JobDefinition, JobNumber, Launch, ProgramResu
 use rustc_hash::FxHashMap;
 use tokio::sync::{SemaphorePermit, mpsc, watch};
 
+use crate::backlog::BacklogLimit;
 use crate::batching::{Batch, BatchReceiver, LAUNCH_BATCH_LENGTH_MAX, PIPELINE_DEPTH, SendLimit};
 use crate::job_control::count_launches;
 use crate::result_cursor::ResultCursor;
@@ -85,6 +86,7 @@ pub(crate) async fn run_shard(
         };
         Some((batch?, queue))
     }));
+    let mut backlog = BacklogLimit::new(run.client.map());
     let mut launches = FuturesUnordered::new();
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
@@ -114,8 +116,10 @@ pub(crate) async fn run_shard(
             run.new_count.fetch_add(new_count, Relaxed);
             return Ok(());
         }
+        let is_backlogged = output.is_some() && backlog.is_full(matcher.count_unfinished());
         tokio::select! {
-            batch = batches.next(), if is_queue_open && launches.len() < PIPELINE_DEPTH => match batch {
+            () = backlog.wait_and_grow(), if is_queue_open && is_backlogged => {}
+            batch = batches.next(), if is_queue_open && !is_backlogged && launches.len() < PIPELINE_DEPTH => match batch {
                 Some((batch, send_permit)) => launches.push(send_launches(&run, shard, batch, needs_definition, send_permit)),
                 None => is_queue_open = false,
             },
@@ -180,6 +184,10 @@ impl ResultMatcher<'_> {
             Some(_) => self.result_count < self.end_index.unwrap_or(self.launch_count),
             None => !self.awaited.is_empty(),
         }
+    }
+
+    fn count_unfinished(&self) -> u64 {
+        self.launch_count.saturating_sub(self.result_count)
     }
 
     fn needs_results(&self) -> bool {

@@ -28,6 +28,7 @@
 //! | Shared | `files`, `output`, `batching`, `task_stream`, `json`, `error` |
 
 mod arguments;
+mod backlog;
 mod backup;
 mod batching;
 mod call;

@@ -102,7 +102,7 @@ impl ResultBatch {
         results: &mut VecDeque<(ProgramResult, Option<Duration>)>,
     ) -> Result<Self> {
         let mut batch = Self::default();
-        while batch.json_lines.len() < byte_count
+        while batch.json_lines.len() + size_of_val(&batch.programs[..]) < byte_count
             && let Some((result, latency)) = results.pop_front()
         {
             let outcome = result.unpack_outcome().map_err(|error| ClientError::InvalidResponse(error.to_string()))?;

@@ -106,6 +106,11 @@ impl ClusterMap {
         (Duration::from_micros(250) * self.data_shard_count()).clamp(Duration::from_millis(250), Duration::from_secs(5))
     }
 
+    /// Returns one data shard's part of `count_per_node` on every member.
+    pub fn scale_to_shard(&self, count_per_node: u64) -> u64 {
+        (count_per_node * self.members.len() as u64).div_ceil(self.data_shard_count().into())
+    }
+
     pub fn data_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (1..=self.data_shard_count()).map(ShardId)
     }

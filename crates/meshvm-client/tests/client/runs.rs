@@ -57,6 +57,19 @@ async fn result_line_has_the_documented_fields() {
 }
 
 #[tokio::test]
+async fn large_run_is_launched_completely_although_nobody_reads_its_results() {
+    let client = MockCluster::start().await.connect().await;
+    let mut run = start_run(&client, None, create_inputs(0..40_000)).await;
+    let wait_for_launches = async {
+        while !run.is_launch_complete() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait_for_launches).await.unwrap();
+    assert_eq!(collect_ids(&mut run).await, Vec::from_iter(0..40_000));
+}
+
+#[tokio::test]
 async fn spreadsheet_file_is_refused_by_its_name() {
     let error = read_inputs("Invoices.XLSX", "PK".to_owned()).await.err().unwrap();
     assert!(error.to_string().contains("save the file as CSV"), "{error}");

@@ -68,10 +68,8 @@ pub(crate) struct Launcher {
 
 /// Returns how many programs of a job may run at a home at which the job has `launched_count` launches.
 fn compute_running_limit(launched_count: u64, map: &ClusterMap) -> u64 {
-    let scale_to_home =
-        |node_limit: u64| (node_limit * map.members.len() as u64).div_ceil(map.data_shard_count().into());
-    let is_large = launched_count > scale_to_home(LARGE_JOB_LAUNCHES_PER_NODE);
-    scale_to_home(if is_large { LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX } else { RUNNING_PROGRAMS_PER_NODE_MAX })
+    let is_large = launched_count > map.scale_to_shard(LARGE_JOB_LAUNCHES_PER_NODE);
+    map.scale_to_shard(if is_large { LARGE_JOB_RUNNING_PROGRAMS_PER_NODE_MAX } else { RUNNING_PROGRAMS_PER_NODE_MAX })
 }
 
 impl Launcher {
