@@ -93,6 +93,14 @@ fn latency_and_memory_cases_report_their_figures() {
 }
 
 #[test]
+fn large_job_case_times_small_jobs_in_each_phase() {
+    let report = run_case(&Sandbox::new(), "large-job", 1, "--nodes 3 --manifests 100");
+    for phase in ["beside_run", "beside_launch", "beside_cancellation", "beside_import"] {
+        assert!(report["details"][phase]["small_job_max_ms"].as_f64() > Some(0.0), "{report}");
+    }
+}
+
+#[test]
 fn sustained_cases_give_right_answers_under_their_faults() {
     let sandbox = Sandbox::new();
     let get_details = |case| run_case(&sandbox, case, 100, "--nodes 4 --duration 2")["details"].take();

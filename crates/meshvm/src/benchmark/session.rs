@@ -71,6 +71,19 @@ impl Session {
         options.connect().await
     }
 
+    /// Runs the words of `command_line` as a client in the session's directory, and returns its output.
+    pub(super) fn run_line(&self, command_line: &str, expected_code: i32) -> Result<String> {
+        let mut command = self.cluster.build_client_command();
+        let output = command.current_dir(self.scope.directory()).args(command_line.split(' ')).output()?;
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.code() == Some(expected_code), "{command_line}: {stderr}");
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    pub(super) fn count_elections(&self) -> u64 {
+        self.cluster.get_health().nodes.iter().filter_map(|node| node.counters.get("elections_started")).sum()
+    }
+
     /// Returns the leader of the data shard that has applied the most stops, and its shard.
     pub(super) fn find_hottest_leader(&self) -> Result<(NodeId, ShardId)> {
         let shards = self.cluster.get_health().shards.into_iter().filter(|shard| shard.id != ShardId::METADATA);

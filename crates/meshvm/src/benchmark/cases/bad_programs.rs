@@ -26,31 +26,18 @@ pub(super) fn run(settings: &Settings, options: &DatasetOptions) -> Result<Repor
     fs_err::write(directory.join("bad.py"), bad_programs::SOURCE)?;
     let inputs = bad_programs::format_inputs(bad_count, |index| partitions[index % partitions.len()].clone());
     fs_err::write(directory.join("bad.jsonl"), inputs)?;
-    let run_client = |command_line: &str, expected_code| {
-        let output =
-            session.cluster.build_client_command().current_dir(directory).args(command_line.split(' ')).output()?;
-        ensure!(
-            output.status.code() == Some(expected_code),
-            "{command_line}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(String::from_utf8(output.stdout)?)
-    };
-    let count_elections = || -> u64 {
-        session.cluster.get_health().nodes.iter().filter_map(|node| node.counters.get("elections_started")).sum()
-    };
 
-    let earlier_election_count = count_elections();
-    run_client(&format!("run bad.py --inputs bad.jsonl --job-id bad --detach --gas {}", bad_programs::GAS), 0)?;
+    let earlier_election_count = session.count_elections();
+    session.run_line(&format!("run bad.py --inputs bad.jsonl --job-id bad --detach --gas {}", bad_programs::GAS), 0)?;
     std::thread::sleep(WARM_UP_DURATION);
     let (figures, ..) = session.measure_job(|_, _| Ok(()))?;
     let cancellation_start = Instant::now();
-    run_client("job cancel bad", 0)?;
-    let results = run_client("job results bad --status cancelled", 1)?;
+    session.run_line("job cancel bad", 0)?;
+    let results = session.run_line("job results bad --status cancelled", 1)?;
     let details = json!({
         "bad_program_count": bad_count,
         "cancellation_seconds": cancellation_start.elapsed().as_secs_f64(),
-        "election_count": count_elections().saturating_sub(earlier_election_count),
+        "election_count": session.count_elections().saturating_sub(earlier_election_count),
     });
     ensure!(results.lines().count() == bad_count, "not all {bad_count} bad programs were cancelled");
     Ok(session.verify_job(figures)?.with_details(details))

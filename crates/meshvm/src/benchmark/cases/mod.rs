@@ -5,6 +5,7 @@ mod bad_programs;
 mod dense;
 mod failover;
 mod isolation;
+mod large_job;
 mod lone;
 mod memory;
 mod sustained;
@@ -49,6 +50,8 @@ pub(crate) enum Case {
     Isolation,
     /// 100 programs beside 3,000 endless ones on their partitions, and the cancellation of those
     BadPrograms,
+    /// Jobs of 100 programs beside the run, launch and cancellation of 2 million, and beside an import of as many records
+    LargeJob,
     /// 50,000 programs of 64 KB through one partition, with its leader paused and without
     Memory,
     /// `main` on 400 nodes, against the default node count, and the cost of an idle node
@@ -124,6 +127,7 @@ impl Case {
             Self::Pauses => sustained::run_with_pauses(settings, &options),
             Self::Failover => failover::run(settings, &options),
             Self::Isolation => isolation::run(settings, &options),
+            Self::LargeJob => large_job::run(settings, &options),
             Self::BadPrograms => bad_programs::run(settings, &options),
             Self::Memory => memory::run(settings, &options),
             Self::Dense => dense::run(settings, &options),
@@ -158,7 +162,7 @@ impl Case {
     fn choose_dataset(self, settings: &Settings) -> DatasetOptions {
         let default_program_count = match self {
             Self::Lone => 200,
-            Self::BadPrograms => 100,
+            Self::BadPrograms | Self::LargeJob => 100,
             Self::Atomic | Self::AtomicCounter => 200_000,
             Self::LargeState => 4_000,
             Self::SharedPartition => 30_000,
