@@ -40,7 +40,9 @@ section. The bytes are from one run each of `meshvm bench`, before those four.
 | A str of 4 to 64 KB in the heap | 81, 97, 96 | 76, 97, 92 | 82, 87, 104 | 1.1 | 1.2 | |
 
 The price is that each stop decodes the whole heap. Packing and unpacking take 6 to 17 µs per stop in the five shapes that
-gain. For a str, which does not shrink, the cost is within the spread of the runs.
+gain. For a str, which does not shrink, the cost is within the spread of the runs. In one run of
+`cargo bench -p meshvm-vm --bench vm`, which has no cluster, a stop of `reconcile` took 4.3 µs and one of `small-objects` 9.3 µs.
+[vm-state.md](vm-state.md) has 3.0 and 2.4 µs for plain images.
 
 ## Smaller changes
 
