@@ -245,12 +245,6 @@ class deque:
         self._front, self._back = [], items
         self._version += 1
 
-    def _push(self, near: list[Any], far: list[Any], item: Any) -> None:
-        near.append(item)
-        self._version += 1
-        if self._limit is not None and len(near) + len(far) > self._limit:
-            self._pull(far, near)
-
     def _pull(self, near: list[Any], far: list[Any]) -> Any:
         if not near and not far:
             raise IndexError("pop from an empty deque")
@@ -258,10 +252,16 @@ class deque:
         return near.pop() if near else far.pop(0)
 
     def append(self, item: Any, /) -> None:
-        self._push(self._back, self._front, item)
+        self._back.append(item)
+        self._version += 1
+        if self._limit is not None and len(self._back) + len(self._front) > self._limit:
+            self._pull(self._front, self._back)
 
     def appendleft(self, item: Any, /) -> None:
-        self._push(self._front, self._back, item)
+        self._front.append(item)
+        self._version += 1
+        if self._limit is not None and len(self._back) + len(self._front) > self._limit:
+            self._pull(self._back, self._front)
 
     def pop(self) -> Any:
         return self._pull(self._back, self._front)
@@ -274,12 +274,14 @@ class deque:
             self._back += iterable
             self._version += 1 if iterable else 0
             return
+        append = deque.append
         for item in self._list_items() if iterable is self else iterable:
-            self._push(self._back, self._front, item)
+            append(self, item)
 
     def extendleft(self, iterable: Iterable[Any], /) -> None:
+        append = deque.appendleft
         for item in self._list_items() if iterable is self else iterable:
-            self._push(self._front, self._back, item)
+            append(self, item)
 
     def clear(self) -> None:
         self._replace_items([])

@@ -36,6 +36,8 @@ class partial:
         self.func, self.args, self.keywords = function, arguments, keywords
 
     def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
+        if not keywords and not self.keywords:
+            return self.func(*(self.args + arguments))
         return self.func(*self.args, *arguments, **(self.keywords | keywords))
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from _native import iterate, pop_heap, push_heap, unwrap
+from _native import iterate, pop_heap, push_heap, restore_subtree, unwrap
 
 
 def _check_heap(heap: Any) -> list[Any]:
@@ -21,6 +21,8 @@ def _move_up(heap: list[Any], index: int, root: int) -> None:
 
 def _restore_subtree(heap: list[Any], root: int) -> None:
     """Move the item at `root` down along the smaller children to a leaf, and from there up to its position."""
+    if restore_subtree(heap, root):
+        return
     index, length, item = root, len(heap), heap[root]
     while (child := 2 * index + 1) < length:
         if child + 1 < length and not heap[child] < heap[child + 1]:

@@ -207,6 +207,9 @@ def product(*iterables: Iterable[Any], repeat: int = 1) -> Iterator[tuple[Any, .
     if repeat < 0:
         raise ValueError("repeat argument cannot be negative")
     pools = [tuple(iterable) for iterable in iterables if repeat] * repeat
+    if len(pools) == 2:
+        firsts, seconds = pools
+        return ((first, second) for first in firsts for second in seconds)
     is_empty = not all(pools)
     return _generate_selections(pools, lambda indexes: range(0 if is_empty else len(pools[len(indexes)])))
 
@@ -214,12 +217,30 @@ def product(*iterables: Iterable[Any], repeat: int = 1) -> Iterator[tuple[Any, .
 def permutations(iterable: Iterable[Any], r: int | None = None) -> Iterator[tuple[Any, ...]]:
     pool = tuple(iterable)
     length = len(pool) if r is None else _check_length(r)
-    candidates = range(len(pool) if length <= len(pool) else 0)
-    return _generate_selections([pool] * length, lambda used: [index for index in candidates if index not in used])
+    return _generate_permutations(list(pool), length)
+
+
+def _generate_permutations(items: list[Any], length: int) -> Iterator[tuple[Any, ...]]:
+    # For each position, the index of the item that was last swapped into it.
+    item_count, sources = len(items), list(range(min(length, len(items))))
+    while length <= item_count:
+        yield tuple(items if length == item_count else items[:length])
+        position = length - 1
+        while position >= 0 and sources[position] == item_count - 1:
+            if position < item_count - 1:
+                items.append(items.pop(position))
+                sources[position] = position
+            position -= 1
+        if position < 0:
+            return
+        source = sources[position] = sources[position] + 1
+        items[position], items[source] = items[source], items[position]
 
 
 def combinations(iterable: Iterable[Any], r: int) -> Iterator[tuple[Any, ...]]:
     pool, length = tuple(iterable), _check_length(r)
+    if length == 2:
+        return ((first, second) for index, first in enumerate(pool, 1) for second in pool[index:])
     first_end = len(pool) - length + 1
     return _generate_selections([pool] * length, lambda used: range(used[-1] + 1 if used else 0, first_end + len(used)))
 

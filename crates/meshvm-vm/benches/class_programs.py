@@ -76,7 +76,7 @@ def use_queues() -> int:
     return sum(heapq.heappop(heap) for _ in range(20_000))
 
 
-def main(request: str) -> int:
+def main(request: str) -> int | str:
     programs: dict[str, Callable[[], int]] = {
         "methods": call_methods,
         "special-methods": call_special_methods,
@@ -85,4 +85,4 @@ def main(request: str) -> int:
         "counters": group_items,
         "queues": use_queues,
     }
-    return programs[request]()
+    return programs[request]() if request else " ".join(programs)

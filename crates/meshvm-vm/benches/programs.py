@@ -1,4 +1,4 @@
-"""The programs of the interpreter benchmark. `main` runs the one that the request names."""
+"""The programs of the interpreter benchmark. `main` runs the one that the request names, or lists the names."""
 
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -105,7 +105,7 @@ def reread_records() -> int:
     return sum(sum_fields(parcels) for _ in range(3000))
 
 
-def main(request: str) -> float:
+def main(request: str) -> float | str:
     programs: dict[str, Callable[[], float]] = {
         "arithmetic": compute_arithmetic,
         "floats": compute_floats,
@@ -120,4 +120,4 @@ def main(request: str) -> float:
         "scan": scan_records,
         "reread": reread_records,
     }
-    return programs[request]()
+    return programs[request]() if request else " ".join(programs)

@@ -13,34 +13,6 @@ use support::{
     Partition, Runner, count_changed_bytes, format_parcel, load_module, new_manifest, new_reconcile_request,
 };
 
-const PROGRAM_NAMES: [&str; 12] = [
-    "arithmetic",
-    "floats",
-    "recursion",
-    "dict",
-    "sieve",
-    "objects",
-    "strings",
-    "generators",
-    "builtins",
-    "sort",
-    "scan",
-    "reread",
-];
-const LIBRARY_PROGRAM_NAMES: [&str; 11] = [
-    "decimal",
-    "json-loads",
-    "json-dumps",
-    "re-match",
-    "re-search",
-    "re-sub",
-    "isoformat",
-    "strptime",
-    "sha256",
-    "math",
-    "format",
-];
-const CLASS_PROGRAM_NAMES: [&str; 6] = ["methods", "special-methods", "dataclasses", "enums", "counters", "queues"];
 const SMALL_OBJECTS: &str = r#"
 from meshvm import hop
 def main(count):
@@ -66,13 +38,12 @@ fn main() {
             measure_stops(name, source, &request, new_manifest(parcel_count), run_count);
         }
     }
-    for (file_name, names) in [
-        ("programs.py", &PROGRAM_NAMES[..]),
-        ("class_programs.py", &CLASS_PROGRAM_NAMES),
-        ("library_programs.py", &LIBRARY_PROGRAM_NAMES),
-    ] {
+    for file_name in ["programs.py", "class_programs.py", "library_programs.py"] {
         let path = format!("{}/benches/{file_name}", env!("CARGO_MANIFEST_DIR"));
-        names.iter().filter(|name| is_selected(name)).for_each(|name| compare_with_cpython(&path, name));
+        let names = support::format_result(&Runner::new(&std::fs::read_to_string(&path).unwrap()).run(r#""""#));
+        for name in names.trim_matches('"').split(' ').filter(|name| is_selected(name)) {
+            compare_with_cpython(&path, name);
+        }
     }
 }
 

@@ -14,6 +14,9 @@ use crate::value::{Block, Kind, Value};
 pub(super) const NATIVES: &[Native] = &[
     Native::new("_native.push_heap", "heap, item, /", |heap, arguments| decline_on_failure(push_heap(heap, arguments))),
     Native::new("_native.pop_heap", "heap, /", |heap, arguments| decline_on_failure(pop_heap(heap, arguments))),
+    Native::new("_native.restore_subtree", "heap, root, /", |heap, arguments| {
+        decline_on_failure(restore_subtree(heap, arguments))
+    }),
     Native::new("_native.find_position", "items, target, low, high, is_after, /", |heap, arguments| {
         decline_on_failure(find_position(heap, arguments))
     }),
@@ -51,8 +54,22 @@ fn pop_heap(heap: &mut Heap, &[list, ..]: &Arguments) -> Result<Value> {
     let items @ Block { offset, .. } = get_list_items(heap, list)?;
     let length = items.length.checked_sub(1).ok_or(Fault::NeedsFallback)?;
     let (smallest, last) = (heap.load(offset)?, heap.load(offset + length)?);
-    // The smaller children from the root to a leaf. Each moves up, unless `last` is less than it and all below it.
-    let (mut path, mut child) = (SmallVec::<[usize; 24]>::new(), 1);
+    replace_root(heap, Block { offset, length }, 0, last)?;
+    heap.remove_last_item(list, items)?;
+    heap.new_tuple(&[smallest])
+}
+
+/// Moves the item at `root` to its position in its subtree.
+fn restore_subtree(heap: &mut Heap, &[list, root, ..]: &Arguments) -> Result<Value> {
+    let (items, root) = (get_list_items(heap, list)?, root.to_usize());
+    let item = *heap.read(items)?.get(root).ok_or(Fault::NeedsFallback)?;
+    replace_root(heap, items, root, item).map(|()| Value::TRUE)
+}
+
+/// Removes the item at `root`, and inserts `item` into its subtree.
+fn replace_root(heap: &mut Heap, Block { offset, length }: Block, root: usize, item: Value) -> Result<()> {
+    // The smaller children from the root to a leaf. Each moves up, unless `item` is less than it and all below it.
+    let (mut path, mut child) = (SmallVec::<[usize; 24]>::new(), 2 * root + 1);
     while child < length {
         if child + 1 < length && !is_less(heap, heap.load(offset + child)?, heap.load(offset + child + 1)?)? {
             child += 1;
@@ -61,18 +78,16 @@ fn pop_heap(heap: &mut Heap, &[list, ..]: &Arguments) -> Result<Value> {
         child = 2 * child + 1;
     }
     while let Some(index) = path.last()
-        && is_less(heap, last, heap.load(offset + index)?)?
+        && is_less(heap, item, heap.load(offset + index)?)?
     {
         path.pop();
     }
-    let mut parent = 0;
+    let mut parent = root;
     for child in path {
         heap.store(offset + parent, heap.load(offset + child)?)?;
         parent = child;
     }
-    heap.store(offset + parent, last)?;
-    heap.remove_last_item(list, items)?;
-    heap.new_tuple(&[smallest])
+    heap.store(offset + parent, item)
 }
 
 /// `bisect_right` if `is_after`, and otherwise `bisect_left`.

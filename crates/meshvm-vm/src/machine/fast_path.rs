@@ -175,7 +175,7 @@ impl Interpreter {
                 }
                 /// Enters a function. With `is_small`, the arguments are known to match its `small_argument_count`.
                 macro_rules! call_function {
-                    ($index:expr, $captures:expr, $receiver:expr, $is_small:expr) => {{
+                    ($index:expr, $captures:expr, $receiver:expr, $first_argument:expr, $is_small:expr) => {{
                         let (index, captures, receiver): (usize, &[Value], Option<Value>) =
                             ($index, $captures, $receiver);
                         let callee = require!(module.functions.get(index).filter(|_| frames.len() < CALL_DEPTH_MAX));
@@ -186,7 +186,7 @@ impl Interpreter {
                             && let Ok(register_count) = u8::try_from(function.register_count)
                             && let Some(slots) = stack[frame.base..].first_chunk_mut()
                         {
-                            fill_small_frame(slots, register_count, receiver, operation.left, operation.target as u8);
+                            fill_small_frame(slots, register_count, receiver, $first_argument, operation.target as u8);
                         } else {
                             cold_path();
                             if !callee.plain_argument_counts.contains(&given_count)
@@ -200,7 +200,8 @@ impl Interpreter {
                                 stack.resize(base + SMALL_CALL_SLOT_COUNT, Value::UNBOUND);
                             }
                             let (caller_slots, slots) = stack.split_at_mut(base - FRAME_HEADER_LENGTH);
-                            let arguments = &caller_slots[frame.base + usize::from(operation.left)..][..argument_count];
+                            let arguments =
+                                &caller_slots[frame.base + usize::from($first_argument)..][..argument_count];
                             fill_frame(slots, callee, receiver, arguments, captures);
                         }
                         let depth = frames.len();
@@ -211,6 +212,13 @@ impl Interpreter {
                         frames.push(frame);
                         (function, address) = (callee, 0);
                         continue 'frames;
+                    }};
+                }
+                macro_rules! call_method {
+                    ($receiver:expr, $lookup:expr, $first_argument:expr) => {{
+                        let method = require!(call_heap!($lookup));
+                        let (index, captures) = require!(get_callee(heap, method));
+                        call_function!(index, captures, Some($receiver), $first_argument, false)
                     }};
                 }
                 /// Follows a `ForNext` whose iterator has no shortcut to an item.
@@ -409,6 +417,10 @@ impl Interpreter {
                         require!(heap.try_append_item(register!(left), right!()));
                         continue 'operations;
                     }
+                    Opcode::CallAppend if register!(left).has_tag(Kind::Instance) => {
+                        let receiver = register!(left);
+                        call_method!(receiver, heap.try_find_method(receiver, operation.constant), operation.right)
+                    }
                     Opcode::CallAppend => {
                         require!(register!(left).has_tag(Kind::List).then_some(()));
                         if heap.try_append_item(register!(left), register!(right)).is_none() {
@@ -417,16 +429,18 @@ impl Interpreter {
                         assign_and_check_heap!(Value::NONE)
                     }
                     Opcode::Length => assign!(get_length(heap, register!(left)).map(Value::from_usize)),
-                    Opcode::CallSmall => call_function!(operation.next.into(), &[], None, true),
+                    Opcode::CallSmall => call_function!(operation.next.into(), &[], None, operation.left, true),
+                    Opcode::Call if right!().has_tag(Kind::Instance) => {
+                        let receiver = right!();
+                        call_method!(receiver, heap.find_special(receiver, "__call__"), operation.left)
+                    }
                     Opcode::Call => {
                         let (index, captures) = require!(get_callee(heap, right!()));
-                        call_function!(index, captures, None, false)
+                        call_function!(index, captures, None, operation.left, false)
                     }
                     Opcode::CallMethod if register!(right).has_tag(Kind::Instance) => {
                         let receiver = register!(right);
-                        let method = require!(call_heap!(heap.try_find_method(receiver, operation.constant)));
-                        let (index, captures) = require!(get_callee(heap, method));
-                        call_function!(index, captures, Some(receiver), false)
+                        call_method!(receiver, heap.try_find_method(receiver, operation.constant), operation.left)
                     }
                     Opcode::CallMethod => {
                         let receiver = register!(right);

@@ -97,7 +97,7 @@ pub(crate) enum Opcode {
     /// `destination = left.get(right, default)`, where `target` is the number of arguments.
     GetOrDefault,
     Append,
-    /// `destination = left.append(right)`.
+    /// `destination = left.append(right)`, where `target` is 1 and `constant` is the name of the method.
     CallAppend,
     Length,
     /// Calls `right` with `target` arguments from `left` on.
@@ -361,7 +361,8 @@ impl Specializer<'_> {
                         });
                     }
                 };
-                with_target(self.build(opcode, destination, receiver, Register(first)), count)
+                let operation = self.build(opcode, destination, receiver, Register(first))?;
+                Some(Operation { target: count, constant: self.values[usize::from(name)], ..operation })
             }
             Instruction::GetAttribute { destination, object, name } => {
                 self.build(Opcode::GetAttribute, destination, object, Operand::Constant(name))

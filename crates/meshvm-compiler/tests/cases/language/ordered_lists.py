@@ -49,3 +49,13 @@ def test_bisect():
     positions = [search(items, target) for search in searches for items in sequences for target in (0, 2, 2.5, 9)]
     bounded = [search([1, 2, 2, 5], 2, low, high) for search in searches for low in (0, 2, 9) for high in (0, 2, 4)]
     return positions, bounded, [search([Rank(1), Rank(2)], Rank(2)) for search in searches]
+
+
+def test_heapify_and_heapreplace():
+    numbers = [index * 37 % 11 for index in range(40)]
+    heaps = [numbers[:length] for length in range(1, 41)]
+    heaps.append([(number // 2, Rank(index)) for index, number in enumerate(numbers)])
+    for heap in heaps:
+        heapq.heapify(heap)
+        heap.append(heapq.heapreplace(heap, heap[-1]))
+    return heaps
