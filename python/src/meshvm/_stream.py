@@ -4,6 +4,7 @@ import json
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from itertools import islice
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from meshvm._result import Result
@@ -15,6 +16,9 @@ if TYPE_CHECKING:
     from meshvm import _native
 
 Item = TypeVar("Item")
+
+# Lines that are parsed together share the overhead of `json.loads`, and their keys.
+_LOOKAHEAD_LINE_COUNT = 63
 
 
 class CallReader:
@@ -53,13 +57,14 @@ class Stream(Iterator[Item]):
     def __init__(self, reader: CallReader, convert_row: Callable[[Any], Item]) -> None:
         self._reader = reader
         self._convert_row = convert_row
+        self._rows_by_line: dict[bytes, Any] = {}
 
     def __next__(self) -> Item:
         reader = self._begin_reading()
         while not reader.lines:
             if not reader.read_event():
                 raise StopIteration
-        return self._convert_row(json.loads(reader.lines.popleft().decode()))
+        return self._convert_row(self._parse_line(reader.lines.popleft()))
 
     def to_arrow(self) -> "pyarrow.Table":
         """Wait for the unread items, and return them with a column for each member of a record or result."""
@@ -92,6 +97,13 @@ class Stream(Iterator[Item]):
         reader = self._begin_reading()
         reader.lines.clear()
         reader.call.close()
+
+    def _parse_line(self, line: bytes) -> Any:
+        if (row := self._rows_by_line.pop(line, None)) is None:
+            next_lines = list(islice(self._reader.lines, _LOOKAHEAD_LINE_COUNT))
+            row, *next_rows = json.loads(b"[%b]" % b",".join([line, *next_lines]))
+            self._rows_by_line = dict(zip(next_lines, next_rows, strict=True))
+        return row
 
     def _begin_reading(self) -> CallReader:
         return self._reader
