@@ -28,6 +28,7 @@ duplicate keys.
 
 The guess was that sonic-rs would win on long strings; without target-cpu flags it does not. jiter also accepts `NaN`
 and exposes the text of a number, which is how an int beyond 64 bits becomes an error instead of a float.
+Short strs and ints were [later taken out of jiter](scans-and-library.md#inputs-of-small-dicts).
 
 The encoder writes a one-byte container header and widens it afterwards if there are 16 elements or more. That moves
 the container's bytes once, and avoids both a counting pass and a tree.
