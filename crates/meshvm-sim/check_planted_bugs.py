@@ -127,6 +127,7 @@ BUGS = {
         (Edit("raft/group.rs", "self.contradicts_applied_entry(&message)", "false"),),
         test_name="lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election",
     ),
+    "purge-precedes-decision": plant("leader/jobs/purge.rs", "check_decisions_arrived(&[job], locks)?;", ""),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",

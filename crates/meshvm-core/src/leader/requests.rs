@@ -118,7 +118,9 @@ impl Leader {
             ShardRequest::History(request) => self.handle_history_request(id, request, shard, context)?,
             ShardRequest::CancelJob { job } => self.cancel_job(id, job, false)?,
             ShardRequest::CloseJob { job } => self.cancel_job(id, job, true)?,
-            ShardRequest::PurgeJob { job } => self.purger.purge_job(id, job, &mut self.tail, shard, context)?,
+            ShardRequest::PurgeJob { job } => {
+                self.purger.purge_job(id, job, &self.participant.locks, &mut self.tail, shard, context)?
+            }
             ShardRequest::OpenImport { nonce } => open_import(id, nonce, &mut self.tail, shard, context)?,
             ShardRequest::CloseImport { import_id } => {
                 self.imports.close_import(id, import_id, shard, &mut self.tail, context)?

@@ -14,3 +14,4 @@ pub(crate) use self::pages::{read_backup_blocks, read_program_ids, read_writes};
 pub(crate) use self::purge::purge_history;
 pub(crate) use self::restore::load_history;
 pub(crate) use self::undo::Undos;
+pub(crate) use scan::check_decisions_arrived;

@@ -88,7 +88,7 @@ pub(super) fn find_key_range(
 }
 
 /// An atomic program has its result before its participants have its writes.
-pub(super) fn check_decisions_arrived(jobs: &[JobNumber], locks: &LockTable) -> Result<(), Failure> {
+pub(crate) fn check_decisions_arrived(jobs: &[JobNumber], locks: &LockTable) -> Result<(), Failure> {
     match locks.iter_holders().filter(|holder| jobs.contains(&holder.job)).count() {
         0 => Ok(()),
         count => Err(Failure::Immediate(create_busy_error(format!("{count} programs of the job still hold locks")))),

@@ -13,8 +13,9 @@ use crate::context::Context;
 use crate::error::create_busy_error;
 use crate::io::RequestId;
 use crate::leader::failure::Failure;
-use crate::leader::history::purge_history;
+use crate::leader::history::{check_decisions_arrived, purge_history};
 use crate::leader::tail::{Completion, Tail};
+use crate::locks::LockTable;
 use crate::state::{Command, RetainedInput, Shard};
 use crate::store::{Key, Memtable, keys};
 
@@ -45,6 +46,7 @@ impl Purger {
         &mut self,
         request: RequestId,
         job: JobNumber,
+        locks: &LockTable,
         tail: &mut Tail,
         shard: &Shard,
         context: &mut Context,
@@ -54,6 +56,8 @@ impl Purger {
             let message = format!("job number {job} is not closed, or has unfinished programs on shard {}", shard.id);
             return Err(Failure::Confirmed(RequestError::Invalid(message)));
         }
+        // A later decision would add history that nothing removes.
+        check_decisions_arrived(&[job], locks)?;
         // Also before this shard has reached the cut, because the catalog may have logged the deletion after it.
         if tail.get_cuts().includes_jobs() {
             return Err(Failure::Immediate(create_busy_error("a backup is reading the jobs")));
