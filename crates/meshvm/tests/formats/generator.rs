@@ -3,19 +3,25 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use meshvm_admin::{ClusterHealth, ClusterOptions, wait_until};
+use meshvm_admin::{ClusterOptions, wait_until};
+use meshvm_transport::create_credentials;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
+use crate::NODE_COUNT;
+use crate::expectation::{EXPECTATION_FILE, Expectation, ExpectedJob, ExpectedOutput};
 use crate::support::{TIMEOUT, TestCluster};
-use crate::{EXPECTATION_FILE, Expectation, ExpectedJob, NODE_COUNT};
 
 const PLAIN_SOURCE: &str = include_str!("program.py");
 /// At most the number of atomic programs that one home starts at once.
 const PROGRAMS_PER_JOB: usize = 4;
 const ROUTE_LENGTH: usize = 3;
+/// The first program of a job has so many numbers in its input, which makes that stay at its home.
+const LARGE_INPUT_LENGTH: usize = 70_000;
+/// The weight at each partition of the route, after `run_replacing_jobs`.
+const WEIGHTS: [u64; ROUTE_LENGTH] = [0, 11, 22];
 
 struct Generator {
     test: TestCluster,
@@ -23,35 +29,57 @@ struct Generator {
 }
 
 pub(crate) fn write_fixture(path: &Path) {
-    let test = TestCluster::start(ClusterOptions { shard_count: Some(3), ..ClusterOptions::new(NODE_COUNT) });
+    let credentials = tempfile::tempdir().unwrap();
+    create_credentials(credentials.path(), &[]).unwrap();
+    let test = TestCluster::start(ClusterOptions {
+        shard_count: Some(3),
+        credentials: Some(credentials.path().to_owned()),
+        ..ClusterOptions::new(NODE_COUNT)
+    });
     let atomic_source =
         PLAIN_SOURCE.replace("import add,", "import add, atomic,").replace("def main", "@atomic\ndef main");
     test.sandbox.write_file("plain.py", PLAIN_SOURCE);
     test.sandbox.write_file("atomic.py", atomic_source);
-    let mut generator = Generator { test, expected: Expectation::default() };
-    generator.import_records((0..ROUTE_LENGTH).flat_map(|index| {
-        [
-            build_route_record(index, "weight", json!(10 * index)),
-            build_route_record(index, "visits", json!({"count": 0})),
-        ]
-    }));
-    generator.expected.records.retain(|record| record["key"] != "visits");
+    test.sandbox.write_file("replace_weight.py", include_str!("replace_weight.py"));
+    let gate_record = json!({"partition": "gate", "key": "open", "value": true});
+    let expected = Expectation { records: vec![gate_record.clone()], gate_record, ..Expectation::default() };
+    let mut generator = Generator { test, expected };
+    for index in 0..ROUTE_LENGTH {
+        generator.import_record(build_route_record(index, "weight", json!({"grams": 0})));
+        generator.import_record(build_route_record(index, "visits", json!({"count": 0})));
+    }
 
-    // These programs' links are moved into the store.
+    // These programs' links and history are moved into the store.
     generator.restart_nodes(Some("16KiB"));
+    generator.create_token("stored", "needs the role");
+    generator.create_token("revoked", "revoked");
+    generator.run_replacing_jobs();
     generator.run_jobs("finished", false);
     generator.run_jobs("stored", true);
     generator.import_until_checkpoints(3);
     // Those of these stay in the log before the checkpoint, which refers to them.
-    generator.restart_nodes(Some("64KiB"));
-    generator.import_filler_record();
+    generator.restart_nodes(Some("2MiB"));
+    (0..4).for_each(|_| generator.import_filler_record());
     generator.run_jobs("referenced", true);
+    assert_eq!(generator.list_checkpoint_counts(), [0; NODE_COUNT]);
     generator.import_until_checkpoints(1);
     // These are only in the log that a start replays.
     generator.restart_nodes(None);
+    generator.create_token("logged", "needs the role");
+    generator.run_client("token revoke revoked");
     generator.run_jobs("logged", true);
     generator.import_filler_record();
+    generator.run_client("backup backup");
+    assert_eq!(generator.list_checkpoint_counts(), [0; NODE_COUNT]);
+    generator.complete_expectation();
     generator.write_archive(path);
+}
+
+/// Sets the value of an existing record of the route.
+fn set_route_value(records: &mut [Value], index: usize, key: &str, value: Value) {
+    let new = build_route_record(index, key, value);
+    let record = records.iter_mut().find(|record| record["partition"] == new["partition"] && record["key"] == key);
+    *record.unwrap() = new;
 }
 
 fn build_route_record(index: usize, key: &str, value: Value) -> Value {
@@ -75,31 +103,71 @@ impl Generator {
         cluster.start(TIMEOUT).unwrap();
     }
 
-    fn import_records(&mut self, records: impl IntoIterator<Item = Value>) {
-        let records = Vec::from_iter(records);
-        self.test.sandbox.write_file("records.jsonl", format_lines(&records));
+    fn import_record(&mut self, record: Value) {
+        self.test.sandbox.write_file("records.jsonl", record.to_string());
         self.run_client("import records.jsonl");
-        self.expected.records.extend(records);
+        self.expected.records.push(record);
     }
 
+    /// The log cannot compress the text. The archive can, because it is the same in every record.
     fn import_filler_record(&mut self) {
         let index = self.expected.records.len();
-        let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(index as u64), 2000);
-        self.import_records([json!({"partition": format!("filler/{index}"), "key": "text", "value": text})]);
+        let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(0), 32_000);
+        self.import_record(json!({"partition": format!("filler/{index}"), "key": "text", "value": text}));
+    }
+
+    /// Returns the number of checkpoints that each node has written since its start.
+    fn list_checkpoint_counts(&self) -> Vec<u64> {
+        self.test.cluster.get_health().nodes.iter().map(|node| node.counters["checkpoints_written"]).collect()
     }
 
     /// Returns once every node has written `checkpoint_count` more checkpoints.
     fn import_until_checkpoints(&mut self, checkpoint_count: u64) {
-        let list_counts = |health: ClusterHealth| -> Vec<u64> {
-            health.nodes.iter().map(|node| node.counters["checkpoints_written"]).collect()
-        };
-        let old_counts = list_counts(self.test.cluster.get_health());
+        let old_counts = self.list_checkpoint_counts();
         wait_until("the checkpoints are written", TIMEOUT, || {
             self.import_filler_record();
-            let counts = list_counts(self.test.cluster.get_health());
+            let counts = self.list_checkpoint_counts();
             Ok(counts.into_iter().zip(&old_counts).all(|(count, old_count)| count >= old_count + checkpoint_count))
         })
         .unwrap();
+    }
+
+    fn create_token(&mut self, name: &str, expected_error: &str) {
+        let token = self.run_client(&format!("token create {name} --role reader"));
+        self.expected.token_errors.insert(token.trim().to_owned(), expected_error.to_owned());
+    }
+
+    fn expect_output(&mut self, arguments: &str, values: impl IntoIterator<Item = Value>) {
+        self.expected.commands.push((arguments.to_owned(), ExpectedOutput::Values(Vec::from_iter(values))));
+    }
+
+    fn expect_undo(&mut self, job_id: &str) {
+        let summary = ExpectedOutput::Summary(json!({"conflict_count": 0}));
+        self.expected.commands.push((format!("job undo {job_id} --yes"), summary));
+    }
+
+    /// Leaves a call that is undone, a job that is retried, a job that is deleted, and a retention.
+    fn run_replacing_jobs(&mut self) {
+        self.run_client("call undone replace_weight.py --id 0 --input 0 --parameters 99");
+        self.run_client("job undo undone --yes");
+        self.expect_undo("undone");
+
+        assert_eq!(self.test.run_client(&["run", "replace_weight.py", "--job-id=retried", "--input=1"]).code, Some(1));
+        self.run_client(&format!("job retry retried --parameters {}", WEIGHTS[1]));
+        self.expect_output("job results retried", [json!({"id": "0", "status": "completed"})]);
+        self.expect_output("job changes retried", [json!({"before": {"grams": 0}, "after": {"grams": WEIGHTS[1]}})]);
+
+        let arguments = format!("run replace_weight.py --job-id deleted --input 2 --parameters {}", WEIGHTS[2]);
+        self.run_client(&arguments);
+        self.run_client("job delete deleted --yes");
+        self.expected.commands.push((arguments, ExpectedOutput::Error("deleted".to_owned())));
+
+        // 100 years, so that no job of the fixture expires.
+        self.run_client("job retention 36500d");
+        self.expect_output("job retention", [json!({"retention_seconds": 36_500_u64 * 86_400})]);
+        for (index, grams) in WEIGHTS.into_iter().enumerate() {
+            set_route_value(&mut self.expected.records, index, "weight", json!({"grams": grams}));
+        }
     }
 
     /// Runs a plain and an atomic job, to their end or, if `waits`, up to the gate.
@@ -107,11 +175,14 @@ impl Generator {
         for kind in ["plain", "atomic"] {
             let job_id = format!("{stage}-{kind}");
             let names: Vec<_> = (0..PROGRAMS_PER_JOB).map(|index| format!("{job_id}-{index}")).collect();
-            let inputs: Vec<_> =
-                names.iter().map(|name| json!({"id": name, "input": {"name": name, "waits": waits}})).collect();
+            let count_numbers = |name: &String| if *name == names[0] { LARGE_INPUT_LENGTH } else { 1 };
+            let inputs = Vec::from_iter(names.iter().map(|name| {
+                json!({"id": name, "input": {"name": name, "waits": waits, "numbers": vec![1; count_numbers(name)]}})
+            }));
             self.test.sandbox.write_file("inputs.jsonl", format_lines(&inputs));
             let (gas, detach) = (i64::MAX, if waits { "--detach" } else { "" });
-            self.run_client(&format!("run {kind}.py --inputs inputs.jsonl --job-id {job_id} --gas {gas} {detach}"));
+            let options = format!("--gas {gas} --parameters {} {detach}", json!({"route_length": ROUTE_LENGTH}));
+            self.run_client(&format!("run {kind}.py --inputs inputs.jsonl --job-id {job_id} {options}"));
             for name in names.iter().filter(|_| waits) {
                 wait_until("the program is at the gate", TIMEOUT, || {
                     let trace: Value =
@@ -120,40 +191,97 @@ impl Generator {
                 })
                 .unwrap();
             }
-            let results = names.into_iter().map(|name| (name.clone(), self.expect_program(&name, waits))).collect();
-            self.expected.jobs.insert(job_id, ExpectedJob { is_finished: !waits, results });
+            let results = names.iter().map(|name| (name.clone(), build_result(name, count_numbers(name), waits)));
+            self.expected.jobs.insert(job_id, ExpectedJob { is_finished: !waits, results: results.collect() });
         }
     }
 
-    /// Adds the records that the program `name` leaves, and returns its result.
-    fn expect_program(&mut self, name: &str, waits: bool) -> Value {
-        let records = (0..ROUTE_LENGTH).map(|index| build_route_record(index, name, json!([index, 0.5, null])));
-        self.expected.records.extend(records);
-        json!({
-            "status": "completed",
-            "value": [name, {"stop 0": 0, "stop 1": 10, "stop 2": 20}],
-            "hop_count": 2 * ROUTE_LENGTH + usize::from(waits),
-            "write_count": 4 * ROUTE_LENGTH,
-        })
+    /// Adds the writes of `expected.jobs`, their history, their undo, and the backup.
+    fn complete_expectation(&mut self) {
+        let (jobs, initial_records) = (self.expected.jobs.clone(), self.expected.records.clone());
+        for (job_id, job) in &jobs {
+            let mut changes = Vec::new();
+            for (name, index) in list_visits(job) {
+                let (value, temporary_key) = (json!([index, 0.5, null]), format!("{name}/temporary"));
+                let partition = format!("route/{index}");
+                changes.push(json!({"id": name, "partition": partition, "key": "visits"}));
+                let mut add_change = |key: &str, before: Value, after: Value| {
+                    changes.push(
+                        json!({"id": name, "partition": partition, "key": key, "before": before, "after": after}),
+                    );
+                };
+                add_change(&name, Value::Null, value.clone());
+                // The history of an atomic program has only its net changes.
+                if job_id.ends_with("plain") {
+                    add_change(&temporary_key, Value::Null, json!(true));
+                    add_change(&temporary_key, json!(true), Value::Null);
+                }
+                self.expected.records.push(build_route_record(index, &name, value));
+            }
+            self.expect_output(&format!("job changes {job_id}"), changes);
+            self.expect_undo(job_id);
+        }
+        self.expect_output("export", initial_records);
+        for index in 0..ROUTE_LENGTH {
+            let visits = json!({"count": jobs.len() * PROGRAMS_PER_JOB});
+            set_route_value(&mut self.expected.records, index, "visits", visits);
+        }
+        self.expected.backup = Some(Box::new(build_backup_expectation(self.expected.clone())));
     }
 
     fn write_archive(self, path: &Path) {
-        let Self { test, mut expected } = self;
-        assert_eq!(test.cluster.monitor().get_cluster_map().unwrap().version, 0, "a changed map has fixed addresses");
+        let Self { test, expected } = self;
         test.cluster.kill().unwrap();
-        let visits = json!({"count": expected.jobs.len() * PROGRAMS_PER_JOB});
-        expected.records.extend((0..ROUTE_LENGTH).map(|index| build_route_record(index, "visits", visits.clone())));
-        expected.gate_record = json!({"partition": "gate", "key": "open", "value": true});
-        expected.records.push(expected.gate_record.clone());
         test.sandbox.write_file(EXPECTATION_FILE, serde_json::to_vec(&expected).unwrap());
 
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        let mut archive = tar::Builder::new(zstd::Encoder::new(File::create(path).unwrap(), 19).unwrap());
+        let mut encoder = zstd::Encoder::new(File::create(path).unwrap(), 19).unwrap();
+        // The window spans all replicas. It is the largest that a decoder accepts by default.
+        encoder.window_log(27).unwrap();
+        let mut archive = tar::Builder::new(encoder);
         archive.mode(tar::HeaderMode::Deterministic);
-        archive.append_path_with_name(test.sandbox.get_path(EXPECTATION_FILE), EXPECTATION_FILE).unwrap();
+        for name in [EXPECTATION_FILE, "replace_weight.py"] {
+            archive.append_path_with_name(test.sandbox.get_path(name), name).unwrap();
+        }
+        archive.append_dir_all("backup", test.sandbox.get_path("backup")).unwrap();
         for node in test.cluster.nodes() {
             archive.append_dir_all(format!("node-{}", node.id), &node.data_directory).unwrap();
         }
         archive.into_inner().unwrap().finish().unwrap();
     }
+}
+
+fn build_result(name: &str, number_count: usize, waits: bool) -> Value {
+    let weights = WEIGHTS.iter().enumerate().map(|(index, grams)| (format!("stop {index}"), json!({"grams": grams})));
+    json!({
+        "status": "completed",
+        "value": [name, Value::from_iter(weights), number_count],
+        "hop_count": 2 * ROUTE_LENGTH + usize::from(waits),
+        "write_count": 4 * ROUTE_LENGTH,
+    })
+}
+
+/// Returns each pair of a program id and an index of the route.
+fn list_visits(job: &ExpectedJob) -> Vec<(String, usize)> {
+    job.results.keys().flat_map(|name| (0..ROUTE_LENGTH).map(|index| (name.clone(), index))).collect()
+}
+
+/// After a restore, the plain programs at the gate are `unknown`, and never delete their temporary records.
+fn build_backup_expectation(mut expected: Expectation) -> Expectation {
+    expected.token_errors.clear();
+    for (job_id, job) in expected.jobs.iter_mut().filter(|(job_id, job)| job_id.ends_with("plain") && !job.is_finished)
+    {
+        job.results.values_mut().for_each(|result| *result = json!({"status": "unknown"}));
+        for (name, index) in list_visits(job) {
+            expected.records.push(build_route_record(index, &format!("{name}/temporary"), json!(true)));
+        }
+        for (arguments, output) in &mut expected.commands {
+            if let ExpectedOutput::Values(changes) = output
+                && *arguments == format!("job changes {job_id}")
+            {
+                changes.retain(|change| change["before"] != true);
+            }
+        }
+    }
+    expected
 }

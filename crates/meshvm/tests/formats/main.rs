@@ -1,44 +1,30 @@
 //! Data directories that earlier commits wrote, in `fixtures/`. Every release must open them and finish their programs.
 //!
-//! A fixture is an archive of `node-1/` to `node-3/` and `expected.json`. Never change a released one; for a new
-//! format version, add one with `cargo test -p meshvm --test formats -- --ignored`.
+//! A fixture is an archive of `node-1/` to `node-3/`, `expected.json` and, from version 2 on, `backup/`. Never change
+//! a released one; for a new format version, add one with `cargo test -p meshvm --test formats -- --ignored`.
 
+mod expectation;
 mod generator;
 mod stored_jobs;
 #[path = "../support/mod.rs"]
 mod support;
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
 use std::fs::{self, File};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::{Path, PathBuf};
 use std::process::Child;
 
-use anyhow::ensure;
-use meshvm_admin::{Monitor, find_private_addresses, wait_until};
+use meshvm_admin::{ClusterOptions, Monitor, find_private_addresses, wait_until};
 use meshvm_core::DISK_FORMAT_VERSION;
-use serde::{Deserialize, Serialize};
+use meshvm_transport::{Credentials, create_credentials};
 use serde_json::{Value, json};
 
-use self::support::{Finished, Sandbox, TIMEOUT, wait_for_exit};
+use self::expectation::{EXPECTATION_FILE, Expectation};
+use self::support::{Finished, Sandbox, TIMEOUT, TestCluster, wait_for_exit};
 
 const NODE_COUNT: usize = 3;
-const EXPECTATION_FILE: &str = "expected.json";
-
-/// What a fixture holds once `gate_record` is imported and its programs have finished.
-#[derive(Default, Serialize, Deserialize)]
-struct Expectation {
-    /// The programs in flight wait until this record exists.
-    gate_record: Value,
-    jobs: BTreeMap<String, ExpectedJob>,
-    records: Vec<Value>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct ExpectedJob {
-    is_finished: bool,
-    /// The members of each result line that no change to the gas costs affects, by program id.
-    results: BTreeMap<String, Value>,
-}
 
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/fixtures")
@@ -48,60 +34,107 @@ fn get_fixture_path(version: u32) -> PathBuf {
     get_fixture_directory().join(format!("version-{version}.tar.zst"))
 }
 
-fn sort_records(mut records: Vec<Value>) -> Vec<Value> {
-    records.sort_by_cached_key(|record| (record["partition"].to_string(), record["key"].to_string()));
-    records
+/// Gives the nodes in `sandbox` new addresses, and returns those.
+fn replace_addresses(sandbox: &Sandbox) -> Vec<String> {
+    let addresses = find_private_addresses(NODE_COUNT).unwrap();
+    for node in 1..=NODE_COUNT {
+        let path = sandbox.get_path(&format!("node-{node}/node.json"));
+        let mut metadata: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        for (member, address) in (1..).zip(&addresses) {
+            metadata["map"]["members"][member.to_string()]["address"] = json!(address);
+        }
+        fs::write(path, metadata.to_string()).unwrap();
+    }
+    addresses
 }
 
-/// The nodes of an unpacked fixture, on new addresses.
+/// Waits until no other test process on this machine uses `address`.
+fn lock_address(address: &str) -> UnixListener {
+    let (name, mut lock) = (SocketAddr::from_abstract_name(format!("meshvm-fixture/{address}")).unwrap(), None);
+    wait_until(&format!("{address} is free"), TIMEOUT, || {
+        lock = UnixListener::bind_addr(&name).ok();
+        Ok(lock.is_some())
+    })
+    .unwrap();
+    lock.unwrap()
+}
+
+/// The nodes of an unpacked fixture.
 struct RestoredCluster {
-    nodes: Vec<Child>,
-    addresses: Vec<String>,
+    nodes: RefCell<Vec<Child>>,
+    client_options: String,
     sandbox: Sandbox,
+    _address_lock: Option<UnixListener>,
 }
 
 impl RestoredCluster {
     fn start(fixture_path: &Path) -> Self {
-        let (sandbox, addresses) = (Sandbox::new(), find_private_addresses(NODE_COUNT).unwrap());
+        let sandbox = Sandbox::new();
         let decoder = zstd::Decoder::new(File::open(fixture_path).unwrap()).unwrap();
         tar::Archive::new(decoder).unpack(sandbox.scope.directory()).unwrap();
-        let start_node = |node: usize| {
-            let path = sandbox.get_path(&format!("node-{node}/node.json"));
-            let mut metadata: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-            for (member, address) in (1..).zip(&addresses) {
-                metadata["map"]["members"][member.to_string()]["address"] = json!(address);
-            }
-            fs::write(path, metadata.to_string()).unwrap();
-            let arguments = ["--log=error", "node", "start", "--data-dir", &format!("node-{node}")];
-            sandbox.spawn_command(&mut support::build_command(arguments))
+        let metadata = meshvm_storage::read_metadata(&sandbox.get_path("node-1")).unwrap().unwrap();
+        let (addresses, address_lock, credentials, credentials_option) = if metadata.format_version == 1 {
+            (replace_addresses(&sandbox), None, None, "")
+        } else {
+            // Named tokens need credentials, and are logged in a cluster map, which fixes the loopback addresses.
+            let addresses = Vec::from_iter(metadata.map.members.into_values().map(|member| member.address));
+            let (lock, directory) = (lock_address(&addresses[0]), sandbox.get_path("credentials"));
+            create_credentials(&directory, &[]).unwrap();
+            (addresses, Some(lock), Some(Credentials::load_for_node(&directory).unwrap()), "--credentials credentials")
         };
-        let mut cluster = Self { nodes: (1..=NODE_COUNT).map(start_node).collect(), addresses, sandbox };
-        let monitor = Monitor::new(cluster.addresses.clone(), None).unwrap();
+        let start_node = |node: usize| {
+            let arguments = format!("--log=error node start --data-dir node-{node} {credentials_option}");
+            sandbox.spawn_command(&mut support::build_command(arguments.split_whitespace()))
+        };
+        let cluster = Self {
+            nodes: RefCell::new((1..=NODE_COUNT).map(start_node).collect()),
+            client_options: format!("--json --address {} {credentials_option}", addresses.join(",")),
+            sandbox,
+            _address_lock: address_lock,
+        };
+        let monitor = Monitor::new(addresses, credentials).unwrap();
         let is_healthy = || {
-            cluster.check_nodes()?;
+            cluster.check_nodes();
             Ok(monitor.get_health().is_ok_and(|health| health.is_healthy))
         };
         wait_until("the cluster is healthy", TIMEOUT, is_healthy).unwrap();
         cluster
     }
 
-    /// Fails if a node has exited, or has taken its data for damaged.
-    fn check_nodes(&mut self) -> anyhow::Result<()> {
-        for (node, process) in (1..).zip(&mut self.nodes) {
-            ensure!(process.try_wait()?.is_none(), "node {node} has exited");
-            ensure!(!self.sandbox.get_path(&format!("node-{node}/damaged-1")).exists(), "node {node} reports damage");
+    /// Panics if a node has exited, or has taken its data for damaged.
+    fn check_nodes(&self) {
+        for (node, process) in (1..).zip(self.nodes.borrow_mut().iter_mut()) {
+            assert!(process.try_wait().unwrap().is_none(), "node {node} has exited");
+            assert!(!self.sandbox.get_path(&format!("node-{node}/damaged-1")).exists(), "node {node} reports damage");
         }
-        Ok(())
     }
 
     fn run_client(&self, arguments: &str) -> Finished {
-        self.sandbox.run_meshvm(&format!("--json --address {} {arguments}", self.addresses.join(",")))
+        self.run_with_token("", arguments)
+    }
+
+    /// An empty `token` selects the cluster's.
+    fn run_with_token(&self, token: &str, arguments: &str) -> Finished {
+        self.check_nodes();
+        let mut command = support::build_command(format!("{} {arguments}", self.client_options).split_whitespace());
+        wait_for_exit(self.sandbox.spawn_command(command.env("MESHVM_TOKEN", token)))
+    }
+
+    /// Restores `backup/` into a new cluster, and returns the equivalent of `run_client` for that cluster.
+    fn restore_backup(&self) -> impl Fn(&str) -> Finished {
+        let destination = TestCluster::start(ClusterOptions::new(4));
+        let run_client = move |arguments: &str| {
+            let address = destination.cluster.format_address_option();
+            self.sandbox.run_meshvm(&format!("--json --address {address} {arguments}"))
+        };
+        run_client("restore backup").assert_success();
+        run_client
     }
 }
 
 impl Drop for RestoredCluster {
     fn drop(&mut self) {
-        for mut node in self.nodes.drain(..) {
+        for mut node in self.nodes.take() {
             let _ = node.kill();
             eprint!("{}", wait_for_exit(node).stderr);
         }
@@ -109,7 +142,7 @@ impl Drop for RestoredCluster {
 }
 
 fn check_fixture(fixture_path: &Path) {
-    let mut cluster = RestoredCluster::start(fixture_path);
+    let cluster = RestoredCluster::start(fixture_path);
     let expected: Expectation =
         serde_json::from_slice(&fs::read(cluster.sandbox.get_path(EXPECTATION_FILE)).unwrap()).unwrap();
     for (job_id, job) in &expected.jobs {
@@ -117,27 +150,14 @@ fn check_fixture(fixture_path: &Path) {
         let counter = if job.is_finished { "finished_count" } else { "running_count" };
         assert_eq!(status[counter], job.results.len(), "{status}");
     }
-
-    cluster.sandbox.write_file("gate.jsonl", expected.gate_record.to_string());
-    cluster.run_client("import gate.jsonl").assert_success();
-    for (job_id, job) in &expected.jobs {
-        let status_command = format!("job status {job_id}");
-        wait_until(&format!("job {job_id} has finished"), TIMEOUT, || {
-            cluster.check_nodes()?;
-            Ok(cluster.run_client(&status_command).assert_success().parse_json()["finished_count"] == job.results.len())
-        })
-        .unwrap();
-        let results = cluster.run_client(&format!("job results {job_id}")).parse_json_lines();
-        assert_eq!(results.len(), job.results.len());
-        for result in results {
-            for (name, expected_value) in job.results[result["id"].as_str().unwrap()].as_object().unwrap() {
-                assert_eq!(&result[name], expected_value, "job {job_id}: {result}");
-            }
-        }
+    for (token, error) in &expected.token_errors {
+        cluster.run_with_token(token, "token list").assert_error(error);
     }
-    let records = cluster.run_client("export").assert_success().parse_json_lines();
-    assert_eq!(sort_records(records), sort_records(expected.records));
-    cluster.check_nodes().unwrap();
+    expected.check_cluster(&cluster.sandbox, |arguments| cluster.run_client(arguments));
+    if let Some(expected) = &expected.backup {
+        expected.check_cluster(&cluster.sandbox, cluster.restore_backup());
+    }
+    cluster.check_nodes();
     for node in 1..=NODE_COUNT {
         let directory = cluster.sandbox.get_path(&format!("node-{node}"));
         assert_eq!(meshvm_storage::read_metadata(&directory).unwrap().unwrap().format_version, DISK_FORMAT_VERSION);

@@ -1,16 +1,34 @@
 """Writes at three partitions, waits in its stop at the gate until that opens, and then uses the state that it carried."""
 
+from collections import Counter, deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import date
+from decimal import Decimal
 from typing import Any
 
-from meshvm import add, delete, get, hop, put
+from meshvm import add, delete, get, get_parameters, hop, put
+
+ROUTE = [f"route/{index}" for index in range(get_parameters()["route_length"])]
+# The state holds the changes to this dict of the module's snapshot.
+weights: dict[str, Any] = {}
 
 
-def visit(name: str, index: int, seen: dict[str, Any]) -> None:
-    hop(f"route/{index}")
-    seen[f"stop {index}"] = get("weight")
-    put(name, [index, 0.5, None])
-    put(f"{name}/temporary", True)
-    add("visits", "count", 1)
+@dataclass
+class Stop:
+    index: int
+
+
+def walk_route() -> Iterator[Stop]:
+    for index, partition in enumerate(ROUTE):
+        hop(partition)
+        yield Stop(index)
+
+
+def build_values() -> Any:
+    scalars = (b"\x00\xff", 1.5, "\u00e9" * 600, 3**70, Decimal("1.50"), date(2024, 2, 29))
+    rows = [{"index": index, "pair": (index, f"row {index}")} for index in range(100)]
+    return scalars, rows, {1, 2}, Counter("aab"), deque([1, 2]), Stop(7), list(range(-300, 300))
 
 
 def wait_at_gate() -> None:
@@ -21,18 +39,18 @@ def wait_at_gate() -> None:
 
 
 def main(request: dict[str, Any]) -> Any:
-    name = request["name"]
-    seen: dict[str, Any] = {}
-    carried = ({1, 2}, b"\x00\xff", 1.5, "\u00e9" * 600)
+    name, carried = request["name"], build_values()
     try:
-        for index in range(3):
-            visit(name, index, seen)
-        if request["waits"]:
-            wait_at_gate()
+        for stop in walk_route():
+            weights[f"stop {stop.index}"] = get("weight")
+            put(name, [stop.index, 0.5, None])
+            put(f"{name}/temporary", True)
+            add("visits", "count", 1)
+            if request["waits"] and stop.index == len(ROUTE) - 1:
+                wait_at_gate()
     finally:
-        for index in range(3):
-            hop(f"route/{index}")
-            assert get(name) == [index, 0.5, None]
+        for stop in walk_route():
+            assert get(name) == [stop.index, 0.5, None]
             delete(f"{name}/temporary")
-    assert carried == ({1, 2}, b"\x00\xff", 1.5, "\u00e9" * 600)
-    return [request["name"], seen]
+    assert carried == build_values()
+    return [request["name"], weights, sum(request["numbers"])]

@@ -4,10 +4,8 @@
 
 use std::path::Path;
 
-use meshvm_admin::ClusterOptions;
-
 use crate::RestoredCluster;
-use crate::support::{Finished, TestCluster};
+use crate::support::Finished;
 
 const PROGRAM_COUNT: usize = 40;
 
@@ -23,12 +21,9 @@ fn jobs_of_format_version_1_are_resumed_by_their_commands() {
 
 #[test]
 fn jobs_of_format_version_1_are_resumed_after_a_backup_and_a_restore() {
-    let (source, destination) = (start_cluster(), TestCluster::start(ClusterOptions::new(4)));
+    let source = start_cluster();
     source.run_client("backup backup").assert_success();
-    let address = destination.cluster.format_address_option();
-    let run_client = |arguments: &str| source.sandbox.run_meshvm(&format!("--json --address {address} {arguments}"));
-    run_client("restore backup").assert_success();
-    check_repeated_commands(run_client);
+    check_repeated_commands(source.restore_backup());
 }
 
 fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {
