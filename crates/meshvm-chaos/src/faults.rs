@@ -109,30 +109,30 @@ impl Injector<'_> {
     /// Injects `fault` and undoes it after its duration.
     pub(crate) fn inject_fault(&mut self, Fault { kind, node, duration }: Fault) -> Result<()> {
         let cluster = self.cluster;
-        let victim = cluster.get_node(node);
+        let target = cluster.get_node(node);
         let peers = || cluster.nodes().iter().filter(|peer| peer.id != node);
         match kind {
-            FaultKind::Kill => self.restart_nodes([victim], duration),
+            FaultKind::Kill => self.restart_nodes([target], duration),
             FaultKind::Restart => {
-                victim.stop()?;
-                self.restart_nodes([victim], duration)
+                target.stop()?;
+                self.restart_nodes([target], duration)
             }
             FaultKind::RestartBesideDead => {
                 let map = cluster.monitor().get_cluster_map()?;
                 let replicas = map.iter_shards_of(node).flat_map(|shard| map.get_replicas(shard)).copied();
                 let Some(dead_node) = replicas.filter(|&peer| peer != node).choose(&mut self.rng) else {
-                    return self.restart_nodes([victim], duration);
+                    return self.restart_nodes([target], duration);
                 };
                 cluster.get_node(dead_node).kill()?;
                 thread::sleep(duration);
-                if self.rng.random() { victim.stop() } else { victim.kill() }?;
+                if self.rng.random() { target.stop() } else { target.kill() }?;
                 cluster.start_node(node)?;
                 self.accept_disks(dead_node).and(self.restart_nodes([cluster.get_node(dead_node)], duration))
             }
-            FaultKind::Pause => pause_during(victim, || self.restart_nodes([], duration)),
+            FaultKind::Pause => pause_during(target, || self.restart_nodes([], duration)),
             FaultKind::KillAndPause => {
-                let second_victim = peers().choose(&mut self.rng).expect("a node has peers");
-                pause_during(victim, || self.restart_nodes([second_victim], duration))
+                let second_target = peers().choose(&mut self.rng).expect("a node has peers");
+                pause_during(target, || self.restart_nodes([second_target], duration))
             }
             FaultKind::Partition | FaultKind::OneWayPartition => {
                 let is_partial = self.rng.random_ratio(1, 3);
@@ -149,11 +149,11 @@ impl Injector<'_> {
                 self.link_blocker.block_links(cluster, &[])
             }
             FaultKind::Wipe | FaultKind::Rollback => {
-                victim.wipe()?;
+                target.wipe()?;
                 if kind == FaultKind::Rollback {
-                    fs_err::rename(self.directory.join("old-copy"), &victim.data_directory)?;
+                    fs_err::rename(self.directory.join("old-copy"), &target.data_directory)?;
                 }
-                self.restart_nodes([victim], duration)
+                self.restart_nodes([target], duration)
             }
             FaultKind::ClusterKill => {
                 cluster.kill()?;

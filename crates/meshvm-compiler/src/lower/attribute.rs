@@ -81,7 +81,7 @@ impl<'a> Lowerer<'a> {
                     || self.linker.survey.defines_attribute(name));
             // A class that was refused may have left the class runtime unlinked.
             let is_consequence = !self.refusals.is_empty() && self.survey.defines_attribute(name);
-            if !is_defined && !is_consequence && self.has_room_for_refusals() {
+            if !is_defined && !is_consequence && self.is_below_refusal_limit() {
                 self.refusals.push(hints::refuse_attribute(name, self.survey.list_defined_attributes()).in_file(file));
             }
         }

@@ -113,7 +113,7 @@ impl Lowerer<'_> {
         LoopId(self.loop_count)
     }
 
-    fn has_room_for_refusals(&self) -> bool {
+    fn is_below_refusal_limit(&self) -> bool {
         self.refusals.len() < REFUSAL_COUNT_MAX
     }
 
@@ -121,7 +121,7 @@ impl Lowerer<'_> {
         let file =
             self.get_file_index().unwrap_or_else(|| panic!("{}.py is invalid: {refusal:?}", self.get_module_name()));
         let refusal = refusal.in_file(file);
-        if self.has_room_for_refusals() && !self.refusals.contains(&refusal) {
+        if self.is_below_refusal_limit() && !self.refusals.contains(&refusal) {
             self.refusals.push(refusal);
         }
     }

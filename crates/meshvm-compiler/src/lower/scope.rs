@@ -185,7 +185,7 @@ impl<'a> Lowerer<'a> {
             .scopes
             .iter()
             .rev()
-            .filter(|_| self.has_room_for_refusals())
+            .filter(|_| self.is_below_refusal_limit())
             .flat_map(|scope| scope.symbols.keys().copied());
         hints::refuse_undefined_name(name, range, visible_names)
     }
