@@ -25,6 +25,10 @@ pub(crate) struct RetrySelection {
     pub(crate) claim: RetryClaim,
 }
 
+fn format_default_retry_id(job_id: &str) -> String {
+    format!("{job_id}-retry")
+}
+
 impl RetryOptions {
     /// Returns the id of the retry's job. It is fixed, so that repeating a retry launches nothing twice.
     pub(crate) fn derive_job_id(&self, job_id: Option<String>) -> Result<String> {
@@ -32,7 +36,7 @@ impl RetryOptions {
             Some(job_id) if job_id == self.job_id => Err(ClientError::InvalidArgument(format!(
                 "the job id of a retry must differ from that of the retried job, {job_id:?}"
             ))),
-            job_id => Ok(job_id.unwrap_or_else(|| format!("{}-retry", self.job_id))),
+            job_id => Ok(job_id.unwrap_or_else(|| format_default_retry_id(&self.job_id))),
         }
     }
 }
@@ -94,9 +98,15 @@ impl Failures {
 
 impl Client {
     /// Waits for the results of the earlier job, and keeps those of `inputs` whose programs ended unsuccessfully.
-    pub(crate) async fn select_failed_inputs(&self, inputs: Inputs, retry: &RetryOptions) -> Result<RetrySelection> {
+    pub(crate) async fn select_failed_inputs(
+        &self,
+        inputs: Inputs,
+        retry: &RetryOptions,
+        retry_job_id: Option<String>,
+    ) -> Result<RetrySelection> {
         let job = self.wait_until_launched(&retry.job_id).await?;
         refuse_retry(&job)?;
+        self.refuse_version_1_retry(&job, Some(&retry.derive_job_id(retry_job_id)?)).await?;
         let retries = self.get_retries(&job).await?;
         for record in retries.iter().chain([&job]) {
             if self.is_resumable(record).await? {
@@ -109,6 +119,16 @@ impl Client {
         self.check_retained_inputs(&job, &inputs).await?;
         let claim = RetryClaim { job_name: job.name, earlier_retry_count: retries.len(), replaced_counts: None };
         Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, claim })
+    }
+
+    /// Format version 1 did not record its retries. Fails if `job` has one with the default id, unless that is `resumed_id`.
+    async fn refuse_version_1_retry(&self, job: &JobRecord, resumed_id: Option<&str>) -> Result<()> {
+        let retry_id = format_default_retry_id(&job.name);
+        let is_unrecorded = job.program.is_none() && job.retries.is_empty() && job.separate_retry.is_none();
+        if is_unrecorded && resumed_id != Some(&retry_id) && self.find_job(&retry_id).await?.is_some() {
+            return refuse(format!("job {} was retried as job {retry_id}; retry that job instead", job.name));
+        }
+        Ok(())
     }
 
     /// Whether `job` has unlaunched programs, and no recovery has abandoned it.
@@ -155,13 +175,7 @@ impl Client {
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
         let job = refuse_deleted(self.get_job(&request.job_id).await?)?;
         refuse_retry(&job)?;
-        // Format version 1 did not record its retries.
-        if job.program.is_none()
-            && job.retries.is_empty()
-            && self.find_job(&format!("{}-retry", job.name)).await?.is_some()
-        {
-            return refuse(format!("job {0} was retried as job {0}-retry; retry that job instead", job.name));
-        }
+        self.refuse_version_1_retry(&job, None).await?;
         let retries = self.get_retries(&job).await?;
         let index = request.number.map(|number| number.get() - 1);
         if index > Some(retries.len()) {

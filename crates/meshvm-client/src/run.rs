@@ -124,7 +124,7 @@ impl Client {
         let mut unknown_count = 0;
         if let Some(retry) = &options.retry {
             options.job_id = Some(retry.derive_job_id(options.job_id)?);
-            let selection = Box::pin(self.select_failed_inputs(inputs, retry)).await?;
+            let selection = Box::pin(self.select_failed_inputs(inputs, retry, options.job_id.clone())).await?;
             RetrySelection { inputs, unknown_count, .. } = selection;
             options.retry_claim = Some(selection.claim).filter(|_| inputs.count_programs() != Some(0));
         }

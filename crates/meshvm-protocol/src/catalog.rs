@@ -44,7 +44,7 @@ pub struct JobRecord {
     pub retries: Vec<RetryLink>,
     /// The job in whose `retries` this record is.
     pub retried_job: Option<String>,
-    /// The latest independent job that has taken over the unsuccessful programs.
+    /// The independent job that has taken over the unsuccessful programs.
     pub separate_retry: Option<String>,
     /// Calls launch programs without the catalog, so such a job is never known to be finished.
     pub accepts_calls: bool,

@@ -65,7 +65,7 @@ impl RunCommandArguments {
         let (mut inputs, client) = tokio::try_join!(read_inputs, connect)?;
         if self.run.dry_run {
             if let Some(retry) = &options.retry {
-                inputs = Box::pin(client.select_failed_inputs(inputs, retry)).await?.inputs;
+                inputs = Box::pin(client.select_failed_inputs(inputs, retry, options.job_id.clone())).await?.inputs;
             } else if let Some(prefix) = inputs.partition_prefix().filter(|_| options.allows_empty)
                 && PartitionLister::new(&client, prefix).read_names().await?.is_empty()
             {

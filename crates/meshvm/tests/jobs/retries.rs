@@ -88,6 +88,18 @@ fn simultaneous_retries_run_each_program_once() {
 }
 
 #[test]
+fn separate_retry_is_refused_under_a_second_job_id() {
+    let cluster = start_failed_job(20);
+    let format_command = |job_id: &str| format!("run corrected.py --retry-failed a --repeat-writes --job-id {job_id}");
+    for _ in 0..2 {
+        assert_eq!(run_command(&cluster, &format_command("first")).assert_success().parse_json_lines().len(), 10);
+        run_command(&cluster, &format_command("second")).assert_error("again as job \"first\"");
+        assert_eq!(count_stops(&cluster), 30 + 20);
+    }
+    run_command(&cluster, "job status second").assert_error("second");
+}
+
+#[test]
 fn numbered_retry_is_idempotent_and_leaves_running_programs_alone() {
     let cluster = start_cluster(&[1, ENDLESS_STOP_COUNT]);
     run_job(&cluster, "--job-id a --detach --max-hops 4000000000").assert_success();

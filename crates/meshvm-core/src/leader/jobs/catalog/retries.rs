@@ -28,11 +28,12 @@ impl Catalog<'_> {
             return refuse(format!("another retry of job {:?} has started meanwhile; repeat the command", job.name));
         }
         match (claim.replaced_counts.clone(), &job.separate_retry) {
-            (None, _) => job.separate_retry = Some(retry.name.clone()),
-            (Some(_), Some(name)) => {
+            (None, None) => job.separate_retry = Some(retry.name.clone()),
+            (None, Some(name)) if *name == retry.name => {}
+            (_, Some(name)) => {
                 return refuse(format!(
-                    "--retry-failed has launched the unsuccessful programs of job {:?} again as job {name:?}; retry \
-                     that job instead",
+                    "--retry-failed has launched the unsuccessful programs of job {:?} again as job {name:?}, and \
+                     another retry would run them twice; resume that job with --job-id, or retry that job instead",
                     job.name
                 ));
             }
