@@ -486,7 +486,7 @@ BUGS = {
     "history-omits-atomic-commits": plant_in_undo(
         "leader/atomic/participant.rs", "tail.propose_as(writer,", "tail.propose_as(Writer::Other,"
     ),
-    "purge-drops-later-writes": plant_in_undo("leader/history/purge.rs", "stripped[..].into()", "[][..].into()"),
+    "purge-drops-later-writes": plant_in_undo("leader/history/purge.rs", "(&[], &stripped)", "(&[], &[])"),
     "decoding-loses-sums": plant_in_undo("store/writes.rs", "memtable.put_sum(", "memtable.put("),
     "backup-has-history-after-its-cut": plant("leader/history/pages.rs", "write.clock >= clock", "write.clock > clock"),
     "purge-reopens-the-job": plant(

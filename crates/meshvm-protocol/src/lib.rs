@@ -52,7 +52,7 @@ pub use meshvm_vm::{
     AttemptSummary, Budget, EXECUTION_FINGERPRINT, KEY_BYTES_MAX, Outcome, PARTITION_BYTES_MAX, ProgramError,
     RECORD_BYTES_MAX, Status, TracebackFrame, Usage,
 };
-pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, unpack};
+pub use packing::{UnpackError, decompress_frame, pack, pack_quickly, pack_raw, unpack};
 pub use recovery::{
     Incarnation, NodeRecoveryState, RecoveryProgress, RecoveryStep, ReplicaRecoveryState, ShardOverride,
 };

@@ -28,6 +28,11 @@ pub struct UnpackError {
     length_max: usize,
 }
 
+/// Like [`pack`], without compression.
+pub fn pack_raw(data: &[u8]) -> Bytes {
+    [&[RAW], data].concat().into()
+}
+
 /// Returns a format byte followed by `data`, compressed if that is shorter.
 pub fn pack(data: &[u8]) -> Bytes {
     if data.len() >= COMPRESSIBLE_BYTES_MIN
@@ -36,13 +41,13 @@ pub fn pack(data: &[u8]) -> Bytes {
     {
         return [&[ZSTD], &compressed[..]].concat().into();
     }
-    [&[RAW], data].concat().into()
+    pack_raw(data)
 }
 
 /// Like [`pack`], with a fraction of its CPU time and working memory, but without entropy coding.
 pub fn pack_quickly(data: &[u8]) -> Bytes {
     if data.len() < COMPRESSIBLE_BYTES_MIN {
-        return [&[RAW], data].concat().into();
+        return pack_raw(data);
     }
     LZ4_BUFFER.with_borrow_mut(|buffer| {
         let (capacity, mut large_buffer) = (LZ4_HEADER_BYTES + get_maximum_output_size(data.len()), Vec::new());
@@ -56,7 +61,7 @@ pub fn pack_quickly(data: &[u8]) -> Bytes {
                 buffer[1..LZ4_HEADER_BYTES].copy_from_slice(&(data.len() as u32).to_le_bytes());
                 Bytes::copy_from_slice(&buffer[..length])
             }
-            _ => [&[RAW], data].concat().into(),
+            _ => pack_raw(data),
         }
     })
 }

@@ -164,8 +164,7 @@ impl Leader {
             }
             HistoryRequest::ReadWrites { jobs, cursor, is_finished } => {
                 tail.seal_history();
-                let (blocks, next_cursor) =
-                    read_writes(&jobs, &cursor, is_finished, locks, &tail.read(shard), context)?;
+                let (blocks, next_cursor) = read_writes(&jobs, &cursor, is_finished, locks, &tail.read(shard))?;
                 HistoryResponse::Writes { blocks, next_cursor }
             }
         });

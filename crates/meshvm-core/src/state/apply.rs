@@ -110,9 +110,7 @@ impl Shard {
                 programs.into_iter().try_for_each(|program| self.restore_program(program, block))?;
                 self.unload_finished_jobs();
             }
-            Command::History { key, block: history } => {
-                self.table.active.insert_new(Key::from_slice(key.0), block.resolve_payload(history)?)
-            }
+            Command::History { key, block } => self.table.active.insert_new(Key::from_slice(key.0), block.0.into()),
             Command::Acknowledge(keys) => keys.iter().for_each(|key| _ = self.ledger.outbox.unacknowledged.remove(key)),
             Command::CollectLinks(links) => links.into_iter().for_each(|link| self.delete_link(link)),
             Command::CancelJob { job, closes } => self.ledger.job_flags.cancel(job, closes),

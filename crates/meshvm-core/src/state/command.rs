@@ -80,7 +80,7 @@ pub(crate) enum Command<'a> {
     /// Stores the history of the preceding commands of this entry.
     History {
         key: Slice<'a>,
-        block: Payload<'a>,
+        block: Slice<'a>,
     },
 }
 

@@ -1,16 +1,22 @@
 //! The stored form of a shard's history.
 //!
-//! A block is one value of the table, and holds consecutive writing commands of one job and one log entry. Each command
-//! repeats its encoded writes verbatim, which the compression of the entry reduces to one back reference. It adds only
-//! the part of each old value that differs from the new one.
+//! A block is one value of the table, and holds consecutive writing commands of one log entry: the list of their jobs,
+//! and then the packed commands. Each command repeats its encoded writes, and adds only the part of each old value that
+//! differs from the new one.
 
 use bytes::Bytes;
-use meshvm_protocol::{Author, RecordCursor, RecordWrite, WriteEffect};
+use meshvm_protocol::{Author, JobNumber, RecordCursor, RecordWrite, WriteEffect, pack, pack_raw};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::codec::{decode_next, encode_into};
 use crate::error::{FatalError, Result};
-use crate::store::{Key, Slice, WrittenValue, keys};
+use crate::store::{Key, Slice, WrittenValue, keys, unpack_commands};
+
+/// A smaller block compresses badly by itself, but the compression of its entry reduces its writes to back references.
+const COMPRESSED_BYTES_MIN: usize = 1536;
+
+type Jobs = SmallVec<[JobNumber; 4]>;
 
 /// The range of keys that has all blocks of a job.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +43,8 @@ impl HistorySpan {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CommandHeader<'a> {
     pub author: Author,
+    /// Present if `author` is a program.
+    pub job: Option<JobNumber>,
     /// The command is in the cuts with a greater clock.
     pub clock: u32,
     #[serde(borrow)]
@@ -105,15 +113,15 @@ pub(crate) fn encode_untracked_command<'a>(
     author: Author,
     clock: u32,
     writes: impl Iterator<Item = (&'a [u8], bool)>,
-    block: &mut Vec<u8>,
+    commands: &mut Vec<u8>,
 ) {
     let mut encoded = Vec::new();
     writes.for_each(|(key, is_sum)| WrittenValue::new(Some(&[]), is_sum).encode(key, &mut encoded));
-    encode_into(&CommandHeader { author, clock, writes: Slice(&encoded) }, block);
+    encode_into(&CommandHeader { author, job: None, clock, writes: Slice(&encoded) }, commands);
 }
 
 /// Appends `write` as a command that is in all cuts.
-pub(crate) fn encode_restored_write(write: &RecordWrite, block: &mut Vec<u8>) {
+pub(crate) fn encode_restored_write(write: &RecordWrite, job: Option<JobNumber>, commands: &mut Vec<u8>) {
     let (old_value, after) = match &write.effect {
         WriteEffect::Changed { before, after } => {
             (OldValue::new(before.as_deref(), after.as_deref()), after.as_deref())
@@ -123,15 +131,43 @@ pub(crate) fn encode_restored_write(write: &RecordWrite, block: &mut Vec<u8>) {
     };
     let (key, mut encoded) = (keys::encode_record(&write.record.partition, &write.record.key), Vec::new());
     WrittenValue::new(after, write.is_sum).encode(&key, &mut encoded);
-    encode_into(&CommandHeader { author: write.author, clock: 0, writes: Slice(&encoded) }, block);
-    if matches!(write.author, Author::Program(_)) {
-        encode_into(&old_value, block);
+    let is_tracked = matches!(write.author, Author::Program(_));
+    let job = job.filter(|_| is_tracked);
+    encode_into(&CommandHeader { author: write.author, job, clock: 0, writes: Slice(&encoded) }, commands);
+    if is_tracked {
+        encode_into(&old_value, commands);
+    }
+}
+
+/// Returns the stored form of `commands`, whose programs belong to `jobs`.
+pub(crate) fn encode_block(jobs: &[JobNumber], commands: &[u8]) -> Vec<u8> {
+    let packed = if commands.len() < COMPRESSED_BYTES_MIN { pack_raw(commands) } else { pack(commands) };
+    let mut block = Vec::with_capacity(size_of_val(jobs) + packed.len());
+    encode_into(&jobs, &mut block);
+    block.extend_from_slice(&packed);
+    block
+}
+
+pub(crate) struct StoredBlock<'a> {
+    pub jobs: Jobs,
+    packed_commands: &'a [u8],
+}
+
+impl<'a> StoredBlock<'a> {
+    pub(crate) fn parse(mut block: &'a [u8]) -> Result<Self> {
+        Ok(Self { jobs: decode_next(&mut block)?, packed_commands: block })
+    }
+
+    /// Returns the input of [`decode_commands`].
+    pub(crate) fn unpack(&self) -> Result<Bytes> {
+        unpack_commands(self.packed_commands)
     }
 }
 
 /// One write of a block.
 pub(crate) struct StoredWrite<'a> {
     pub author: Author,
+    pub job: Option<JobNumber>,
     pub clock: u32,
     pub key: &'a [u8],
     value: WrittenValue<'a>,
@@ -160,15 +196,15 @@ impl StoredWrite<'_> {
     }
 }
 
-pub(crate) fn decode_block(mut block: &[u8]) -> Result<Vec<StoredWrite<'_>>> {
+pub(crate) fn decode_commands(mut commands: &[u8]) -> Result<Vec<StoredWrite<'_>>> {
     let mut decoded = Vec::new();
-    while !block.is_empty() {
-        let CommandHeader { author, clock, writes: Slice(mut writes) } = decode_next(&mut block)?;
+    while !commands.is_empty() {
+        let CommandHeader { author, job, clock, writes: Slice(mut writes) } = decode_next(&mut commands)?;
         while !writes.is_empty() {
             let (key, value) = decode_next(&mut writes)?;
             let is_tracked = matches!(author, Author::Program(_));
-            let old_value = if is_tracked { decode_next(&mut block)? } else { OldValue::Unchanged };
-            decoded.push(StoredWrite { author, clock, key, value, old_value });
+            let old_value = if is_tracked { decode_next(&mut commands)? } else { OldValue::Unchanged };
+            decoded.push(StoredWrite { author, job, clock, key, value, old_value });
         }
     }
     Ok(decoded)

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::Applied;
 pub(crate) use self::command::{
-    Command, Decision, EntryBuilder, LaunchRecord, Payload, RestoredProgram, StopRecord, has_program_effects,
+    Command, Decision, EntryBuilder, LaunchRecord, RestoredProgram, StopRecord, has_program_effects,
 };
 pub(crate) use self::control::{ControlEntry, EncodedMap};
 pub(crate) use self::outbox::OutboxKey;

@@ -70,7 +70,7 @@ enum Space {
     RestoredResultTime = 43,
     /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
     FinishedJob = 48,
-    /// `HistoryPosition`, job or 0, and after a restore a hash: a block of the history (see `state::history`).
+    /// `HistoryPosition`, and after a restore a hash: a block of the history (see `state::history`).
     History = 56,
     /// Job: its `HistorySpan`.
     HistorySpan = 57,
@@ -427,7 +427,7 @@ pub(crate) fn get_history_prefix() -> Key {
     join(Space::History, &[])
 }
 
-pub(crate) fn encode_history(position: HistoryPosition, job: Option<JobNumber>) -> Key {
+pub(crate) fn encode_history(position: HistoryPosition) -> Key {
     join(
         Space::History,
         &[
@@ -435,21 +435,19 @@ pub(crate) fn encode_history(position: HistoryPosition, job: Option<JobNumber>) 
             &position.leader_index.to_be_bytes(),
             &position.command_index.to_be_bytes(),
             &position.write_index.to_be_bytes(),
-            &job.unwrap_or_default().0.to_be_bytes(),
         ],
     )
 }
 
 /// Inverts [`encode_history`].
-pub(crate) fn decode_history(key: &[u8]) -> Result<(HistoryPosition, Option<JobNumber>)> {
+pub(crate) fn decode_history(key: &[u8]) -> Result<HistoryPosition> {
     let read_fields = |mut rest: &[u8]| {
-        let position = HistoryPosition {
+        Some(HistoryPosition {
             restore_count: !rest.try_get_u16().ok()?,
             leader_index: rest.try_get_u64().ok()?,
             command_index: rest.try_get_u64().ok()?,
             write_index: rest.try_get_u32().ok()?,
-        };
-        Some((position, Some(JobNumber(rest.try_get_u64().ok()?)).filter(|job| job.0 > 0)))
+        })
     };
     let fields = key.get(1..).and_then(read_fields);
     fields.ok_or_else(|| FatalError::ViolatedInvariant(format!("{key:?} is not a key of the history")))

@@ -202,7 +202,7 @@ fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), F
 
 fn add_history(page: &mut PageBuilder<'_>, cursor: &[u8]) -> Result<(), Failure> {
     let (reader, bytes_max) = (page.shard.table.read(), BATCH_BYTES.saturating_sub(page.bytes));
-    let (blocks, next_cursor) = read_backup_blocks(page.clock, cursor, bytes_max, &reader, page.context)?;
+    let (blocks, next_cursor) = read_backup_blocks(page.clock, cursor, bytes_max, &reader)?;
     page.bytes += blocks.iter().map(HistoryBlock::estimate_bytes).sum::<usize>();
     page.entries.extend(blocks.into_iter().map(JobEntry::History));
     page.next_key = next_cursor.map(|cursor| Key::from_slice(&cursor));

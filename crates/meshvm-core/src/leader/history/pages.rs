@@ -1,15 +1,19 @@
 //! Pages of the history, for `job changes` and for backups.
 
+use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use meshvm_protocol::{Author, BATCH_BYTES, HistoryBlock, JobNumber, NAME_BYTES_MAX, ProgramIdBlock, ProgramReference};
+use meshvm_protocol::{
+    Author, BATCH_BYTES, HistoryBlock, JobNumber, NAME_BYTES_MAX, ProgramIdBlock, ProgramReference, WriteEffect,
+};
+use rustc_hash::FxHashMap;
 
 use super::scan::{HistoryCursor, HistoryScan, check_decisions_arrived, find_key_range};
 use crate::codec::{decode, encode};
-use crate::context::Context;
 use crate::error::Result;
 use crate::leader::failure::{Failure, check_length, create_invalid_failure};
+use crate::leader::tail::read_span;
 use crate::locks::LockTable;
 use crate::store::{Key, TableReader, keys};
 
@@ -21,21 +25,33 @@ fn read_page(
     cursor: &[u8],
     cut_clock: Option<u32>,
     reader: &TableReader<'_>,
-    context: &Context,
 ) -> Result<HistoryPage, Failure> {
     check_length("the cursor", cursor.len(), NAME_BYTES_MAX)?;
     let mut cursor =
         decode(cursor).map_err(|_| create_invalid_failure(format!("{cursor:?} is not a history cursor")))?;
     let (mut blocks, mut block_key) = (Vec::<HistoryBlock>::new(), Key::new());
-    let has_more = scan.visit_writes(&mut cursor, reader, context, |key, position, job, write| {
+    let mut existing_jobs = FxHashMap::default();
+    let has_more = scan.visit_writes(&mut cursor, reader, |key, position, write| {
         if cut_clock.is_some_and(|clock| write.clock >= clock) {
             return Ok(0);
         }
-        match blocks.last_mut().filter(|_| key == &block_key[..]) {
-            Some(block) => block.writes.push(write.expand()?),
+        // A block keeps the values of a deleted job while it has those of another.
+        let job = match write.job.map(|job| existing_jobs.entry(job)) {
+            None => None,
+            Some(Entry::Occupied(entry)) => *entry.get(),
+            Some(Entry::Vacant(entry)) => {
+                let job = *entry.key();
+                *entry.insert(read_span(job, reader)?.map(|_| job))
+            }
+        };
+        let mut expanded = write.expand()?;
+        if job != write.job {
+            (expanded.author, expanded.effect) = (Author::Other, WriteEffect::Untracked);
+        }
+        match blocks.last_mut().filter(|block| key == &block_key[..] && block.job == job) {
+            Some(block) => block.writes.push(expanded),
             None => {
-                let job = job.filter(|_| matches!(write.author, Author::Program(_)));
-                blocks.push(HistoryBlock { position, job, writes: vec![write.expand()?] });
+                blocks.push(HistoryBlock { position, job, writes: vec![expanded] });
                 block_key = key.into();
             }
         }
@@ -51,7 +67,6 @@ pub(crate) fn read_writes(
     is_finished: bool,
     locks: &LockTable,
     reader: &TableReader<'_>,
-    context: &Context,
 ) -> Result<HistoryPage, Failure> {
     let range = find_key_range(jobs, reader)?;
     if is_finished && cursor.is_empty() {
@@ -60,7 +75,7 @@ pub(crate) fn read_writes(
     let Some(range) = range else { return Ok(HistoryPage::default()) };
     let first_cursor = encode(&HistoryCursor { key: range.start().clone(), write_index: 0 });
     let scan = HistoryScan { selection: Some((jobs, range.end())), bytes_max: BATCH_BYTES };
-    read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, None, reader, context)
+    read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, None, reader)
 }
 
 /// Returns about `bytes_max` of the writes that are in the cut at `clock`. The first `cursor` is empty.
@@ -69,10 +84,9 @@ pub(crate) fn read_backup_blocks(
     cursor: &[u8],
     bytes_max: usize,
     reader: &TableReader<'_>,
-    context: &Context,
 ) -> Result<HistoryPage, Failure> {
     let (scan, first_cursor) = (HistoryScan { selection: None, bytes_max }, encode(&HistoryCursor::default()));
-    read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, Some(clock), reader, context)
+    read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, Some(clock), reader)
 }
 
 /// See `HistoryRequest::ReadProgramIds`.

@@ -13,7 +13,6 @@ use twox_hash::XxHash3_64;
 
 use super::scan::{HistoryCursor, HistoryScan};
 use crate::codec::{decode, encode};
-use crate::context::Context;
 use crate::error::Result;
 use crate::store::{Key, Memtable, TableReader, keys};
 
@@ -153,7 +152,6 @@ pub(super) fn advance_plan(
     first_key: &Key,
     bytes_max: usize,
     reader: &TableReader<'_>,
-    context: &Context,
 ) -> Result<PlanUpdate> {
     let (prefix, mut writes) = (keys::encode_undo_plan(jobs), Memtable::default());
     let stored_header = reader.get_inline(&prefix)?;
@@ -162,7 +160,7 @@ pub(super) fn advance_plan(
         incomplete_key: None,
     });
     let (scan, mut plans) = (HistoryScan { selection: None, bytes_max }, BTreeMap::<Key, RecordPlan>::new());
-    let has_more = scan.visit_writes(&mut header.cursor, reader, context, |_, _, job, write| {
+    let has_more = scan.visit_writes(&mut header.cursor, reader, |_, _, write| {
         let key = keys::extend(&prefix, write.key);
         let (mut plan, mut loaded_bytes) = (plans.remove(&key), 0);
         if plan.is_none()
@@ -170,7 +168,7 @@ pub(super) fn advance_plan(
         {
             (plan, loaded_bytes) = (Some(decode(stored)?), stored.len());
         }
-        let plan = if job.is_some_and(|job| jobs.contains(&job)) && write.author != Author::Other {
+        let plan = if write.job.is_some_and(|job| jobs.contains(&job)) {
             let effect = write.get_effect()?;
             if effect == WriteEffect::TooLarge {
                 header.incomplete_key = Some(write.key.into());

@@ -1,31 +1,46 @@
 //! Removes a deleted job from the history.
 //!
 //! The undo of an older job must still see which records the deleted one has written, so those keys remain until no older
-//! job does.
+//! job does. A block is reduced to its keys when the last of its jobs is deleted, so it is rewritten at most once.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use meshvm_protocol::{Author, BATCH_BYTES, JobNumber};
 
 use super::scan::BLOCK_OVERHEAD_BYTES;
 use crate::codec::{decode, encode};
-use crate::context::Context;
 use crate::error::Result;
 use crate::leader::tail::read_span;
-use crate::state::history::{HistorySpan, decode_block, encode_untracked_command};
-use crate::store::{Key, Memtable, TableReader, UnpackedCommands, keys};
+use crate::state::history::{
+    HistorySpan, StoredBlock, StoredWrite, decode_commands, encode_block, encode_untracked_command,
+};
+use crate::store::{Key, Memtable, TableReader, keys};
 
-/// Returns the first key of the history that a job other than `job` needs. One that is being purged needs none.
-fn find_first_needed_key(job: JobNumber, reader: &TableReader<'_>) -> Result<Option<Key>> {
-    let mut first_keys = Vec::new();
+/// Returns the first key of each job other than `job` that needs the history. One that is being purged does not.
+fn list_other_jobs(job: JobNumber, reader: &TableReader<'_>) -> Result<BTreeMap<JobNumber, Key>> {
+    let mut first_keys = BTreeMap::new();
     reader.scan(&keys::get_history_span_prefix(), &[], |key, value| {
-        let span: HistorySpan = decode(value.expect_inline())?;
-        if keys::decode_first_number(key)? != job.0 && !span.is_purging {
-            first_keys.push(span.first_key);
+        let (span, other_job): (HistorySpan, _) =
+            (decode(value.expect_inline())?, JobNumber(keys::decode_first_number(key)?));
+        if other_job != job && !span.is_purging {
+            first_keys.insert(other_job, span.first_key);
         }
         Ok(ControlFlow::Continue(()))
     })?;
-    Ok(first_keys.into_iter().min())
+    Ok(first_keys)
+}
+
+/// Returns a block that has the keys of `commands`, and no values.
+fn strip_values(commands: &[u8]) -> Result<Vec<u8>> {
+    let get_author = |write: &StoredWrite<'_>| if write.job.is_some() { Author::Other } else { write.author };
+    let mut stripped = Vec::new();
+    for writes in decode_commands(commands)?.chunk_by(|first, second| get_author(first) == get_author(second)) {
+        let written_keys = writes.iter().map(|write| (write.key, write.is_sum()));
+        // No backup is open during a purge, so these writes are in all later ones.
+        encode_untracked_command(get_author(&writes[0]), 0, written_keys, &mut stripped);
+    }
+    Ok(encode_block(&[], &stripped))
 }
 
 /// Adds the next part of the purge to `writes`, until they take `bytes_max`. If more parts follow, returns the number
@@ -35,36 +50,34 @@ pub(crate) fn purge_history(
     writes: &mut Memtable,
     bytes_max: usize,
     reader: &TableReader<'_>,
-    context: &Context,
 ) -> Result<Option<usize>> {
     /// With a tiny memory budget, each part waits for a checkpoint, and a job can have a block for each of its stops.
     const BLOCK_COUNT_MIN: usize = 256;
     let Some(mut span) = read_span(job, reader)? else { return Ok(None) };
-    let first_needed_key = find_first_needed_key(job, reader)?;
-    let is_needed = |key: &[u8]| first_needed_key.as_ref().is_some_and(|first_key| key >= &first_key[..]);
+    let other_jobs = list_other_jobs(job, reader)?;
+    let first_needed_key = other_jobs.values().min();
+    let is_needed = |key: &[u8]| first_needed_key.is_some_and(|first_key| key >= &first_key[..]);
     if !span.is_purging && !is_needed(&span.first_key) {
         span.first_key = keys::get_history_prefix();
     }
-    let (mut block_count, mut read_bytes, mut next_key, mut cache) = (0, 0, None, UnpackedCommands::default());
+    let (mut block_count, mut read_bytes, mut next_key) = (0, 0, None);
     reader.scan(&keys::get_history_prefix(), &span.first_key, |key, value| {
         if is_needed(key) && key > &span.last_key[..] {
             return Ok(ControlFlow::Break(()));
         }
-        if read_bytes > 4 * BATCH_BYTES || (block_count >= BLOCK_COUNT_MIN && writes.memory_bytes() > bytes_max) {
+        if read_bytes > BATCH_BYTES || (block_count >= BLOCK_COUNT_MIN && writes.memory_bytes() > bytes_max) {
             next_key = Some(Key::from_slice(key));
             return Ok(ControlFlow::Break(()));
         }
+        let block = StoredBlock::parse(value.expect_inline())?;
         block_count += 1;
-        read_bytes += BLOCK_OVERHEAD_BYTES;
+        read_bytes += BLOCK_OVERHEAD_BYTES + value.expect_inline().len();
         if !is_needed(key) {
             writes.delete(key.into());
-        } else if keys::decode_history(key)?.1 == Some(job) {
-            let (block, mut stripped) = (value.read_cached(&context.disk.log, &mut cache)?, Vec::new());
-            read_bytes += block.len();
-            let written_keys = decode_block(&block)?.into_iter().map(|write| (write.key, write.is_sum()));
-            // No backup is open during a purge, so these writes are in all later ones.
-            encode_untracked_command(Author::Other, 0, written_keys, &mut stripped);
-            writes.put(key.into(), stripped[..].into());
+        } else if block.jobs.contains(&job) && !block.jobs.iter().any(|job| other_jobs.contains_key(job)) {
+            let commands = block.unpack()?;
+            read_bytes += commands.len();
+            writes.put(key.into(), strip_values(&commands)?[..].into());
         }
         Ok(ControlFlow::Continue(()))
     })?;

@@ -8,7 +8,7 @@ use crate::codec::encode;
 use crate::context::Context;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::tail::{REQUEST_BYTES_MAX, read_span};
-use crate::state::history::{HistorySpan, encode_restored_write};
+use crate::state::history::{HistorySpan, encode_block, encode_restored_write};
 use crate::store::{Memtable, TableReader, keys};
 
 fn count_restore(restore_count: &mut u16) -> Result<(), Failure> {
@@ -33,7 +33,7 @@ pub(crate) fn load_history(
             }
             JobEntry::History(HistoryBlock { mut position, job, writes: record_writes }) => {
                 count_restore(&mut position.restore_count)?;
-                let mut block = Vec::new();
+                let mut commands = Vec::new();
                 for mut write in record_writes {
                     let partition = &write.record.partition;
                     check_length("a partition name", partition.len(), PARTITION_BYTES_MAX)?;
@@ -42,11 +42,11 @@ pub(crate) fn load_history(
                     if let Author::Program(program) = &mut write.author {
                         count_restore(&mut program.restore_count)?;
                     }
-                    encode_restored_write(&write, &mut block);
+                    encode_restored_write(&write, job, &mut commands);
                 }
+                let block = encode_block(job.as_slice(), &commands);
                 // Blocks from different shards can have one position. They have no record in common.
-                let key =
-                    keys::extend(&keys::encode_history(position, job), &XxHash3_64::oneshot(&block).to_be_bytes());
+                let key = keys::extend(&keys::encode_history(position), &XxHash3_64::oneshot(&block).to_be_bytes());
                 if let Some(job) = job {
                     let span =
                         HistorySpan::extend(read_span(job, &reader.overlay([&writes]))?, key.clone(), key.clone());

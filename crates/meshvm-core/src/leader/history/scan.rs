@@ -5,13 +5,12 @@ use std::ops::{ControlFlow, RangeInclusive};
 use meshvm_protocol::{HistoryPosition, JobNumber, RETRY_COUNT_MAX, RequestError};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
 use crate::error::{Result, create_busy_error};
 use crate::leader::failure::{Failure, create_invalid_failure};
 use crate::leader::tail::read_span;
 use crate::locks::LockTable;
-use crate::state::history::{StoredWrite, decode_block};
-use crate::store::{Key, TableReader, UnpackedCommands, keys};
+use crate::state::history::{StoredBlock, StoredWrite, decode_commands};
+use crate::store::{Key, TableReader, keys};
 
 /// What a step counts for each block beyond its writes.
 pub(super) const BLOCK_OVERHEAD_BYTES: usize = 64;
@@ -24,7 +23,7 @@ pub(super) struct HistoryCursor {
 }
 
 pub(super) struct HistoryScan<'a> {
-    /// Selects the blocks of these jobs, and gives their last key. `None` selects all blocks.
+    /// Selects the writes of these jobs, and gives their last key. `None` selects all writes.
     pub selection: Option<(&'a [JobNumber], &'a Key)>,
     pub bytes_max: usize,
 }
@@ -36,10 +35,9 @@ impl HistoryScan<'_> {
         &self,
         cursor: &mut HistoryCursor,
         reader: &TableReader<'_>,
-        context: &Context,
-        mut visit: impl FnMut(&[u8], HistoryPosition, Option<JobNumber>, &StoredWrite<'_>) -> Result<usize>,
+        mut visit: impl FnMut(&[u8], HistoryPosition, &StoredWrite<'_>) -> Result<usize>,
     ) -> Result<bool> {
-        let (mut byte_count, mut has_more, mut cache) = (0, false, UnpackedCommands::default());
+        let (mut byte_count, mut has_more) = (0, false);
         let start = cursor.clone();
         reader.scan(&keys::get_history_prefix(), &start.key, |key, value| {
             if self.selection.is_some_and(|(_, last_key)| key > &last_key[..]) {
@@ -49,19 +47,23 @@ impl HistoryScan<'_> {
             if has_more {
                 return Ok(ControlFlow::Break(()));
             }
-            let (position, job) = keys::decode_history(key)?;
-            if self.selection.is_none_or(|(jobs, _)| job.is_some_and(|job| jobs.contains(&job))) {
-                let block = value.read_cached(&context.disk.log, &mut cache)?;
+            let (position, block) = (keys::decode_history(key)?, StoredBlock::parse(value.expect_inline())?);
+            if self.selection.is_none_or(|(jobs, _)| block.jobs.iter().any(|job| jobs.contains(job))) {
+                let commands = block.unpack()?;
                 let first_index = if key == &start.key[..] { start.write_index } else { 0 };
-                for (write_index, write) in (0..).zip(decode_block(&block)?).skip(first_index as usize) {
+                for (write_index, write) in (0..).zip(decode_commands(&commands)?).skip(first_index as usize) {
                     if byte_count > self.bytes_max {
                         (*cursor, has_more) = (HistoryCursor { key: key.into(), write_index }, true);
                         return Ok(ControlFlow::Break(()));
                     }
                     byte_count += write.estimate_bytes();
-                    let write_index = position.write_index.saturating_add(write_index);
-                    byte_count += visit(key, HistoryPosition { write_index, ..position }, job, &write)?;
+                    if self.selection.is_none_or(|(jobs, _)| write.job.is_some_and(|job| jobs.contains(&job))) {
+                        let write_index = position.write_index.saturating_add(write_index);
+                        byte_count += visit(key, HistoryPosition { write_index, ..position }, &write)?;
+                    }
                 }
+            } else {
+                byte_count += value.expect_inline().len();
             }
             byte_count += BLOCK_OVERHEAD_BYTES;
             *cursor = HistoryCursor { key: keys::get_successor(key), write_index: 0 };

@@ -141,7 +141,7 @@ fn propose_page(
         let bytes_max = BATCH_BYTES.min(*page_bytes);
         // Reads more than a page, so that the plan catches up with other writers.
         let PlanUpdate { writes, is_current, incomplete_key } =
-            advance_plan(jobs, range.start(), 4 * bytes_max, &tail.read(shard), context)?;
+            advance_plan(jobs, range.start(), 4 * bytes_max, &tail.read(shard))?;
         if let Some(key) = incomplete_key {
             return refuse(format!(
                 "the job cannot be undone: the history lacks the old value of {}, because one stop or atomic program \

@@ -6,18 +6,21 @@ use meshvm_protocol::{
     Author, BackupId, HistoryPosition, JobNumber, ProgramReference, REPLACED_BYTES_MAX, RestorePhase,
 };
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use super::{Proposal, Tail};
 use crate::codec::{decode, encode, encode_into};
 use crate::context::Context;
 use crate::error::Result;
-use crate::state::history::{CommandHeader, HistorySpan, OldValue, encode_untracked_command};
+use crate::state::history::{CommandHeader, HistorySpan, OldValue, encode_block, encode_untracked_command};
 use crate::state::{Command, Shard};
 use crate::store::{Key, Memtable, Slice, TableReader, keys};
 use crate::token::ProgramKey;
 
 /// A job's span is extended by this many commands at a time.
 const SPAN_STEP: u64 = 4096;
+/// Bounds a block of several commands, and so what one write of a job can keep of the values of deleted jobs.
+const BLOCK_BYTES_MAX: usize = 32 << 10;
 
 /// Who makes the writes of a command.
 #[derive(Clone, Copy)]
@@ -32,6 +35,37 @@ pub(super) struct HistoryItem {
     pub position: HistoryPosition,
     pub job: Option<JobNumber>,
     pub encoded: Vec<u8>,
+}
+
+/// The commands that are not in a block yet.
+#[derive(Default)]
+pub(super) struct OpenBlock {
+    /// Of the first one.
+    pub position: Option<HistoryPosition>,
+    jobs: SmallVec<[JobNumber; 4]>,
+    commands: Vec<u8>,
+}
+
+impl OpenBlock {
+    pub(super) fn len(&self) -> usize {
+        self.commands.len()
+    }
+
+    pub(super) fn has_room(&self, item: &HistoryItem) -> bool {
+        self.len() + item.encoded.len() <= BLOCK_BYTES_MAX
+    }
+
+    pub(super) fn add_item(&mut self, HistoryItem { position, job, encoded }: HistoryItem) {
+        self.position.get_or_insert(position);
+        self.jobs.extend(job.filter(|job| !self.jobs.contains(job)));
+        self.commands.extend_from_slice(&encoded);
+    }
+
+    /// Returns the key and the value of the block, unless it is empty.
+    pub(super) fn take_block(&mut self) -> Option<(Key, Vec<u8>)> {
+        let Self { position, jobs, commands } = std::mem::take(self);
+        Some((keys::encode_history(position?), encode_block(&jobs, &commands)))
+    }
 }
 
 pub(super) struct HistoryRecorder {
@@ -97,7 +131,7 @@ impl Tail {
             self.write_buffer.clear();
             iter_writes().for_each(|(key, value)| value.encode(key, &mut self.write_buffer));
             encoded.reserve(proposal.writes.memory_bytes());
-            encode_into(&CommandHeader { author, clock, writes: Slice(&self.write_buffer) }, &mut encoded);
+            encode_into(&CommandHeader { author, job, clock, writes: Slice(&self.write_buffer) }, &mut encoded);
 
             // Only the commit of an atomic program can write to several partitions.
             let reader = match keys::get_partition_prefix(first_key).filter(|_| proposal.decision_clock.is_none()) {
@@ -136,9 +170,10 @@ impl Tail {
         }
         if let Some(number) = job.filter(|&number| self.history.covered_jobs.insert(number)) {
             let command_index = (position.command_index + 1).next_multiple_of(SPAN_STEP);
-            let last_key = keys::encode_history(HistoryPosition { command_index, ..position }, job);
+            let last_key = keys::encode_history(HistoryPosition { command_index, ..position });
+            let first_key = keys::encode_history(self.proposals.get_open_history_position().unwrap_or(position));
             let stored = read_span(number, &self.read(shard))?;
-            let span = HistorySpan::extend(stored, keys::encode_history(position, job), last_key);
+            let span = HistorySpan::extend(stored, first_key, last_key);
             let mut writes = Memtable::default();
             writes.put(keys::encode_history_span(number), encode(&span)[..].into());
             self.append_command(Proposal { writes, ..Proposal::default() }, context, |_, writes| {

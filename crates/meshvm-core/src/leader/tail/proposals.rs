@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use meshvm_protocol::Epoch;
+use meshvm_protocol::{Epoch, HistoryPosition};
 
 use super::completion::Completion;
-use super::history::HistoryItem;
+use super::history::{HistoryItem, OpenBlock};
 use super::partition_cache::PartitionCache;
 use crate::context::Context;
 use crate::error::Result;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
-use crate::state::{Command, EntryBuilder, Payload, Shard};
-use crate::store::{Key, Memtable, Slice, TableReader, Value, keys};
+use crate::state::{Command, EntryBuilder, Shard};
+use crate::store::{Key, Memtable, Slice, TableReader, Value};
 
 /// The size at which a batch is proposed whatever else is in flight.
 const BATCH_BYTES: usize = 256 << 10;
@@ -23,7 +23,7 @@ pub(super) struct Batch {
     pub entry: EntryBuilder,
     overlay: Memtable,
     /// The history of the last commands, which is not in `entry` yet.
-    history: Option<HistoryItem>,
+    history: OpenBlock,
     pub completions: Vec<Completion>,
     pub reservations: Vec<Reservation>,
     /// The index of its entry, once proposed.
@@ -36,29 +36,27 @@ impl Batch {
         self.entry.add_command(command);
         self.completions.push(completion);
         if self.entry.is_block_full() {
-            // In the same block as the writes that it repeats, the history compresses to a few bytes.
-            self.seal_history();
             self.entry.pack_block();
         }
     }
 
     /// Must be followed by `add` with the command of `item`.
     pub(super) fn add_history(&mut self, item: HistoryItem) {
-        match &mut self.history {
-            Some(history) if history.job == item.job => history.encoded.extend_from_slice(&item.encoded),
-            _ => {
-                self.seal_history();
-                self.history = Some(item);
-            }
+        if !self.history.has_room(&item) {
+            self.seal_history();
         }
+        self.history.add_item(item);
     }
 
     fn seal_history(&mut self) {
-        let Some(HistoryItem { position, job, encoded }) = self.history.take() else { return };
-        let key = keys::encode_history(position, job);
-        self.entry.add_command(&Command::History { key: Slice(&key), block: Payload::Inline(Slice(&encoded)) });
+        let Some((key, block)) = self.history.take_block() else { return };
+        self.entry.add_command(&Command::History { key: Slice(&key), block: Slice(&block) });
         self.completions.push(Completion::Nothing);
-        self.overlay.put(key, Value::Inline(encoded.into()));
+        self.overlay.put(key, Value::Inline(block.into()));
+    }
+
+    fn len(&self) -> usize {
+        self.entry.len() + self.history.len()
     }
 }
 
@@ -107,12 +105,17 @@ impl Proposals {
         self.batches.iter_mut().for_each(Batch::seal_history);
     }
 
+    /// The position of the block that the next command may join.
+    pub(super) fn get_open_history_position(&self) -> Option<HistoryPosition> {
+        self.batches.back().and_then(|batch| batch.history.position)
+    }
+
     pub(super) fn has_open_batch(&self) -> bool {
         self.batches.len() > self.proposed_count
     }
 
     pub(super) fn open_batch(&mut self) -> &mut Batch {
-        if !self.has_open_batch() || self.batches.back().is_some_and(|batch| batch.entry.len() >= BATCH_BYTES) {
+        if !self.has_open_batch() || self.batches.back().is_some_and(|batch| batch.len() >= BATCH_BYTES) {
             self.batches.push_back(Batch::default());
         }
         self.batches.back_mut().expect("a batch is open")
@@ -121,7 +124,7 @@ impl Proposals {
     /// A small batch waits while an entry is uncommitted, so batches grow with the commit latency.
     pub(super) fn is_next_batch_due(&self) -> bool {
         let next = self.batches.get(self.proposed_count);
-        next.is_some_and(|batch| self.proposed_count == 0 || batch.entry.len() >= BATCH_BYTES)
+        next.is_some_and(|batch| self.proposed_count == 0 || batch.len() >= BATCH_BYTES)
     }
 
     /// Passes the next batch to `append`, which returns the index of its entry.
