@@ -114,6 +114,10 @@ BUGS = {
         (Edit("leader/execution/previews.rs", "hash_state(state) == transfer.state_hash", "true"),),
         test_name="token_takes_only_the_preview_that_has_its_hashes",
     ),
+    "overridden-shard-commits-records-ahead": Bug(
+        (Edit("node/checkpoint.rs", "&& replica.durability == Durability::Durable", ""),),
+        test_name="crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica",
+    ),
     "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
     "votes-counted-before-fsync": Bug(
         (Edit("raft/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),

@@ -1,9 +1,11 @@
 //! Elections in which single messages are delayed, which random faults do not reach. Three nodes run in lockstep.
 
+mod overrides;
+
 use std::time::Duration;
 
 use meshvm_core::{
-    Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, STALL_TIMEOUT, Startup, Timestamp,
+    Checkpoint, Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, STALL_TIMEOUT, Startup, Timestamp,
 };
 use meshvm_protocol::{
     ClusterId, ClusterMap, Epoch, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, ShardId, ShardRequest,
@@ -25,6 +27,7 @@ struct Member {
     node: Option<Node>,
     disk: Disk,
     is_disk_stalled: bool,
+    unwritten_checkpoint: Option<Checkpoint>,
 }
 
 #[derive(Default)]
@@ -90,8 +93,12 @@ impl Cluster {
         self.now += STEP_DURATION;
         for sender in [FIRST_LEADER, CANDIDATE, VOTER] {
             let (now, mut effects) = (Timestamp(self.now), Effects::default());
-            let Member { node: Some(node), disk, is_disk_stalled } = self.get_member(sender) else { continue };
+            let Member { node: Some(node), disk, is_disk_stalled, unwritten_checkpoint } = self.get_member(sender)
+            else {
+                continue;
+            };
             node.step(now, &mut effects).unwrap();
+            *unwritten_checkpoint = effects.checkpoint.or(unwritten_checkpoint.take());
             if !*is_disk_stalled {
                 disk.sync_log(disk.end(), true);
                 node.handle(now, Input::LogSynced(disk.end())).unwrap();

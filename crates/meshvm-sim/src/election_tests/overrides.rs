@@ -1,0 +1,60 @@
+//! A crash at one exact point of an operator's override.
+
+use bytes::Bytes;
+use meshvm_protocol::{Incarnation, Record, ShardOverride};
+
+use super::*;
+
+const RECORD_COUNT: usize = 3;
+
+impl Cluster {
+    fn get_first_node(&self) -> &Node {
+        self.members[0].node.as_ref().unwrap()
+    }
+
+    fn get_log_incarnation(&self, shard: ShardId) -> Incarnation {
+        let state = self.get_first_node().get_recovery_state().unwrap();
+        let (_, last_index) = state.replicas.iter().find(|replica| replica.shard == shard).unwrap().last_entry;
+        Incarnation::from_number(last_index)
+    }
+
+    /// Returns the checkpoint that makes the override of `shard` on `FIRST_LEADER` durable.
+    fn override_shard(&mut self, shard: ShardId) -> Checkpoint {
+        let voters = [FIRST_LEADER, CANDIDATE, VOTER];
+        let request = ShardOverride { boot_id: 1, shard, incarnation: Incarnation(1), voters, map_version: 0 };
+        let id = RequestId(self.now.as_millis() as u64);
+        self.pass_input(FIRST_LEADER, Input::Request { id, request: Request::OverrideShard(request) });
+        self.run_until(|cluster| cluster.members[0].unwritten_checkpoint.is_some(), |_, _, _| false);
+        self.members[0].unwritten_checkpoint.take().unwrap()
+    }
+}
+
+/// No log has the applied entry of an overridden shard, so a start would report records that are stored ahead as damage.
+#[test]
+fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
+    for (part_count, expected) in
+        [(Some(1), Incarnation(0)), (Some(RECORD_COUNT), Incarnation(0)), (None, Incarnation(1))]
+    {
+        let mut cluster = Cluster::elect_first_leader();
+        let (shard, disk) = (cluster.get_first_node().map().locate_partition("p"), cluster.members[0].disk.clone());
+        // Only the records of a table that an earlier checkpoint lists are ever stored ahead.
+        disk.write_checkpoint(&cluster.override_shard(ShardId::METADATA), None).unwrap();
+        cluster.pass_input(FIRST_LEADER, Input::CheckpointWritten(disk.view_store()));
+        let build_record =
+            |index: usize| Record { partition: "p".into(), key: index.to_string(), value: Bytes::from_static(&[1]) };
+        let import = ShardRequest::Import {
+            import_id: 1,
+            batch_index: 0,
+            records: (0..RECORD_COUNT).map(build_record).collect(),
+        };
+        for id in [FIRST_LEADER, CANDIDATE, VOTER] {
+            cluster.pass_input(id, Input::Request { id: RequestId(2), request: Request::Shard(shard, import.clone()) });
+        }
+        let end_time = cluster.now + Duration::from_secs(1);
+        cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+
+        disk.write_checkpoint(&cluster.override_shard(shard), part_count).unwrap();
+        cluster.start_node(FIRST_LEADER);
+        assert_eq!(cluster.get_log_incarnation(shard), expected, "part_count is {part_count:?}");
+    }
+}
