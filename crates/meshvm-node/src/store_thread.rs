@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meshvm_core::{Checkpoint, FatalError, StoreWrite};
+use meshvm_core::{Checkpoint, Config, FatalError, StoreWrite};
 use meshvm_protocol::{RequestError, Response};
 use meshvm_storage::{CompactionProgress, DeltaBatch, MergedSnapshot, Store, StoreSize, StoreWriter, merge_delta};
 
@@ -23,10 +23,9 @@ const VERIFICATION_STEP_BYTES: usize = 1 << 20;
 const COMPACTION_PAUSE_FACTOR: u32 = 1;
 const MERGE_PAUSE_FACTOR: u32 = 3;
 const VERIFICATION_PAUSE_FACTOR: u32 = 19;
-/// In a smaller store, a checkpoint of scattered writes changes few more leaves than the delta would have.
-const DELTA_STORE_BYTES_MIN: u64 = 512 << 20;
-/// Each checkpoint of scattered writes rewrites most of the delta, which must cost less than their own leaves.
-const DELTA_BYTES_MAX: usize = 192 << 20;
+/// Of `Worker::large_store_bytes`. Each checkpoint of scattered writes rewrites most of the delta, which must cost less
+/// than their own leaves.
+const DELTA_PERCENT_MAX: u64 = 37;
 /// For this long after a checkpoint, the store keeps its delta, and the free pages that further checkpoints of its size need.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// LMDB reuses the pages that a commit frees only two commits later.
@@ -57,6 +56,7 @@ struct Flags {
 impl StoreThread {
     pub(crate) fn start(
         store: Store,
+        config: &Config,
         log: BackgroundLogReader,
         inbox: Inbox,
         metrics: Arc<Metrics>,
@@ -66,6 +66,7 @@ impl StoreThread {
         let mut worker = Worker {
             delta_bytes: MergedSnapshot::take(&store)?.get_delta_bytes(),
             next_merged_key: Vec::new(),
+            large_store_bytes: config.checkpoint_log_bytes.min(config.memory_budget_bytes as u64),
             writer: StoreWriter::new(store),
             log,
             inbox,
@@ -116,6 +117,8 @@ struct Worker {
     /// As of the last snapshot.
     delta_bytes: usize,
     next_merged_key: Vec<u8>,
+    /// A smaller store gets no delta, because one checkpoint can write a large part of it.
+    large_store_bytes: u64,
     log: BackgroundLogReader,
     inbox: Inbox,
     metrics: Arc<Metrics>,
@@ -174,11 +177,12 @@ impl Worker {
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
         self.flags.is_writing.store(true, Ordering::Relaxed);
-        while self.delta_bytes > DELTA_BYTES_MAX && !self.flags.is_cancelled.load(Ordering::Relaxed) {
+        let delta_bytes_max = (self.large_store_bytes / 100 * DELTA_PERCENT_MAX) as usize;
+        while self.delta_bytes > delta_bytes_max && !self.flags.is_cancelled.load(Ordering::Relaxed) {
             self.advance_merge()?;
         }
         let (start, store) = (Instant::now(), self.writer.store());
-        let may_grow_delta = store.measure_size().used_bytes >= DELTA_STORE_BYTES_MIN;
+        let may_grow_delta = store.measure_size().used_bytes >= self.large_store_bytes;
         let (mut open_batch, mut entry_bytes, mut page_bytes) = (None, 0, 0);
         checkpoint.write_to(&self.log, &mut |write| {
             if self.flags.is_cancelled.load(Ordering::Relaxed) {

@@ -32,7 +32,16 @@ fn put_keys(writer: &StoreWriter, may_grow_delta: bool, indexes: impl Iterator<I
 }
 
 fn assert_matches(store: &Store, model: &Model, random: &mut StdRng) {
-    let snapshot = MergedSnapshot::take(store).unwrap();
+    let (snapshot, raw_snapshot) = (MergedSnapshot::take(store).unwrap(), store.take_snapshot().unwrap());
+    let delta_entries = raw_snapshot.scan(&[0xfe, 0]).unwrap().map(Result::unwrap);
+    assert_eq!(
+        snapshot.get_delta_bytes(),
+        delta_entries.map(|(key, value)| key.len() - 1 + value.len()).sum::<usize>()
+    );
+    assert_snapshot_matches(snapshot, model, random);
+}
+
+fn assert_snapshot_matches(snapshot: MergedSnapshot, model: &Model, random: &mut StdRng) {
     let first_keys = (0..200).map(|_| (build_key(random.random_range(0..KEY_COUNT + 100)), 20));
     for (first_key, count) in first_keys.chain([(Vec::new(), usize::MAX), (build_key(KEY_COUNT - 9), usize::MAX)]) {
         let expected = model.range(first_key.clone()..).take(count).map(|(key, value)| (&key[..], &value[..]));
@@ -56,12 +65,17 @@ fn only_scattered_writes_enter_the_delta_and_they_change_far_fewer_pages() {
 }
 
 #[test]
-fn merged_view_matches_a_model_through_writes_merges_compactions_and_restarts() {
+fn merged_view_matches_a_model_through_writes_merges_compactions_and_crashes() {
+    (0..3).for_each(check_random_operations);
+}
+
+fn check_random_operations(seed: u64) {
     let directory = TempDir::new().unwrap();
     let (mut writer, mut model) = (StoreWriter::new(Store::open(directory.path()).unwrap()), Model::new());
-    let (mut random, mut next_key, mut compaction_count) = (StdRng::seed_from_u64(2), Vec::new(), 0);
+    let (mut random, mut next_key, mut compaction_count) = (StdRng::seed_from_u64(seed), Vec::new(), 0);
     put_keys(&writer, true, (0..KEY_COUNT).step_by(2), &mut model);
-    for round in 0..30 {
+    for round in 0..16 {
+        let (old_snapshot, old_model) = (MergedSnapshot::take(writer.store()).unwrap(), model.clone());
         let mut batch = DeltaBatch::begin(&writer, round % 5 != 4).unwrap();
         let mut index = 0;
         for _ in 0..2000 {
@@ -70,7 +84,7 @@ fn merged_view_matches_a_model_through_writes_merges_compactions_and_restarts() 
             let key = build_key(index);
             match random.random_range(0..100) {
                 0 => {
-                    let prefix = &key[..key.len() - 1];
+                    let prefix = &key[..key.len() - if random.random_ratio(1, 20) { 3 } else { 1 }];
                     batch.delete_prefix(prefix).unwrap();
                     model.retain(|stored, _| !stored.starts_with(prefix));
                 }
@@ -85,9 +99,18 @@ fn merged_view_matches_a_model_through_writes_merges_compactions_and_restarts() 
                 }
             }
         }
+        if round % 7 == 6 {
+            // A crash loses the open batch and the copy of a compaction.
+            drop((batch, old_snapshot));
+            drop(writer);
+            (writer, model) = (StoreWriter::new(Store::open(directory.path()).unwrap()), old_model);
+            assert_matches(writer.store(), &model, &mut random);
+            continue;
+        }
         batch.commit().unwrap();
         assert_matches(writer.store(), &model, &mut random);
         merge_delta(&writer, &mut next_key, 100_000).unwrap();
+        assert_snapshot_matches(old_snapshot, &old_model, &mut random);
         if let CompactionProgress::Finished = writer.advance_compaction(2 << 20).unwrap() {
             compaction_count += 1;
             drop(writer);

@@ -78,8 +78,8 @@ impl Driver {
             core_thread.unpark();
         })?;
         let metrics = Arc::<Metrics>::default();
-        let store_thread =
-            StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
+        let log_reader = BackgroundLogReader(appender.reader().clone());
+        let store_thread = StoreThread::start(store, &options.config, log_reader, inbox.clone(), metrics.clone())?;
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
         let links = PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner);
         Ok(Self {
