@@ -10,7 +10,7 @@ one of an equal value, or by a job that has since been deleted.
 |---|---|---|
 | What to store | Only reverse deltas, chained from the current record | Not built. Every import would have to read and keep old values, and no job could be purged before all older ones. |
 | | The new value and a reverse delta | Chosen. The copy is in the same LZ4 block as the write, so the log pays little for it. |
-| Where a replica keeps it | A pointer into the log, until the next checkpoint | Chosen. The checkpoint must read and unpack those blocks again. |
+| Where a replica keeps it | A pointer into the log, until the next checkpoint | Chosen at first, and [replaced](#one-compressed-block-per-entry). The checkpoint must read and unpack those blocks again. |
 | | A copy in the memtable (one line in `apply_command`) | Measured below: twice the checkpoints, and no less CPU. |
 | How to detect later writes | Compare values | Not built. It misses equal values, and cannot tell an `add` from a `put`. |
 | | A version in every record | Not built. It changes the stored format of all records, and imports would have to read. |
@@ -33,9 +33,34 @@ load average of 60 to 140 from other work, so wall times say nothing, and CPU ti
 
 The log grows by about 27 bytes per stop, or 1.9%. With checkpoints, the pairs differ by 4.0, 4.7, 5.4, 5.8, 6.6 and 14%, so the 5% are
 narrowly missed. In a profile, half of the difference was in the checkpoint's thread, which stores about 175 bytes per stop and replica,
-uncompressed. Without checkpoints, the pairs differ by 1.7, -11 and 6.5%, which is noise. Storing less at checkpoints is the next step.
+uncompressed. Without checkpoints, the pairs differ by 1.7, -11 and 6.5%, which is noise.
 
 The leader looks up each written key once more, in its copy of the partition if it has one. A blind `put` or `delete` now reads its record.
+
+## One compressed block per entry
+
+A block at first held one job. The 20 interleaved jobs of `sustained` gave nearly every stop a block of its own, which each checkpoint read
+back from the log and each deletion rewrote. A block now holds all jobs of its entry. The leader compresses it, and replicas copy it to their memtables.
+
+| `sustained --nodes 4 --programs 8000 --duration 20`, one run each | Stops per second | CPU per stop, µs | The store thread's share of the samples |
+|---|---|---|---|
+| `4107210`, without history | 76,900 | 90.1 | 7% |
+| A block per job | 63,700 | 109.7 | 19% |
+| A block per entry | 74,800 | 87.5 | 11% |
+
+On an idle machine with 32 nodes, `sustained --duration 16` gave 197,000 and 143,000 stops per second at 118 and 122 µs, alternating with
+132,000, 190,000 and 255,000 at 127, 108 and 105 µs for `4107210`. A third run was cut off by a time limit. So parity is not shown there.
+
+Node CPU per stop of `main --nodes 3 --programs 15000`, in µs, on a shared machine:
+
+| History | One after another | Off and on at the same time | Log entry bytes per stop | MiB checkpointed |
+|---|---|---|---|---|
+| Off | 69.3, 61.3, 80.4, 57.0, 54.0, 67.1 | 59.7, 65.5, 71.1, 71.1, 65.1, 61.1 | 1,388 | 128 to 131 |
+| **zstd** | 63.3, 59.8, 68.9, 57.6, 61.7, 60.6 | 61.1, 70.8, 73.8, 76.8, 76.4, 63.0 | 1,442 | 135 to 137 |
+| LZ4 | 63.5, 63.5, 58.0, 60.1, 58.0, 65.0 | | 1,470 | 140 to 142 |
+
+Checkpoints now store 7 MiB of history instead of 170. The first series is within its noise. The simultaneous pairs differ by 2 to 17%,
+with a median of 6%, so the limit of 5% is still not shown to hold.
 
 ## Failures and limits
 

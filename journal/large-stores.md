@@ -42,6 +42,23 @@ Scattered overwrites, one per leaf, of 1.6 million values in tmpfs, alternating:
 A checkpoint also requests its next 32 cold leaves at once, where it used to fault them in one by one. While it runs, the core's
 thread no longer syncs the log itself, because that sync can wait behind the store's pages.
 
+## The delta
+
+A job's write of 200 bytes rewrites a leaf of 4 KiB, which it may first have to read. Such writes now go to a dense key range of the same
+tree, in the same transaction, and are merged later. The price is a second lookup per read until then. The merge still rewrites the leaves,
+so the delta moves that work out of a job and saves only repeated writes. Its thresholds scale with the settings that bound a checkpoint.
+
+Three nodes with 3.5 million records each, all in the page cache, and 12,000 uniform programs. The runs alternated, at a load average of up to 60.
+
+| | Without | With |
+|---|---|---|
+| One node's last checkpoint: MB of entries, and of pages | 102 and 314; 12 and 50; 56 and 323 | 58 and 80; 63 and 169; 57 and 78 |
+| Job, s | 36.0, 5.8, 4.6 | 8.4, 13.2, 5.0 |
+| First and last of the import's six parts in the quietest pair, s | 1.1 and 3.0 | 1.4 and 3.4 |
+
+Only the pages show a gain. An import inserts whole partitions, which bypass the delta: its checkpoints of 70 MB write 80 MB of pages at first,
+and 220 MB at the end. A store that exceeds the memory was not measured.
+
 ## The start
 
 The page hashes are written after each commit, only the chunks that changed. The file need not be atomic with the commit: its
