@@ -1,6 +1,6 @@
 //! A cluster without stops.
 
-use meshvm_protocol::NodeId;
+use meshvm_protocol::{ClusterId, ClusterMap, JobNumber, Member, NodeId};
 use meshvm_sim::{FaultKind, Target};
 
 use crate::{build_fault, build_scenario, check_scenarios, get_time};
@@ -36,7 +36,14 @@ fn idle_nodes_store_their_deletions_however_little_log_those_take() {
         scenario.config.checkpoint_log_bytes = 50_000;
         let mut programs = vec![scenario.jobs[0].batches[0].1[0].clone(); 300 + later_count];
         programs.iter_mut().enumerate().for_each(|(index, program)| program.id = format!("copy{index}"));
-        let last_programs = programs.split_off(300);
+        let mut last_programs = programs.split_off(300);
+        // The client polls the homes of the later programs from the start. With one home, all runs begin identically.
+        let members = (0..scenario.node_count)
+            .map(|index| Member { address: index.to_string(), failure_domain: index.to_string() });
+        let map = ClusterMap::new(ClusterId(1), members.collect(), Some(scenario.data_shard_count)).unwrap();
+        let locate_home = |id: &str| map.locate_program(JobNumber(1), id);
+        let ids = (300..).map(|index| format!("copy{index}")).filter(|id| locate_home(id) == locate_home("copy300"));
+        last_programs.iter_mut().zip(ids).for_each(|(program, id)| program.id = id);
         scenario.jobs[0].batches[0].1 = programs;
         // One program per 20 s leaves a node idle.
         let batches = (1..).zip(last_programs).map(|(index, program)| (get_time(20_000 * index), vec![program]));
