@@ -114,3 +114,96 @@ Each row alternated `4107210` and a later commit on one idle 32-vCPU VM. There w
 
 The causes of the regressions were not investigated. The load of `failover` deletes finished jobs, which now also
 purges their history.
+
+## `6eb3394` against `4107210`
+
+The two release builds ran alternately on idle 32-vCPU VMs, with 32 nodes and fresh seeds: the first table on one VM, the
+rest on another. No finished run had a violation. Only the first table has three runs per build, so small differences
+in the others mean nothing.
+
+### Three runs each
+
+`peers/compare.py CASE --rounds 1` and `bench lone --programs 100`. The host was contended in the first round, and during
+the second of `4107210`. `peers/Cargo.lock` was stale at `6eb3394`, and was updated to build the driver.
+
+| Figure | `4107210` | `6eb3394` |
+|---|---|---|
+| `main` (s) | 5.83, 5.20, 4.64 | 4.97, 4.41, 4.57 |
+| Valkey on the same data (s) | 4.86, 4.50, 4.40 | 4.73, 4.17, 4.80 |
+| `main`, CPU per stop (µs) | 130, 110, 98 | 111, 101, 104 |
+| `scan` (s) | 2.17, 2.12, 2.01 | 2.19, 1.80, 1.78 |
+| Valkey on the same data (s) | 1.60, 1.51, 1.37 | 1.55, 1.41, 1.40 |
+| `scan`, CPU per stop (µs) | 214, 211, 199 | 217, 185, 186 |
+| `hot` (s) | 8.62, 6.78, 7.83 | 9.44, 10.1, 9.03 |
+| Valkey on the same data (s) | 5.57, 5.03, 5.14 | 5.28, 5.56, 5.34 |
+| `hot`, CPU per stop (µs) | 142, 123, 134 | 164, 165, 156 |
+| `hot`, elections | 15, 12, 16 | 0, 0, 0 |
+| `lone`, p50 per hop (ms) | 1.26, 1.04, 1.04 | 1.40, 1.15, 1.29 |
+| `lone`, ratio to one `fdatasync` and two round trips | 4.90, 3.36, 3.08 | 3.91, 3.34, 4.44 |
+| `lone`, p99 per program (ms) | 33, 25, 28 | 78, 77, 93 |
+
+### Shapes, one run each
+
+Each cell has `4107210` and then `6eb3394`. The first lacks the other seven shapes, whose only runs are in
+[docs/performance.md](../docs/performance.md#other-shapes).
+
+| Case | Wall time (s) | CPU per stop (µs) | Disk per stop (KB) | Network per stop (KB) |
+|---|---|---|---|---|
+| `main`, as the reference of `dense` | 4.07, 4.42 | 86, 102 | 4.1, 4.2 | 6.8, 5.4 |
+| `small-objects` | 8.42, 3.28 | 193, 70 | 1.7, 0.8 | 52.2, 3.5 |
+| `large-state` | 2.38, 2.60 | 461, 475 | 44.6, 45.4 | 33.1, 32.5 |
+| `tiny-state` | 1.67, 1.62 | 25, 32 | 0.3, 0.3 | 1.0, 1.0 |
+| `read-mostly` | 1.32, 0.99 | 95, 86 | 0.4, 0.4 | 1.1, 1.0 |
+| `rewritten-state` | 2.15, 1.39 | 176, 122 | 21.0, 5.7 | 26.4, 8.1 |
+| `ping-pong` | 3.88, 3.48 | 79, 76 | 3.4, 3.5 | 5.0, 3.8 |
+| `growing-state` | 4.79, 3.36 | 102, 74 | 4.5, 2.2 | 19.2, 8.0 |
+
+### Other cases, one run each
+
+| Figure | `4107210` | `6eb3394` |
+|---|---|---|
+| `failover --duration 20`: kill, pause and cut in turn (ms) | 607, 646, 700, 250, 500, 977 | 275, 365, 566, 179, 724, 653, 137 |
+| The same: stops/s; largest node (MB) | 133,000; 300 | 129,000; 393 |
+| `sustained --duration 40`: stops/s; elections; largest node (MB) | 149,000; 12; 271 | 147,000; 0; 309 |
+| The same, by window (thousand stops/s) | 266, 243, 100, 84, 84, 76, 98, 212, 254, 211 | 254, 229, 117, 80, 92, 94, 186, 113, 303, 189 |
+| The same, RSS / disk use at the end (GB) | 9.4 / 31.8 | 11.2 / 25.7 |
+| `pauses --duration 12`, stops/s with / without pauses | No result: the run's timeout of 75 s ended the last answer check | 188,000 / 241,000 |
+| `isolation --rate 3000 --programs 30000`, p99 beside the hot / uniform job (ms) | 441 / 566 | 343 / 408 |
+| The same, p99 on each of the two idle clusters (ms) | 80, 76 | 248, 258 |
+| The same, written to the device (GB) | 4.3 | 7.3 |
+| `memory`, with / without the pause | 3.58 / 3.22 s, 174 / 125 MB | 3.77 / 3.81 s, 157 / 81 MB |
+| `dense --duration 5`: time; elections; largest node | 14.4 s; 24; 216 MB | 15.2 s; 0; 49 MB |
+| The same, an idle node when new | 0.23% of a core, 15 MB | 0.30%, 23 MB |
+| The same, just after the job | 0.65% of a core, 35 MB | 1.36%, 49 MB |
+| `atomic`, three rounds (thousand transfers/s) | 175, 162, 166 | 185, 179, 179 |
+| The same as plain programs | 250, 255, 233 | 226, 230, 228 |
+| `atomic-counter`, three rounds (thousand transfers/s) | 54, 52, 58 | 38, 44, 36 |
+| The same as plain programs | 30, 34, 44 | 74, 66, 75 |
+| `atomic-conflict --duration 2`, transfers/s with 1, 4, ... 4,096 and 50,000 in flight | 263, 677, 814, 675, 660, 682, 723, 694 | 185, 575, 813, 669, 692, 710, 722, 741 |
+| 200,000 / 2 million programs of one hop (s) | 0.52 / 5.54 | 0.57 / 5.74 |
+| The same, CPU-seconds | 9.2 / 121 | 9.8 / 120 |
+
+The last two rows are `meshvm run` on new clusters, with the machine's CPU time from `/proc/stat`. Their completed
+results were counted, but the values were not checked. `bad-programs` and `large-job` ran only on `6eb3394`. A second
+`failover` of `4107210` was ended by a timeout of 25 s, which was too short for it.
+
+### Targets
+
+| Case | Target | `6eb3394` | Result |
+|---|---|---|---|
+| `main`, `scan`, `hot` | 2 times Valkey's speed | 1.04, 0.78, 0.57 | **Missed** |
+| Other shapes | 2 times the CPU per stop of `main` | `large-state` 4.7, `text-report` 2.8, `grouped-rows` 2.0, the other eleven at most 1.7 | **Missed by two**, which were not compared with a roofline |
+| `lone` | 2 times one `fdatasync` and two round trips | 3.3 to 4.4 | **Missed** |
+| `failover` | p50 0.5 s, worst 1 s | 0.37 and 0.73 s | Met, over 7 faults |
+| Ten times the programs | 11 times the CPU | 12.3, against 13.2 for `4107210` | **Missed** |
+| `sustained`, `atomic`, `atomic-conflict` with 50,000 in flight | No worse | Equal or higher throughput | Met |
+| `isolation`, `memory`, `dense` | No worse | Lower p99 under load, memory and ratio; but see below | Met in their main figures |
+| `atomic-counter` | No worse | 0.70 of the throughput | **Missed** |
+
+These figures are clearly worse than those of `4107210`: the time of `hot` (by a fifth), `atomic-counter`, the p99 on an
+idle cluster in both `lone` and `isolation` (three times), and an idle node's CPU and RSS. One pair of runs also has
+`atomic-conflict` 30% slower with one transfer in flight, and `memory` 18% slower without the pause. `main` is not shown
+to be faster: it won on the contended VM, and lost the single pair on the other. The causes were not investigated, nor
+why both builds fall to a third of their throughput after 8 s of `sustained`.
+
+Not measured: a full shard, `sustained` for its 30 minutes, `--placement move` and `fetch`, TLS, and PostgreSQL.
