@@ -16,10 +16,12 @@ use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStre
 /// With a limited read-ahead, batches of this size add little to the memory of the pages.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
 
-/// Yields the result of each program that was launched when it was opened, once.
+/// Yields the result of each program that was launched when it was opened, once. It may also yield results of later
+/// launches.
 pub struct JobResults {
     /// False if a submission has programs that no run has launched.
     pub is_launch_complete: bool,
+    /// Excludes later launches.
     pub program_count: u64,
     /// The programs that a recovery has abandoned. They have no result, and `program_count` excludes them.
     pub unknown_count: u64,
@@ -129,7 +131,7 @@ impl Client {
         Ok(())
     }
 
-    /// Waits for as many results of `job` as `shards` have launches.
+    /// Waits for the results of the launches that `shards` count. Results of later launches may be among them.
     pub(crate) fn stream_results(
         &self,
         job: JobNumber,
@@ -146,11 +148,17 @@ impl Client {
                 (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
             let page_permits = page_permits.clone();
             batches.spawn(async move {
-                while cursor.next_index < progress.get_final_result_count() {
+                let mut end_index = progress.get_final_result_count();
+                let mut is_end_confirmed = end_index == progress.finished_count();
+                while cursor.next_index < end_index || !is_end_confirmed {
+                    if cursor.next_index == end_index {
+                        (end_index, is_end_confirmed) = (cursor.find_end_index(end_index).await?, true);
+                        continue;
+                    }
                     cursor.wait_for_round(unread_count.load(Relaxed)).await;
                     let _permit = page_permits.acquire().await;
                     let mut page = cursor.read_page(0).await?;
-                    page.truncate((progress.get_final_result_count() - cursor.next_index) as usize);
+                    page.truncate((end_index - cursor.next_index) as usize);
                     cursor.advance_past(&page);
                     let mut results: VecDeque<_> = page.into_iter().map(|result| (result, None)).collect();
                     unread_count.fetch_sub(results.len() as u64, Relaxed);

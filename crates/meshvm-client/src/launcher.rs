@@ -91,6 +91,7 @@ pub(crate) async fn run_shard(
     let mut reads = FuturesUnordered::new();
     let mut deliveries = FuturesUnordered::new();
     let (mut is_queue_open, mut needs_definition, mut new_count) = (true, true, 0);
+    let mut is_end_confirmed = false;
     loop {
         let is_launching = is_queue_open || !launches.is_empty();
         if !is_launching {
@@ -113,6 +114,12 @@ pub(crate) async fn run_shard(
             }
         }
         if !is_launching && !matcher.expects_results() && deliveries.is_empty() {
+            if let Some(launched_count @ 1..) = matcher.end_index
+                && !is_end_confirmed
+            {
+                (matcher.end_index, is_end_confirmed) = (Some(cursor.find_end_index(launched_count).await?), true);
+                continue;
+            }
             run.new_count.fetch_add(new_count, Relaxed);
             return Ok(());
         }
@@ -167,7 +174,7 @@ async fn send_launches(
 struct ResultMatcher<'a> {
     /// A run over partitions keeps no ids. It takes every result with this prefix, and `awaited` is only a sample.
     partition_prefix: Option<&'a str>,
-    /// With `partition_prefix`: the job's launches on the shard after the run's last one.
+    /// With `partition_prefix`: the job's launches on the shard after the run's last one, then `find_end_index` of that.
     end_index: Option<u64>,
     launch_count: u64,
     /// The acknowledged launches without a result, and when they were sent.

@@ -3,10 +3,13 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use meshvm_protocol::{FORWARDED_PAGE_BYTES, JobNumber, ProgramResult, ShardId};
-use tokio::time::{Instant, sleep_until};
+use meshvm_protocol::{
+    FORWARDED_PAGE_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, ProgramResult, Response, ShardId, ShardRequest,
+};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Client, Result};
+use crate::catalog::JOB_POLL_INTERVAL;
+use crate::{Client, ClientError, Result};
 
 /// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
 const POLL_COST: Duration = Duration::from_micros(100);
@@ -55,6 +58,28 @@ impl ResultCursor {
         async move {
             round.await;
             client.read_results(shard, job, next_index).await
+        }
+    }
+
+    /// Waits for an index that follows the results of the shard's first `launched_count` programs. It exceeds
+    /// `launched_count` only if the job has later launches, whose results may come first.
+    pub(crate) async fn find_end_index(&self, launched_count: u64) -> Result<u64> {
+        let (mut serials, mut first_serial) = (None, 0);
+        loop {
+            let request = ShardRequest::FindResultEnd { job: self.job, launched_count, pending_serials: serials };
+            let Response::ResultEnd { end_index, pending_serials } =
+                self.client.send_request(self.shard, request).await?
+            else {
+                return Err(ClientError::unexpected_response("the end index of results"));
+            };
+            if pending_serials.is_empty() {
+                return Ok(end_index);
+            }
+            // After a full page, the scan continues at once.
+            if pending_serials.start < first_serial + LAUNCH_PAGE_LENGTH as u64 {
+                sleep(JOB_POLL_INTERVAL).await;
+            }
+            (first_serial, serials) = (pending_serials.start, Some(pending_serials));
         }
     }
 

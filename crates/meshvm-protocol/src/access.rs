@@ -62,6 +62,7 @@ impl ShardRequest {
             | Self::ReadResults { .. }
             | Self::ReadRetainedInputs { .. }
             | Self::GetJobProgress { .. }
+            | Self::FindResultEnd { .. }
             | Self::ReadRecords(_)
             | Self::Cut(..)
             | Self::Trace(..) => AccessRole::Reader,

@@ -185,6 +185,14 @@ pub enum ShardRequest {
 
     /// Returns `History`.
     History(HistoryRequest),
+
+    /// Returns `ResultEnd` for the first `launched_count` programs of the job on this home, confirmed by a quorum.
+    FindResultEnd {
+        job: JobNumber,
+        launched_count: u64,
+        /// From the last `ResultEnd`.
+        pending_serials: Option<Range<u64>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -336,6 +344,11 @@ pub enum Response {
         new_file_bytes: u64,
     },
     History(HistoryResponse),
+    /// Once `pending_serials` is empty, the results of the requested programs all precede `end_index`.
+    ResultEnd {
+        end_index: u64,
+        pending_serials: Range<u64>,
+    },
 }
 
 impl Response {

@@ -4,6 +4,8 @@
 mod calls;
 #[path = "jobs/isolation.rs"]
 mod isolation;
+#[path = "jobs/later_launches.rs"]
+mod later_launches;
 #[path = "jobs/listing.rs"]
 mod listing;
 #[path = "jobs/pipelines.rs"]

@@ -202,6 +202,9 @@ impl State {
                 let launched_count = self.results.get(&(job, shard)).map_or(0, Vec::len) as u64;
                 Response::JobProgress(JobProgress { launched_count, ..Default::default() })
             }
+            ShardRequest::FindResultEnd { job, .. } => {
+                Response::ResultEnd { end_index: self.results[&(job, shard)].len() as u64, pending_serials: 0..0 }
+            }
             ShardRequest::ReadResults { job, first_index } => {
                 let results = self.results.entry((job, shard)).or_default();
                 Response::Results(results.iter().skip(first_index as usize).take(50).cloned().collect())

@@ -12,8 +12,8 @@ use super::export::{handle_cut_request, handle_restore_request, refuse_during_re
 use super::failure::{Failure, create_invalid_failure};
 use super::history::{read_program_ids, read_writes};
 use super::jobs::{
-    LaunchBatch, WaitingCall, answer_trace_request, decide_catalog_request, read_definition, read_launches,
-    read_retained_launches,
+    LaunchBatch, WaitingCall, answer_trace_request, decide_catalog_request, find_result_end, read_definition,
+    read_launches, read_retained_launches,
 };
 use super::records::{ImportBatch, open_import};
 use super::services::LeaderServices;
@@ -107,6 +107,10 @@ impl Leader {
             }
             ShardRequest::ReadResults { job, first_index } => {
                 self.result_readers.add(id, job, first_index, shard, context)?
+            }
+            ShardRequest::FindResultEnd { job, launched_count, pending_serials } => {
+                let response = find_result_end(job, launched_count, pending_serials, shard)?;
+                self.tail.respond_after_commit(id, response, 0, context);
             }
             ShardRequest::GetJobProgress { job } => {
                 self.tail.confirm_leadership(Completion::RespondWithProgress(id, job), context);

@@ -61,7 +61,7 @@ pub(crate) struct Ledger {
     pub link_counts: FxHashMap<ShardId, u64>,
     /// The number of atomic stops whose locks are stored here.
     pub footprint_count: u64,
-    next_serial: u64,
+    pub next_serial: u64,
     /// The `Write` commands that were not empty.
     write_batch_count: u64,
 

@@ -17,6 +17,6 @@ pub(crate) use self::launch_queries::{read_definition, read_launches};
 pub(crate) use self::launcher::Launcher;
 pub(crate) use self::launches::LaunchBatch;
 pub(crate) use self::purge::Purger;
-pub(crate) use self::results::ResultReaders;
+pub(crate) use self::results::{ResultReaders, find_result_end};
 pub(crate) use self::retained_inputs::{read_retained_input, read_retained_launches};
 pub(crate) use self::trace_requests::answer_trace_request;

@@ -1,11 +1,11 @@
 //! Serves a home shard's results to clients that poll for them.
 //!
-//! Only applied results are read, and the list only grows, so no answer needs a quorum. A slow client costs no
+//! Only applied results are read, and the list only grows, so no page needs a quorum. A slow client costs no
 //! memory, because results stay in the table until it asks.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, ProgramResult, RequestError, Response};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, ProgramResult, RequestError, Response};
 
 use crate::context::Context;
 use crate::error::{FatalError, Result};
@@ -87,4 +87,48 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Results are in the order of completion, so those of later launches may precede those of the first `launched_count`.
+/// If the job has later launches, the end is known when all programs that it had at the first request have finished.
+pub(crate) fn find_result_end(
+    job: JobNumber,
+    launched_count: u64,
+    pending_serials: Option<Range<u64>>,
+    shard: &Shard,
+) -> Result<Response> {
+    if shard.ledger.job_flags.is_closed(job) && !shard.has_job(job)? {
+        return Ok(Response::Error(RequestError::JobDeleted));
+    }
+    let progress = shard.read_progress(job)?;
+    if progress.launched_count == launched_count || progress.launched_count == progress.finished_count() {
+        return Ok(Response::ResultEnd { end_index: progress.launched_count, pending_serials: 0..0 });
+    }
+    if progress.is_abandoned {
+        return Ok(Response::Error(RequestError::JobAbandoned));
+    }
+    let pending_serials = skip_finished_serials(job, pending_serials.unwrap_or(0..shard.ledger.next_serial), shard)?;
+    Ok(Response::ResultEnd { end_index: progress.finished_count(), pending_serials })
+}
+
+/// Advances `serials` to the first unfinished program of `job`, or past `LAUNCH_PAGE_LENGTH` programs of other jobs.
+fn skip_finished_serials(job: JobNumber, serials: Range<u64>, shard: &Shard) -> Result<Range<u64>> {
+    let (mut first_serial, mut key_count) = (serials.end, 0);
+    shard.table.read().scan(
+        &keys::get_program_id_prefix(),
+        &keys::encode_program_id(serials.start),
+        |key, value| {
+            let serial = keys::decode_first_number(key)?;
+            // A launch of format version 1 has no job number, so it may belong to `job`.
+            let may_belong_to_job =
+                keys::decode_program_id_value(value.expect_inline())?.0.is_none_or(|owner| owner == job);
+            key_count += 1;
+            if may_belong_to_job || serial >= serials.end || key_count > LAUNCH_PAGE_LENGTH {
+                first_serial = serial.min(serials.end);
+                return Ok(ControlFlow::Break(()));
+            }
+            Ok(ControlFlow::Continue(()))
+        },
+    )?;
+    Ok(first_serial..serials.end)
 }
