@@ -66,7 +66,6 @@ keep most programs from starting. So grants for hot partitions are off within on
 ## Not built
 
 - Diffing and hashing the next state after the grant is returned. That would shorten the serial section for large heaps.
-- Finding several missing keys in one trial run. `shared-partition` makes four trial runs and three round trips per stop.
 - Within one host, trial runs at the senders with the stop itself at the leader.
 
 ## Checks
@@ -85,3 +84,29 @@ Seconds; the two builds ran on different machines. `main` had no control without
 
 `reference-table` took 17.3 s against 4.71 s spread evenly, with 329,000 probed tokens and 40 elections. Delegates ran 488,000 of its stops, and the few
 leaders of the tables logged each of them, which is the likely limit.
+
+## Built, but not kept
+
+64 one-core machines, TLS, a build without LTO on top of `c251e99`, seconds. Two clusters shared the machines and alternated, with one seed per
+pair; the last four of eight pairs have the same seed. One cluster had the first two changes, each of which affects only its own cases. All answers were right.
+No gain exceeded the spread.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| A stop that reads nothing recently written needs no grant: the leader checks its reads and repeats its `add` calls | `small-objects`, 8,000 programs, exponent 1.1 | 3.43, 2.58, 2.77, 2.78, 3.04, 2.77, 2.65, 2.88 | 2.44, 2.49, 2.63, 2.44, 2.83, 2.59, 2.54, 3.25 |
+| Rendezvous hashing chooses the delegate, so that [predicted parts](run-ahead.md) meet their state | `hot`, 16,000 programs | 7.89, 5.65, 5.03, 5.32, 5.07, 4.81, 5.23, 5.15 | 6.32, 4.63, 5.01, 5.15, 4.99, 4.56, 5.34, 6.10 |
+| The same | `main`, 8,000 programs, exponent 1.1 | 2.99, 2.97, 2.77 | 2.71, 3.35, 2.76 |
+| A trial run guesses a missing record, to find the next missing keys (on `b9d852a`) | `shared-partition`, 8,000 programs | 6.06 | 6.02 |
+
+- The first change cut about 3,000 grants to at most 14, so grants are not what skew costs `small-objects`. Before images were packed, one pair gave 5.22 and 3.93 s.
+- The second cut the trial runs of `main` from 0.73 to 0.56 per delegated stop. Probably most parts leave the home before the partition has its delegates.
+- The third halved the trial runs, which are outside the serial section.
+
+With the first two changes, 8,000 programs:
+
+| Case | Skewed | Spread evenly |
+|---|---|---|
+| `main`, exponent 1.1 | see above | 2.09, 2.17, 2.03 |
+| `small-objects`, exponent 0.8 | 1.83, 1.80, 1.83 | 1.51, 1.55, 1.52 |
+| `shared-partition`, 1 or 1,024 partitions | 5.43, 4.43, 4.52 | 1.83, 1.84, 1.82 |
+| `reference-table`, 4 or 1,024 tables | 2.79, 2.56, 2.56 | 2.55, 2.47, 2.58 |
