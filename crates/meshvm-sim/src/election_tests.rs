@@ -177,6 +177,19 @@ fn keepalives_prevent_an_election_until_the_stall_timeout() {
 }
 
 #[test]
+fn leader_whose_disk_never_syncs_again_is_replaced_for_good() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.get_member(FIRST_LEADER).is_disk_stalled = true;
+    let request = Request::Shard(ShardId::METADATA, ShardRequest::GetRetention);
+    cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
+    cluster.run_until(|cluster| cluster.is_leader(CANDIDATE), |_, _, _| true);
+    // The stalled node is the preferred replica, and still sends heartbeats.
+    let (epoch, end_time) = (cluster.get_replica(CANDIDATE).epoch, cluster.now + 4 * STALL_TIMEOUT);
+    cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+    assert_eq!((cluster.is_leader(CANDIDATE), cluster.get_replica(CANDIDATE).epoch), (true, epoch));
+}
+
+#[test]
 fn follower_with_a_long_timeout_replaces_an_outdated_candidate_at_once() {
     let mut cluster = Cluster::elect_first_leader();
     // Three long silences of one peer raise the voter's timeout to seconds.
