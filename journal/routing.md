@@ -136,9 +136,11 @@ opens need no negotiation. Only a refused or reset attempt to open a consensus c
 set when Valkey took 10 s.
 
 Twice Valkey's speed is now 3.0 to 3.6 s. The busiest resource is the client's link, which needs 1.9 s, and the last launch is acknowledged
-after 1.9 to 2.2 s. The last programs then need 40 hops, which take 0.4 s on an idle cluster: a roofline of 2.3 s. They take 3.0 s, because
-an average machine needs 2.3 s of CPU time for the job, and the busiest one, in the earlier series, 3.7 to 4.2 s. Halving the machines' cost
-per stop would be needed, of which the network has more than the node.
+after 1.9 to 2.2 s. The last programs then need 40 hops, which take 0.4 s on an idle cluster: a roofline of 2.3 s. They took 3.0 s, because
+each hop waited for three cycles of the schedule; [run-ahead](run-ahead.md) saves one.
+
+On a further set of 400, `6eb3394` took 12.27, 12.56 and 7.18 s, with 634, 536 and 401 µs of CPU per stop, and Valkey 9.04, 8.48 and 8.23 s. No earlier
+build ran there, and the runs were not traced. Candidates are a slow leader of the hottest partition, and the changes after `a680426`, none of which was timed on 400.
 
 ## Open
 
