@@ -100,6 +100,14 @@ Those of the first 69 that were missed at first, within 1,500 seeds unless noted
 The bugs of founding and purge, and `input-cache-never-swept`, came with what catches them: delayed and racing requests of
 `cluster init`, early purges, and checks that no key of a job and no cached input remains.
 
+A later run missed 4 of 126. None of their rules is redundant, and a test in `src/lockstep_tests` now fails without each:
+
+| Bug | Why | Test |
+|---|---|---|
+| `purge-precedes-decision` | Only 2 of 16,000 seeds had shown it, and every change to the core gives a seed another run. | Drops the decisions until the job is purged at its home. |
+| `cache-request-lacks-cut-clock`, `cache-response-lacks-cut-clock` | Probably because an exporter starts its cut on all shards at once, and transfers carry the clock too. | Starts the cut on one shard, while only a cache connects it to the other. Without either rule, the export has a write but lacks an import that precedes it. |
+| `overridden-shard-commits-records-ahead` | Its test imported without opening an import and ignored the response, so it had no records. | Checks each response. |
+
 `no-epoch-check` lets followers take a deposed leader's entries. The receiver's check of an offer's epoch has no planted bug: a zombie
 offers only committed transfers, so deduplication alone keeps them safe, and the check only ends the zombie sooner.
 

@@ -131,7 +131,10 @@ BUGS = {
         (Edit("raft/group.rs", "self.contradicts_applied_entry(&message)", "false"),),
         test_name="lost_entries_are_detected_on_a_disk_that_is_put_back_during_an_election",
     ),
-    "purge-precedes-decision": plant("leader/jobs/purge.rs", "check_decisions_arrived(&[job], locks)?;", ""),
+    "purge-precedes-decision": Bug(
+        (Edit("leader/jobs/purge.rs", "check_decisions_arrived(&[job], locks)?;", ""),),
+        test_name="purge_waits_for_the_decision_of_a_finished_program",
+    ),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",
@@ -282,11 +285,13 @@ BUGS = {
     "cache-takes-writing-stop": plant(
         "leader/execution/cached_stops.rs", "is_current: true } if writes.is_empty()", "is_current: true }"
     ),
-    "cache-request-lacks-cut-clock": plant(
-        "leader/delegation/refreshes.rs", "self.tail.advance_cut_clock(clock, context);", ""
+    "cache-request-lacks-cut-clock": Bug(
+        (Edit("leader/delegation/refreshes.rs", "self.tail.advance_cut_clock(clock, context);", ""),),
+        test_name="cut_omits_a_write_that_follows_a_later_cached_read",
     ),
-    "cache-response-lacks-cut-clock": plant(
-        "leader/execution/cached_stops.rs", "self.tail.advance_cut_clock(cache.clock, context);", ""
+    "cache-response-lacks-cut-clock": Bug(
+        (Edit("leader/execution/cached_stops.rs", "self.tail.advance_cut_clock(cache.clock, context);", ""),),
+        test_name="cut_omits_a_write_that_depends_on_a_later_cached_record",
     ),
     "cache-hop-runs-on-own-shard": plant("leader/execution/cached_stops.rs", "owner != shard.id", "false"),
     "links-collected-early": plant(
@@ -516,12 +521,15 @@ def run_cargo(workspace: Path, subcommand: str, *arguments: str) -> subprocess.C
     return subprocess.run(command, cwd=workspace, env=environment, capture_output=True, text=True, check=False)
 
 
-def build_simulator(workspace: Path, bug: Bug) -> Path:
+def apply_bug(workspace: Path, bug: Bug) -> None:
     source_directory = workspace / "crates/meshvm-core/src"
     # Copying without the modification times makes Cargo rebuild the previous bug's files.
     shutil.copytree(workspace / "original", source_directory, dirs_exist_ok=True, copy_function=shutil.copyfile)
     for edit in bug.edits:
         (source_directory / edit.path).write_text(apply_edit(source_directory, edit))
+
+
+def build_simulator(workspace: Path) -> Path:
     build = run_cargo(workspace, "build")
     if build.returncode != 0:
         sys.exit(build.stderr)
@@ -536,11 +544,14 @@ def find_failure(simulator: Path, arguments: list[str]) -> re.Match[str] | None:
 
 def check_bug(workspace: Path, bug: Bug, control: Path, simulator_arguments: list[str]) -> str:
     """Returns the verdict. `control` is the simulator without a planted bug."""
-    simulator = build_simulator(workspace, bug)
+    apply_bug(workspace, bug)
     if bug.test_name:
-        output = run_cargo(workspace, "test", "--package", "meshvm-core", "--lib", bug.test_name).stdout
-        panic = re.search(r"panicked at .*\n(.*)", output)
-        return f"caught by {bug.test_name}: {panic[1]}" if panic else "MISSED"
+        run = run_cargo(workspace, "test", "--package", "meshvm-core", "--lib", bug.test_name)
+        if "running 1 test" not in run.stdout:
+            sys.exit(f"the test {bug.test_name} did not run:\n{run.stderr}")
+        panic = re.search(r"panicked at .*\n(.*)", run.stdout)
+        return f"caught by {bug.test_name}: {panic[1][:200]}" if panic else "MISSED"
+    simulator = build_simulator(workspace)
     failure = find_failure(simulator, [*simulator_arguments, *bug.mode_arguments, *bug.simulator_arguments])
     if failure and find_failure(control, ["--seed", failure[1], "--count", "1", *bug.mode_arguments]):
         return f"UNDECIDED, because seed {failure[1]} fails without a planted bug too"
@@ -568,7 +579,7 @@ def main() -> int:
         shutil.copytree(workspace / "crates/meshvm-core/src", workspace / "original")
         for manifest in REPOSITORY.glob("Cargo.*"):
             shutil.copy(manifest, workspace)
-        control = Path(shutil.copy(build_simulator(workspace, Bug()), workspace / "control"))
+        control = Path(shutil.copy(build_simulator(workspace), workspace / "control"))
         for name in arguments.names or BUGS:
             verdict = check_bug(workspace, BUGS[name], control, simulator_arguments)
             missed_count += not verdict.startswith("caught")

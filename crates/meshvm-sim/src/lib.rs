@@ -7,10 +7,10 @@
 mod checks;
 mod clients;
 mod disk;
-#[cfg(test)]
-mod election_tests;
 mod faults;
 mod history;
+#[cfg(test)]
+mod lockstep_tests;
 mod machine;
 mod membership;
 mod move_faults;

@@ -1,7 +1,6 @@
 //! A crash at one exact point of an operator's override.
 
-use bytes::Bytes;
-use meshvm_protocol::{Incarnation, Record, ShardOverride};
+use meshvm_protocol::{Incarnation, ShardOverride};
 
 use super::*;
 
@@ -40,16 +39,7 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
         // Only the records of a table that an earlier checkpoint lists are ever stored ahead.
         disk.write_checkpoint(&cluster.override_shard(ShardId::METADATA), None).unwrap();
         cluster.pass_input(FIRST_LEADER, Input::CheckpointWritten(disk.view_store()));
-        let build_record =
-            |index: usize| Record { partition: "p".into(), key: index.to_string(), value: Bytes::from_static(&[1]) };
-        let import = ShardRequest::Import {
-            import_id: 1,
-            batch_index: 0,
-            records: (0..RECORD_COUNT).map(build_record).collect(),
-        };
-        for id in [FIRST_LEADER, CANDIDATE, VOTER] {
-            cluster.pass_input(id, Input::Request { id: RequestId(2), request: Request::Shard(shard, import.clone()) });
-        }
+        (0..RECORD_COUNT).for_each(|index| cluster.import_record("p", &index.to_string(), 1));
         let end_time = cluster.now + Duration::from_secs(1);
         cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
 

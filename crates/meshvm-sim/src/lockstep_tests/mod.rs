@@ -1,0 +1,159 @@
+//! Orders of events that random faults do not reach. Three nodes run in lockstep, and a test selects every message.
+
+mod cached_cuts;
+mod elections;
+mod overrides;
+mod purges;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshvm_core::{
+    Checkpoint, Config, Effects, Identity, Input, Log, Node, PeerMessage, RequestId, Startup, Timestamp,
+};
+use meshvm_protocol::{
+    ClusterId, ClusterMap, NodeId, ReplicaRecoveryState, ReplicaStatus, Request, Response, ShardId, ShardRequest,
+};
+
+use crate::disk::{Disk, DiskImage};
+use crate::membership::build_member;
+
+/// In the order in which they campaign for the metadata shard.
+const FIRST_LEADER: NodeId = NodeId(1);
+const CANDIDATE: NodeId = NodeId(2);
+const VOTER: NodeId = NodeId(3);
+const STEP_DURATION: Duration = Duration::from_millis(5);
+const STEP_COUNT_MAX: usize = 2000;
+
+#[derive(Default)]
+struct Member {
+    /// `None` while the node is paused.
+    node: Option<Node>,
+    disk: Disk,
+    is_disk_stalled: bool,
+    unwritten_checkpoint: Option<Checkpoint>,
+}
+
+#[derive(Default)]
+struct Cluster {
+    members: [Member; 3],
+    now: Duration,
+    data_shard_count: u32,
+    config: Config,
+    start_count: u64,
+    responses: BTreeMap<RequestId, Response>,
+    undelivered: Vec<(NodeId, NodeId, PeerMessage)>,
+}
+
+impl Cluster {
+    fn get_member(&mut self, id: NodeId) -> &mut Member {
+        &mut self.members[id.0 as usize - 1]
+    }
+
+    fn get_replica(&self, id: NodeId) -> ReplicaStatus {
+        let status = self.members[id.0 as usize - 1].node.as_ref().unwrap().get_status();
+        status.replicas.into_iter().find(|replica| replica.shard == ShardId::METADATA).unwrap()
+    }
+
+    fn get_recovery_state(&self, id: NodeId) -> ReplicaRecoveryState {
+        let state = self.members[id.0 as usize - 1].node.as_ref().unwrap().get_recovery_state().unwrap();
+        state.replicas.into_iter().find(|replica| replica.shard == ShardId::METADATA).unwrap()
+    }
+
+    fn copy_disks(&self) -> [DiskImage; 3] {
+        self.members.each_ref().map(|member| member.disk.0.borrow().image.clone())
+    }
+
+    fn restart_from_copy(&mut self, id: NodeId, images: &[DiskImage; 3]) {
+        self.get_member(id).disk.0.borrow_mut().image = images[id.0 as usize - 1].clone();
+        self.start_node(id);
+    }
+
+    fn is_leader(&self, id: NodeId) -> bool {
+        self.get_replica(id).leader == Some(id)
+    }
+
+    fn build_map(&self) -> ClusterMap {
+        ClusterMap::new(ClusterId(1), (1..=3).map(build_member).collect(), Some(self.data_shard_count)).unwrap()
+    }
+
+    fn start_node(&mut self, id: NodeId) {
+        self.start_count += 1;
+        let (map, config) = (self.build_map(), self.config.clone());
+        let (identity, now) = (Identity { node: id, boot_id: self.start_count, map }, Timestamp(self.now));
+        let member = self.get_member(id);
+        let mut startup = Startup::new(identity, config, member.disk.open_store()).unwrap();
+        for (position, record) in member.disk.list_records(startup.replay_position()).unwrap() {
+            startup.replay_record(position, record).unwrap();
+        }
+        member.node = Some(startup.finish(Box::new(member.disk.clone()), now).unwrap());
+        member.is_disk_stalled = false;
+    }
+
+    fn pass_input(&mut self, id: NodeId, input: Input) {
+        let now = Timestamp(self.now);
+        self.get_member(id).node.iter_mut().zip([input]).for_each(|(node, input)| node.handle(now, input).unwrap());
+    }
+
+    fn step_nodes(&mut self, is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool) {
+        self.now += STEP_DURATION;
+        for sender in [FIRST_LEADER, CANDIDATE, VOTER] {
+            let (now, mut effects) = (Timestamp(self.now), Effects::default());
+            let Member { node: Some(node), disk, is_disk_stalled, unwritten_checkpoint } = self.get_member(sender)
+            else {
+                continue;
+            };
+            node.step(now, &mut effects).unwrap();
+            *unwritten_checkpoint = effects.checkpoint.or(unwritten_checkpoint.take());
+            if !*is_disk_stalled {
+                disk.sync_log(disk.end(), true);
+                node.handle(now, Input::LogSynced(disk.end())).unwrap();
+            }
+            self.responses.extend(effects.responses);
+            for (recipient, message) in effects.messages {
+                if is_delivered(sender, recipient, &message) {
+                    self.pass_input(recipient, Input::Message { sender, message });
+                } else {
+                    self.undelivered.push((sender, recipient, message));
+                }
+            }
+        }
+    }
+
+    #[track_caller]
+    fn run_until(
+        &mut self,
+        is_done: impl Fn(&Self) -> bool,
+        is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool,
+    ) {
+        for _ in 0..STEP_COUNT_MAX {
+            if is_done(self) {
+                return;
+            }
+            self.step_nodes(&is_delivered);
+        }
+        panic!("the condition does not hold after {STEP_COUNT_MAX} steps");
+    }
+
+    fn run_isolated(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        self.run_until(|cluster| cluster.now >= end_time, |_, _, _| false);
+    }
+
+    fn elect_first_leader() -> Self {
+        Self::initialize(1, Config::default())
+    }
+
+    fn initialize(data_shard_count: u32, config: Config) -> Self {
+        let mut cluster = Self { data_shard_count, config, ..Self::default() };
+        for id in [FIRST_LEADER, CANDIDATE, VOTER] {
+            cluster.start_node(id);
+            let request = Request::Initialize { boot_id: cluster.start_count };
+            cluster.pass_input(id, Input::Request { id: RequestId(1), request });
+        }
+        cluster.run_until(|cluster| cluster.now >= Duration::from_secs(3), |_, _, _| true);
+        assert!(cluster.is_leader(FIRST_LEADER));
+        cluster
+    }
+}

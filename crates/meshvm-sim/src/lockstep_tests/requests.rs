@@ -1,0 +1,72 @@
+//! A client of the lockstep cluster.
+
+use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Placement, Record};
+
+use super::*;
+use crate::workload::encode_document;
+
+pub(super) const JOB: JobNumber = JobNumber(1);
+
+pub(super) fn build_record(partition: &str, key: &str, value: i64) -> Record {
+    Record { partition: partition.to_owned(), key: key.to_owned(), value: encode_document(&value) }
+}
+
+impl Cluster {
+    fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.members.iter().filter_map(|member| member.node.as_ref())
+    }
+
+    pub(super) fn sum_counter(&self, name: &str) -> u64 {
+        self.iter_nodes().map(|node| node.get_status().counters[name]).sum()
+    }
+
+    pub(super) fn list_temporary_keys(&self) -> Vec<(ShardId, Vec<u8>)> {
+        self.iter_nodes().filter_map(|node| node.find_temporary_key().unwrap()).collect()
+    }
+
+    pub(super) fn find_partition(&self, shard: ShardId) -> String {
+        let map = self.build_map();
+        (0..).map(|index| format!("p{index}")).find(|name| map.locate_partition(name) == shard).unwrap()
+    }
+
+    #[track_caller]
+    pub(super) fn call_shard(&mut self, shard: ShardId, request: ShardRequest) -> Response {
+        self.call_shard_with_filter(shard, request, |_, _, _| true)
+    }
+
+    #[track_caller]
+    pub(super) fn call_shard_with_filter(
+        &mut self,
+        shard: ShardId,
+        request: ShardRequest,
+        is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool,
+    ) -> Response {
+        let mut replicas = self.iter_nodes().flat_map(|node| node.get_status().replicas);
+        let leader = replicas.find_map(|replica| replica.leader.filter(|_| replica.shard == shard)).unwrap();
+        drop(replicas);
+        let id = RequestId(self.now.as_micros() as u64);
+        self.pass_input(leader, Input::Request { id, request: Request::Shard(shard, request) });
+        self.run_until(|cluster| cluster.responses.contains_key(&id), is_delivered);
+        self.responses.remove(&id).unwrap()
+    }
+
+    pub(super) fn import_record(&mut self, partition: &str, key: &str, value: i64) {
+        let shard = self.build_map().locate_partition(partition);
+        let response = self.call_shard(shard, ShardRequest::OpenImport { nonce: 0 });
+        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        let records = vec![build_record(partition, key, value)];
+        assert_eq!(self.call_shard(shard, ShardRequest::Import { import_id, batch_index: 0, records }), Response::Done);
+        assert_eq!(self.call_shard(shard, ShardRequest::CloseImport { import_id }), Response::Done);
+    }
+
+    /// Returns the launch of a program of `JOB` whose home is `home`.
+    pub(super) fn build_launch(&self, home: ShardId, source: &str, input: &serde_json::Value) -> ShardRequest {
+        let map = self.build_map();
+        let id = (0..).map(|index| format!("i{index}")).find(|id| map.locate_program(JOB, id) == home).unwrap();
+        let module = meshvm_compiler::compile(source).unwrap().into();
+        let definition =
+            JobDefinition { module, budget: Budget::default(), placement: Placement::Auto, max_attempts: None };
+        let launches = vec![Launch::new(id, &encode_document(input))];
+        ShardRequest::Launch { job: JOB, definition: Some(definition), launches, run_id: None, planned_count: 0 }
+    }
+}
