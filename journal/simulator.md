@@ -74,6 +74,7 @@ What the 100,000 seeds reached:
 | 8 | 10 of 8,957 with atomic programs | With the token and lock pools full, plain stops that waited for a lock took the only free slot in turn, and the holder's token was never admitted. | Tokens of programs that may hold locks or claims are always kept. |
 | 9 | 1 of 675 beyond the promise | Only a joined node without replicas had the latest map. No other node knew it, so none asked it, and `cluster recover` waited for ever. | Such a node sends its map with each poll. |
 | 10 | The check for leaked keys, in 3 of 1,500 beyond the promise | A recovery dropped only the locks that a checkpoint or an election had indexed. A later leader could load the others. | It indexes them first. |
+| 11 | 1 of 30,000 | Like 6: the only stop of a leader waited for a page from its stalled disk, so it proposed nothing and never resigned. | It also proposes the empty entry while anything on its node waits for a load. Resigning after a slow load by itself was not built: a saturated disk would cause elections. So a disk whose reads hang while its syncs finish is not detected. |
 
 Only bug 2 gave a wrong answer. The first failures of all were the simulator's own: its log discarded the record that contained the
 discard position.

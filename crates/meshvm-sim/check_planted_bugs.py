@@ -135,6 +135,10 @@ BUGS = {
         (Edit("leader/jobs/purge.rs", "check_decisions_arrived(&[job], locks)?;", ""),),
         test_name="purge_waits_for_the_decision_of_a_finished_program",
     ),
+    "stalled-load-starts-no-probe": Bug(
+        (Edit("leader/tail/mod.rs", "|| context.disk.has_load_wait()", ""),),
+        test_name="program_finishes_although_its_stop_waits_for_a_stalled_load",
+    ),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",

@@ -34,6 +34,7 @@ impl Node {
             (None, Delivery::Message(sender, body)) => self.dispatch_message(sender, body)?,
             (Some(load), delivery) if self.delayed_deliveries.iter().len() < DELAYED_COUNT_MAX => {
                 self.context.counters.disk_waits += 1;
+                self.context.disk.record_load_wait(load);
                 self.delayed_deliveries.push(load, (delivery, load_count + 1));
             }
             (Some(_), Delivery::Request(id, _)) => {

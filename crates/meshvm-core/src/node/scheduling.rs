@@ -91,7 +91,9 @@ impl Node {
         let table = &self.replicas.get(&request.shard).filter(|_| request.load_count < LOAD_COUNT_MAX)?.shard.table;
         request.load_count += 1;
         let bytes_max = request.bytes_max.min(self.context.config.page_bytes_max);
-        table.prefetch_range(keys::get_partition_prefix(&request.first_key)?, &request.first_key, add_margin(bytes_max))
+        table
+            .prefetch_range(keys::get_partition_prefix(&request.first_key)?, &request.first_key, add_margin(bytes_max))
+            .inspect(|&load| self.context.disk.record_load_wait(load))
     }
 
     /// Answers a running [`StopTask`]. After `None`, its result is ignored.

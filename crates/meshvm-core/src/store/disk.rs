@@ -1,6 +1,6 @@
 //! The log and the store that all replicas of a node share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -49,18 +49,35 @@ pub(crate) struct Disk {
     /// Every log record before this position is durable.
     pub synced_position: LogPosition,
     pub finished_load: LoadSequence,
+    /// The last load for which a request, a message or a stop has waited.
+    awaited_load: Cell<LoadSequence>,
     /// The last time at which a sync finished or nothing was waiting for one.
     last_sync_progress: Timestamp,
 }
 
 impl Disk {
     pub(crate) fn new(log: SharedLog, tables: Tables, now: Timestamp) -> Self {
-        Self { synced_position: log.end(), log, tables, finished_load: 0, last_sync_progress: now }
+        Self {
+            synced_position: log.end(),
+            log,
+            tables,
+            finished_load: 0,
+            awaited_load: Cell::new(0),
+            last_sync_progress: now,
+        }
     }
 
     pub(crate) fn record_sync(&mut self, position: LogPosition, now: Timestamp) {
         self.synced_position = self.synced_position.max(position);
         self.last_sync_progress = now;
+    }
+
+    pub(crate) fn record_load_wait(&self, load: LoadSequence) {
+        self.awaited_load.set(self.awaited_load.get().max(load));
+    }
+
+    pub(crate) fn has_load_wait(&self) -> bool {
+        self.awaited_load.get() > self.finished_load
     }
 
     /// During `pause` the node could not notice syncs.

@@ -5,6 +5,7 @@ mod elections;
 mod overrides;
 mod purges;
 mod requests;
+mod stalled_loads;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! A client of the lockstep cluster.
 
-use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, Placement, Record};
+use meshvm_protocol::{Budget, JobDefinition, JobNumber, Launch, NodeStatus, Placement, Record};
 
 use super::*;
 use crate::workload::encode_document;
@@ -14,6 +14,13 @@ pub(super) fn build_record(partition: &str, key: &str, value: i64) -> Record {
 impl Cluster {
     fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
         self.members.iter().filter_map(|member| member.node.as_ref())
+    }
+
+    pub(super) fn find_leader(&self, shard: ShardId) -> Option<NodeId> {
+        let is_leader = |status: &NodeStatus| {
+            status.replicas.iter().any(|replica| replica.shard == shard && replica.leader == Some(status.node))
+        };
+        self.iter_nodes().map(Node::get_status).find(is_leader).map(|status| status.node)
     }
 
     pub(super) fn sum_counter(&self, name: &str) -> u64 {
@@ -41,9 +48,7 @@ impl Cluster {
         request: ShardRequest,
         is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool,
     ) -> Response {
-        let mut replicas = self.iter_nodes().flat_map(|node| node.get_status().replicas);
-        let leader = replicas.find_map(|replica| replica.leader.filter(|_| replica.shard == shard)).unwrap();
-        drop(replicas);
+        let leader = self.find_leader(shard).unwrap();
         let id = RequestId(self.now.as_micros() as u64);
         self.pass_input(leader, Input::Request { id, request: Request::Shard(shard, request) });
         self.run_until(|cluster| cluster.responses.contains_key(&id), is_delivered);

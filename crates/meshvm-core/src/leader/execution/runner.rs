@@ -130,6 +130,7 @@ impl StopRunner<'_> {
             Ok(ending) => ending?,
             Err(load) => {
                 context.counters.disk_waits += 1;
+                context.disk.record_load_wait(load);
                 arrival.load_count += 1;
                 self.executor.disk_waits.push(load, arrival);
                 let gas = stop.slice_gas_used;

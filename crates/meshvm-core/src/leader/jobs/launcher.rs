@@ -184,6 +184,7 @@ impl Launcher {
         let load = prefetch_input(serial).filter(|_| load_count < LOAD_COUNT_MAX);
         self.pending_load =
             load.map_or((0, 0), |load| (serials.filter_map(prefetch_input).fold(load, u64::max), load_count + 1));
+        context.disk.record_load_wait(self.pending_load.0);
         load.is_none()
     }
 

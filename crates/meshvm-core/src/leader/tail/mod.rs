@@ -287,15 +287,20 @@ impl Tail {
         if self.cuts.count_stored() > 0 {
             return Some(NEXT_TICK);
         }
-        context.memory.must_await_checkpoint().then_some(self.next_disk_probe)
+        is_waiting_for_disk(context).then_some(self.next_disk_probe)
     }
 
     pub(crate) fn handle_timeouts(&mut self, shard: &Shard, context: &Context) -> Result<()> {
         // A leader resigns when its followers commit what its disk does not sync. Without an entry it never would.
-        if context.memory.must_await_checkpoint() && self.is_empty() && context.now >= self.next_disk_probe {
+        if is_waiting_for_disk(context) && self.is_empty() && context.now >= self.next_disk_probe {
             self.next_disk_probe = context.now + DISK_PROBE_INTERVAL;
             self.confirm_leadership(Completion::Nothing, context);
         }
         self.expire_cuts(shard, context)
     }
+}
+
+/// Whether work on this node may be waiting for its disk, without an entry in any log.
+fn is_waiting_for_disk(context: &Context) -> bool {
+    context.memory.must_await_checkpoint() || context.disk.has_load_wait()
 }
