@@ -88,3 +88,9 @@ a new voter as a failure, because the map did not list that voter yet. Each has 
 
 The simulator still injects the first case, and requires that the override resolves a stall. It begins a lasting outage
 only once new voters have recovered too.
+
+## The test with a directory that is put back
+
+It stalled in 1 of 160 runs under load. It had waited for the text `cluster accept-disks`, which a replica that rejoins also reports. So the
+directory came back before four shards had a leader, those elected it and lost nothing, and the test waited for their loss. It now waits for
+the state that only an elected leader reports.

@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use meshvm_protocol::AuditState;
+
 use super::*;
 
 const ACCEPT_DISKS: [&str; 2] = ["cluster", "accept-disks"];
@@ -44,9 +46,11 @@ fn assert_repeat_is_refused(test: &TestCluster) {
     assert_eq!(sum_counter(test, "leaderships_gained"), 0);
 }
 
+/// Only an elected leader reports this state. The name of the command alone would also match a replica that rejoins.
 fn wait_for_operator_request(test: &TestCluster) {
+    let request = AuditState::AwaitingOperator.to_string();
     test.wait_for_health("every shard names the command", |health| {
-        health.shards.iter().all(|shard| shard.is_unconfirmed && has_problem(shard, "cluster accept-disks"))
+        health.shards.iter().all(|shard| shard.is_unconfirmed && has_problem(shard, &request))
     });
 }
 
@@ -167,7 +171,15 @@ fn directory_that_is_put_back_proves_the_loss() {
     });
     test.run_client(&ACCEPT_DISKS).assert_error("cannot be accepted");
     test.run_client(&[&RECOVER[..], &["--forget-jobs"]].concat()).assert_success();
-    assert_eq!(count_records(test)["lost"], WRITE_COUNT);
+    let record_counts = count_records(test);
+    assert_eq!(record_counts["lost"], WRITE_COUNT);
+    assert_eq!(run_job(test, "lost").assert_success().parse_json_lines().len(), PROGRAM_COUNT);
+    // The last job may lack writes and results. A repeat reports a missing result, and runs no program.
+    let repeat = run_job(test, "later");
+    assert_eq!(repeat.code == Some(0), repeat.parse_json_lines().len() == PROGRAM_COUNT, "{repeat:?}");
+    assert_eq!((count_records(test), sum_counter(test, "programs_launched")), (record_counts, 0));
+    run_job(test, "after").assert_success();
+    assert_eq!(count_records(test)["after"], WRITE_COUNT);
 }
 
 #[test]
