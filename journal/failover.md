@@ -76,6 +76,13 @@ Two earlier comparisons had looked like a regression. In one, on 100 machines, t
 slowest jobs were the first to use that much of the machines' memory. In the other it took 30 to 50 s against 26 to 35 s, with six times the
 elections, but on different machines. Only the crossover controls for both.
 
+## A checkpoint that hangs
+
+Once its memtables or its log are full, a node runs no stop and drops appends, so its memory stays bounded. But its log still synced, so it
+stayed the leader, and its shards stalled for good. It now resigns after 10 s of that, does not campaign, and reports the problem. It resigns
+only if its last entry is committed: followers that wait for a checkpoint too would not do better. The timeout was not tuned. The 2 s
+of a stalled log were not tried, because checkpoints under load take seconds.
+
 ## What remains
 
 In nine runs of 60 s, 3 of 174 failovers took over 1 s: 1.14, 1.24 and 4.63 s. Those runs were not traced, so their causes are unknown. In three traced

@@ -78,8 +78,9 @@ Not modelled: membership changes, delayed appends, and the replicated index, whi
 | 2 | 2 | 2 | yes | 2.0 million | ignored |
 | 2 | 2 | 3 | no | 9.1 million | ignored |
 | 3 | 3 | 2 | no | 18.5 million | ignored |
+| 2 | 2 | 3, with marks and any rollbacks | no | 78.7 million | ignored |
 
-- No search found a violation. With one epoch and one entry, only losses beyond the promise stall the shard.
+- Only the search with marks found a violation, which is [fixed](unconfirmed-shards.md#reused-generations). With one epoch and one entry, only losses beyond the promise stall the shard.
 - A commit is lost without any one of: the second answer, the floor, the adopted epoch, the count of blank disks, the permission of
   `cluster init`, its check for entries, its check for data, and the nonce of a vote. It is also lost with two old copies.
 - I expected the nonce to matter only after two overlapping losses. It takes only a voter's old copy and then a candidate's restart.

@@ -55,3 +55,33 @@ also found these defects, which are fixed:
 | An audit never ended, in a seed of the default mode. | Old answers of a dead leader and of a deleted replica could form a quorum for ever. | The highest epoch counts. |
 
 A mark that is not restored at a start passed 450 seeds, so only a real-process test covers its durability.
+
+## Reused generations
+
+The model with three faults and marks failed from the commit that added marks. Old disks have lost their marks, so they raise a
+generation that the lost history has confirmed. A replica that still had that confirmation cancelled the new mark, and the shard served
+without an audit. It takes an earlier confirmed mark, two old disks, and a third replica that heard of neither.
+
+The product stalls on the model's first path, because an answer includes the positions that its sender has heard. Adding that to the
+model would have hidden the defect: with one delayed heartbeat, the core in lockstep served without an audit too.
+
+| Option | Outcome |
+|---|---|
+| A replica that has answered a query during its rejoin raises the generation too | Not built. It misses a delayed heartbeat to the third replica. |
+| The clock as a lower bound of the generation | Not built. No promise may depend on a clock. |
+| A set of random ids in place of the counter | Not built. It would be complete, but every Raft message would carry the set and its confirmed ids. |
+| Restrict who passes a confirmation on | Chosen. It changes no format. |
+
+| Rule | Without it |
+|---|---|
+| An unconfirmed replica takes a confirmation only from its leader. | The model fails with 2 epochs and 3 faults. |
+| An unconfirmed rejoin answer revokes the confirmation in another. | The same. I had expected the replica's own disk to be enough. |
+| An unconfirmed vote revokes the candidate's confirmation. | The model fails with 3 epochs and 3 faults. |
+| An unconfirmed leader revokes its followers' confirmations. | The model passes with 2 epochs, but has no delayed heartbeat. In lockstep, a follower stays confirmed, and could be elected. |
+
+The model also lacked the mark in a request for votes, which the core has always sent and logged before it votes. With that and the four
+rules, it passes 78.7 million states. Each rule has a planted bug.
+
+The price is a second audit, or a second `accept-disks`, if the leader fails while a voter knows of the mark but not of its confirmation.
+That is normally one heartbeat. One case remains: a replica that has raised the mark takes a confirmation from a message that the lost
+history's leader sent before its restart, if that arrives after the rejoin. Only the set of ids would close it.

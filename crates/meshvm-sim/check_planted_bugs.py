@@ -110,6 +110,10 @@ BUGS = {
         (Edit("raft/ballot.rs", "vote.nonce == self.nonce &&", ""),),
         test_name="vote_for_an_earlier_start_elects_no_second_leader",
     ),
+    "leader-with-stalled-checkpoint-stays": Bug(
+        (Edit("raft/election.rs", "|| is_checkpoint_stalled {", "{"),),
+        test_name="leader_whose_checkpoint_hangs_is_replaced_until_it_finishes",
+    ),
     "token-takes-any-preview": Bug(
         (Edit("leader/execution/previews.rs", "hash_state(state) == transfer.state_hash", "true"),),
         test_name="token_takes_only_the_preview_that_has_its_hashes",
@@ -327,6 +331,22 @@ BUGS = {
         "raft/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
     ),
     "overlapping-restarts-not-marked": plant_in_audit("raft/rejoin.rs", "if has_overlap {", "if false {"),
+    "any-peer-confirms": Bug(
+        (Edit("raft/mark.rs", "self.mark.merge_without_confirming(mark);", "self.mark.merge(mark);"),),
+        test_name="stale_confirmation_of_a_follower_does_not_confirm_its_leader",
+    ),
+    "vote-revokes-no-confirmation": Bug(
+        (Edit("raft/group.rs", "self.mark.retain_unconfirmed(mark);", ""),),
+        test_name="unconfirmed_vote_revokes_the_stale_confirmation_of_a_candidate",
+    ),
+    "leader-revokes-no-confirmation": Bug(
+        (Edit("raft/mark.rs", "self.mark.retain_unconfirmed(mark);", ""),),
+        test_name="stale_confirmation_of_a_follower_does_not_confirm_its_leader",
+    ),
+    "answer-revokes-no-confirmation": Bug(
+        (Edit("raft/rejoin.rs", "self.mark.retain_unconfirmed(mark)", "drop(mark)"),),
+        test_name="stale_confirmation_in_one_rejoin_answer_does_not_cancel_the_mark_in_another",
+    ),
     "audit-skips-silent-shards": plant_in_audit(
         "recovery/round.rs",
         "let mut requests = std::mem::take(&mut self.requests);",

@@ -52,7 +52,7 @@ mod wire;
 
 pub use self::config::{Config, Identity};
 pub use self::error::FatalError;
-pub use self::flow::MEMORY_PRESSURE_PERCENT;
+pub use self::flow::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub use self::io::{
     LoadSequence, Log, LogPosition, LogReader, RequestId, StoreCursor, StoreView, StoreWrite, Timestamp,
 };

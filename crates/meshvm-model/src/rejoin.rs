@@ -30,9 +30,14 @@ pub enum RejoinDefect {
     NoDataCheck,
     /// A candidate counts a vote that an earlier start of its replica has requested.
     NoVoteNonce,
-
     /// A vote does not carry the mark to the candidate.
     NoMarkInVote,
+    /// An unconfirmed replica takes a confirmation from any peer, and not only from its leader.
+    AnyPeerConfirms,
+    /// A confirmed candidate stays so although it counts an unconfirmed vote.
+    NoRevocationByVote,
+    /// A starting replica takes a confirmation from one answer although another is unconfirmed.
+    NoRevocationByAnswer,
 }
 
 /// The disk losses that the search injects.
@@ -95,6 +100,12 @@ impl Mark {
     fn merge(&mut self, other: Self) {
         self.generation = self.generation.max(other.generation);
         self.confirmed_generation = self.confirmed_generation.max(other.confirmed_generation);
+    }
+
+    fn retain_unconfirmed(&mut self, input: Self) {
+        if input.is_unconfirmed() && !self.is_unconfirmed() {
+            self.confirmed_generation = input.confirmed_generation;
+        }
     }
 }
 
@@ -272,6 +283,39 @@ impl RejoinModel {
         self.defect == Some(defect)
     }
 
+    fn merge_peer_mark(&self, mark: &mut Mark, peer_mark: Mark) {
+        let previous_mark = *mark;
+        mark.merge(peer_mark);
+        if !self.has_defect(RejoinDefect::AnyPeerConfirms) {
+            mark.retain_unconfirmed(previous_mark);
+        }
+    }
+
+    fn merge_answer_mark(&self, mark: &mut Mark, answer_mark: Mark) {
+        if self.has_defect(RejoinDefect::NoRevocationByAnswer) {
+            return mark.merge(answer_mark);
+        }
+        self.merge_peer_mark(mark, answer_mark);
+        mark.retain_unconfirmed(answer_mark);
+    }
+
+    fn merge_vote_mark(&self, mark: &mut Mark, vote_mark: Mark) {
+        if self.has_defect(RejoinDefect::NoMarkInVote) {
+            return;
+        }
+        self.merge_peer_mark(mark, vote_mark);
+        if !self.has_defect(RejoinDefect::NoRevocationByVote) {
+            mark.retain_unconfirmed(vote_mark);
+        }
+    }
+
+    /// The request carries the candidate's mark. Returns the mark of the vote, or `None` if `voter` refuses.
+    fn request_vote(&self, candidate: &Disk, voter: &mut Replica) -> Option<Mark> {
+        voter.grant_vote(candidate)?;
+        self.merge_peer_mark(&mut voter.disk.mark, candidate.mark);
+        Some(voter.disk.mark)
+    }
+
     fn evaluate_answers(&self, replica: &mut Replica) -> Option<()> {
         let Role::Rejoining(answers) = replica.role else { return None };
         let answer_count = answers.has_answered.iter().filter(|&&has_answered| has_answered).count();
@@ -293,7 +337,7 @@ impl RejoinModel {
         if !self.has_defect(RejoinDefect::NoEpochAdoption) {
             (disk.epoch, disk.has_voted) = (disk.epoch.max(answers.epoch), true);
         }
-        disk.mark.merge(answers.mark);
+        self.merge_answer_mark(&mut disk.mark, answers.mark);
         let has_overlap = match position.1 {
             0 => answers.has_restarted_peer && !is_founder,
             _ => answers.has_restarted_peer || answers.has_founding_peer,
@@ -340,13 +384,14 @@ fn count_vote(cluster: &mut RejoinCluster, index: usize) {
 }
 
 /// The peer takes the leader's whole log, which commits it.
-fn replicate_log(cluster: &mut RejoinCluster, leader: usize, peer: usize) -> Option<()> {
+fn replicate_log(model: &RejoinModel, cluster: &mut RejoinCluster, leader: usize, peer: usize) -> Option<()> {
     let [leader, peer] = cluster.replicas.get_disjoint_mut([leader, peer]).ok()?;
     let (epoch, last_entry) = (leader.disk.epoch, leader.disk.get_last_entry());
     (leader.role == Role::Leader && last_entry.0 == epoch && peer.observe_epoch(epoch)).then_some(())?;
     (peer.role, peer.disk.log) = (Role::Follower, leader.disk.log.clone());
-    leader.disk.mark.merge(peer.disk.mark);
-    peer.disk.mark = leader.disk.mark;
+    peer.disk.mark.merge(leader.disk.mark);
+    peer.disk.mark.retain_unconfirmed(leader.disk.mark);
+    model.merge_peer_mark(&mut leader.disk.mark, peer.disk.mark);
     let log = &leader.disk.log;
     cluster.has_contradiction |= !leader.disk.mark.is_unconfirmed()
         && !log.starts_with(&cluster.committed)
@@ -448,7 +493,7 @@ impl Model for RejoinModel {
                     let sender = &previous.replicas[peer];
                     answers.has_restarted_peer |= sender.is_rejoining() && !sender.is_founder();
                     answers.has_founding_peer |= sender.is_founder();
-                    answers.mark.merge(disk.mark);
+                    self.merge_answer_mark(&mut answers.mark, disk.mark);
                 }
                 replicas[peer].durable_vote = None;
             }
@@ -459,19 +504,17 @@ impl Model for RejoinModel {
                 (disk.epoch, disk.has_voted, *role) = (disk.epoch + 1, true, Role::Candidate);
             }
             RejoinAction::Vote { candidate, peer } => {
-                replicas[peer].grant_vote(&previous.replicas[candidate].disk)?;
-                if !self.has_defect(RejoinDefect::NoMarkInVote) {
-                    replicas[candidate].disk.mark.merge(previous.replicas[peer].disk.mark);
-                }
+                let mark = self.request_vote(&previous.replicas[candidate].disk, &mut replicas[peer])?;
+                self.merge_vote_mark(&mut replicas[candidate].disk.mark, mark);
                 count_vote(&mut cluster, candidate);
             }
             RejoinAction::DelayVote { candidate, peer } => {
-                replicas[peer].grant_vote(&previous.replicas[candidate].disk)?;
-                replicas[candidate].delayed_vote = Some((replicas[candidate].disk.epoch, replicas[peer].disk.mark));
+                let mark = self.request_vote(&previous.replicas[candidate].disk, &mut replicas[peer])?;
+                replicas[candidate].delayed_vote = Some((replicas[candidate].disk.epoch, mark));
             }
             RejoinAction::CountDelayedVote(index) => {
                 let (_, mark) = replicas[index].delayed_vote?;
-                replicas[index].disk.mark.merge(mark);
+                self.merge_vote_mark(&mut replicas[index].disk.mark, mark);
                 count_vote(&mut cluster, index);
             }
             RejoinAction::Confirm(index) => {
@@ -485,7 +528,7 @@ impl Model for RejoinModel {
                 disk.log.push(Entry { epoch: disk.epoch, serial: cluster.entry_count });
                 cluster.entry_count += 1;
             }
-            RejoinAction::Replicate { leader, peer } => replicate_log(&mut cluster, leader, peer)?,
+            RejoinAction::Replicate { leader, peer } => replicate_log(self, &mut cluster, leader, peer)?,
             RejoinAction::Restart(index) => self.restart_replica(&mut cluster, index, None)?,
             RejoinAction::Wipe(index) => {
                 replicas[index].disk = Disk::default();

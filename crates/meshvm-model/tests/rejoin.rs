@@ -110,3 +110,12 @@ fn each_mechanism_is_needed() {
         assert_counterexample(RejoinModel { defect: Some(defect), ..MODEL });
     }
 }
+
+#[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn reused_generation_loses_a_commit_without_any_one_rule_against_stale_confirmations() {
+    let model = RejoinModel { fault_count_max: 3, ..MARKING_MODEL };
+    assert_counterexample(RejoinModel { defect: Some(RejoinDefect::AnyPeerConfirms), ..model });
+    assert_counterexample(RejoinModel { defect: Some(RejoinDefect::NoRevocationByAnswer), ..model });
+    assert_counterexample(RejoinModel { epoch_max: 3, defect: Some(RejoinDefect::NoRevocationByVote), ..model });
+}

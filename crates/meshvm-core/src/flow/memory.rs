@@ -5,8 +5,10 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::CheckpointLag;
+use crate::io::Timestamp;
 
 /// The part of the budget above which the limits shrink.
 pub const MEMORY_PRESSURE_PERCENT: usize = 60;
@@ -15,6 +17,8 @@ const FULL_PRESSURE_PERCENT: usize = 80;
 const SCALE_MIN: f64 = 0.2;
 /// The memory that one link takes in a memtable.
 const LINK_MEMTABLE_BYTES: u64 = 120;
+/// A checkpoint that has blocked all writes for this long counts as stalled. Under load, a few seconds are normal.
+pub const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A byte count with a limit. The limit is soft: one item may exceed it, so an item of any size makes progress.
 #[derive(Default)]
@@ -123,6 +127,8 @@ pub(crate) struct Memory {
     pub checkpoint_lag: CheckpointLag,
     /// The log has grown by two checkpoint intervals while one checkpoint is being written.
     pub is_log_full: bool,
+    /// Since when writes have been waiting for the checkpoint in progress.
+    pub checkpoint_wait_start: Option<Timestamp>,
     /// The links of all replicas, as of the last heartbeat.
     pub link_count: u64,
     /// The unsynced log bytes beyond which appends from leaders are dropped.
@@ -161,6 +167,7 @@ impl Memory {
             memtable_bytes: 0,
             checkpoint_lag: CheckpointLag::new(memtable_limit),
             is_log_full: false,
+            checkpoint_wait_start: None,
             link_count: 0,
             log_backlog_limit: share(8) as u64,
         }
@@ -218,6 +225,10 @@ impl Memory {
     /// Whether writes must wait for a checkpoint.
     pub(crate) fn must_await_checkpoint(&self) -> bool {
         self.is_log_full || self.memtable_bytes > self.memtable_limit + self.memtable_limit / 2
+    }
+
+    pub(crate) fn is_checkpoint_stalled(&self, now: Timestamp) -> bool {
+        self.checkpoint_wait_start.is_some_and(|start_time| now - start_time > CHECKPOINT_STALL_TIMEOUT)
     }
 }
 

@@ -9,7 +9,7 @@ mod workers;
 
 pub(crate) use self::checkpoint_lag::CheckpointLag;
 pub(crate) use self::congestion::Congestion;
-pub use self::memory::MEMORY_PRESSURE_PERCENT;
+pub use self::memory::{CHECKPOINT_STALL_TIMEOUT, MEMORY_PRESSURE_PERCENT};
 pub(crate) use self::memory::{Memory, Pool, Reservation};
 pub(crate) use self::quotas::JobQuotas;
 pub(crate) use self::throttle::Throttle;

@@ -208,6 +208,8 @@ impl Checkpointer {
         }
         // Large values take log but no memtable, so without this a slow checkpoint would let the log fill the disk.
         context.memory.is_log_full = context.disk.log.end() > self.log_end_max;
+        let wait_start = context.memory.checkpoint_wait_start.unwrap_or(context.now);
+        context.memory.checkpoint_wait_start = context.memory.must_await_checkpoint().then_some(wait_start);
         match mem::replace(&mut self.phase, Phase::Writing) {
             Phase::AwaitingSync(checkpoint, position) if position <= context.disk.synced_position => Some(*checkpoint),
             phase => {
@@ -273,6 +275,7 @@ impl Checkpointer {
     ) {
         assert!(matches!(self.phase, Phase::Writing), "no checkpoint was being written");
         (self.phase, self.log_end_max) = (Phase::Idle, LogPosition::MAX);
+        context.memory.checkpoint_wait_start = None;
         context.counters.checkpoints_written += 1;
         let retained_position = self.log_position.saturating_sub(context.config.retained_log_bytes);
         let mut needed_position = self.referenced_position;

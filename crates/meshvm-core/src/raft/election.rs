@@ -123,6 +123,7 @@ impl Group {
             && self.is_voter(context.node)
             && has_complete_log
             && context.disk.get_sync_delay(context.now) < STALL_TIMEOUT
+            && !context.memory.is_checkpoint_stalled(context.now)
     }
 
     pub(super) fn may_vote_for(&self, request: &RaftMessage, raft_services: &RaftServices, context: &Context) -> bool {
@@ -234,7 +235,8 @@ impl Group {
         }
     }
 
-    /// Resigns if no quorum is heard, or if the followers commit what this node's disk does not sync.
+    /// Resigns if no quorum is heard, if the followers commit what this node's disk does not sync, or if they take
+    /// entries while this node's checkpoint is stalled.
     fn check_leader_health(&mut self, raft_services: &RaftServices, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
         let timeout = 2 * raft_services.liveness.get_timeout();
@@ -244,8 +246,12 @@ impl Group {
         let has_quorum = voters().filter(is_heard).count() > voters().count() / 2;
         let log = &self.raw.raft.raft_log;
         let is_disk_stalled = log.committed > log.persisted && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
-        if !has_quorum || is_disk_stalled {
-            tracing::warn!(shard = %self.shard, epoch = %self.epoch(), has_quorum, is_disk_stalled, "resigning");
+        // The leader proposes an entry every second meanwhile, which followers that wait for a checkpoint drop.
+        let is_checkpoint_stalled =
+            log.committed == log.last_index() && context.memory.is_checkpoint_stalled(context.now);
+        if !has_quorum || is_disk_stalled || is_checkpoint_stalled {
+            let (shard, epoch) = (self.shard, self.epoch());
+            tracing::warn!(%shard, %epoch, has_quorum, is_disk_stalled, is_checkpoint_stalled, "resigning");
             self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
             self.election.last_leader_contact = None;
             self.election.next_campaign = context.now + raft_services.liveness.get_timeout();

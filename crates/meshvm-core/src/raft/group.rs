@@ -182,11 +182,14 @@ impl Group {
             }
             _ if self.rejoin.is_some() => {}
             GroupMessage::Raft(message, mark) => {
-                self.mark.merge(mark);
+                self.receive_mark(mark, (message.kind == RaftKind::Append).then_some(message.epoch));
+                if self.is_granted_vote(&message) {
+                    self.mark.retain_unconfirmed(mark);
+                }
                 self.step(sender, message, raft_services, context);
             }
             GroupMessage::Heartbeat { epoch, committed, replicated_index, mark } => {
-                self.mark.merge(mark);
+                self.receive_mark(mark, committed.map(|_| epoch));
                 self.replicated_index = self.replicated_index.max(replicated_index);
                 self.handle_heartbeat(sender, epoch, committed, raft_services, context);
             }
@@ -199,6 +202,13 @@ impl Group {
             }
         }
         None
+    }
+
+    /// Whether this replica is a candidate, and `message` is a vote for it.
+    fn is_granted_vote(&self, message: &RaftMessage) -> bool {
+        message.kind == RaftKind::VoteResponse
+            && message.reject_hint.is_none()
+            && self.raw.raft.state == StateRole::Candidate
     }
 
     fn step(&mut self, sender: NodeId, message: RaftMessage, raft_services: &mut RaftServices, context: &mut Context) {
@@ -224,9 +234,7 @@ impl Group {
             RaftKind::AppendResponse | RaftKind::PreVoteResponse | RaftKind::VoteResponse if !self.has_peer(sender) => {
                 return;
             }
-            RaftKind::VoteResponse if self.raw.raft.state == StateRole::Candidate && message.reject_hint.is_none() => {
-                return self.ballot.add_vote(sender, message);
-            }
+            _ if self.is_granted_vote(&message) => return self.ballot.add_vote(sender, message),
             // The match index came from a delayed acknowledgement of a replica that the node has since deleted.
             RaftKind::AppendResponse
                 if self.is_learner(sender)

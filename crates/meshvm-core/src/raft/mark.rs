@@ -4,6 +4,13 @@
 //! have had the commit. The replica that sees this raises the mark before it votes (`rejoin`). Every Raft message and
 //! heartbeat carries the mark, so a leader has it before it counts that replica's vote or acknowledgement. It then
 //! serves nothing until other shards (`audit`) or the operator have confirmed the shard.
+//!
+//! Old disks have lost their marks too, so they can raise a generation that was confirmed before, and a delayed message
+//! or a disk that is put back can still have that confirmation. Therefore an unconfirmed replica takes a confirmation
+//! only from its leader, and an unconfirmed leader, vote or rejoin answer revokes the confirmation of its recipient
+//! (journal/unconfirmed-shards.md).
+
+use meshvm_protocol::Epoch;
 
 use super::Group;
 use crate::wire::Mark;
@@ -16,6 +23,16 @@ impl Group {
     pub(crate) fn with_saved_mark(mut self, mark: Mark) -> Self {
         (self.mark, self.saved_mark) = (mark, mark);
         self
+    }
+
+    /// `leader_epoch` is the epoch that the sender of `mark` leads, if its message shows that.
+    pub(super) fn receive_mark(&mut self, mark: Mark, leader_epoch: Option<Epoch>) {
+        if leader_epoch.is_some_and(|epoch| epoch >= self.epoch()) {
+            self.mark.merge(mark);
+            self.mark.retain_unconfirmed(mark);
+        } else {
+            self.mark.merge_without_confirming(mark);
+        }
     }
 
     /// The replica must be a caught-up leader. The confirmation reaches each disk before any later entry does.

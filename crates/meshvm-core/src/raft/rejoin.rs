@@ -242,10 +242,13 @@ impl Group {
                 && !disks().any(RejoinAnswer::shows_override);
             let has_lost_disk =
                 lost_disks().any(|(_, disk)| disk.has_restarted && !disk.is_founder) && (has_entries || lost_count < 2);
+            let marks: Vec<_> = rejoin.answers.values().chain([&own_disk]).map(|disk| disk.mark).collect();
             self.finish_rejoin(context);
             if has_overlap {
                 tracing::info!(shard = %self.shard, has_lost_disk, "another replica has restarted too; marking the shard");
                 self.mark.raise_generation(has_lost_disk);
+            } else {
+                marks.into_iter().for_each(|mark| self.mark.retain_unconfirmed(mark));
             }
             return;
         }

@@ -9,6 +9,7 @@ pub(crate) use self::audit_state::Audit;
 use self::elected_leader::ElectedLeader;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
+use crate::flow::CHECKPOINT_STALL_TIMEOUT;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::{Leader, LeaderServices, read_input_part};
 use crate::raft::{Group, RaftServices, Snapshots};
@@ -318,6 +319,10 @@ impl Replica {
                 Some("copying a snapshot".to_owned())
             } else if let Some(state) = self.get_reportable_audit_state() {
                 Some(state.to_string())
+            } else if context.memory.is_checkpoint_stalled(context.now) {
+                Some(format!(
+                    "a checkpoint has blocked all writes for over {CHECKPOINT_STALL_TIMEOUT:?}; check the disk"
+                ))
             } else {
                 self.group.describe_problem(raft_services, context)
             },

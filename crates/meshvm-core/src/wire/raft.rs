@@ -52,7 +52,7 @@ impl RaftMessage {
     }
 }
 
-/// See `raft::mark`. All fields only grow, so replicas merge their marks in any order.
+/// See `raft::mark`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     /// Incremented by each rejoin that overlaps another.
@@ -75,6 +75,20 @@ impl Mark {
         self.generation = self.generation.max(other.generation);
         self.loss_generation = self.loss_generation.max(other.loss_generation);
         self.confirmed_generation = self.confirmed_generation.max(other.confirmed_generation);
+    }
+
+    /// Like `merge`, but an unconfirmed mark stays so.
+    pub(crate) fn merge_without_confirming(&mut self, other: Self) {
+        let previous = *self;
+        self.merge(other);
+        self.retain_unconfirmed(previous);
+    }
+
+    /// Revokes the confirmation if `input`, which has been merged into this mark, is unconfirmed.
+    pub(crate) fn retain_unconfirmed(&mut self, input: Self) {
+        if input.is_unconfirmed() && !self.is_unconfirmed() {
+            self.confirmed_generation = input.confirmed_generation;
+        }
     }
 
     pub(crate) fn confirm_generation(&mut self) {

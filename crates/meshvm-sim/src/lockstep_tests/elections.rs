@@ -5,11 +5,6 @@ use meshvm_protocol::Epoch;
 
 use super::*;
 
-/// The content of a message is private to the core, but not its description.
-fn has_raft_message(message: &PeerMessage, kind: &str) -> bool {
-    format!("{message:?}").contains(&format!("({:?}, Raft(RaftMessage {{ kind: {kind},", ShardId::METADATA))
-}
-
 impl Cluster {
     /// Cuts the first leader off. Returns the vote for a candidate whose own vote is not durable, and its epoch.
     fn intercept_vote() -> (Self, Input, Epoch) {

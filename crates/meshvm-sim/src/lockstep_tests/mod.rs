@@ -1,7 +1,9 @@
 //! Orders of events that random faults do not reach. Three nodes run in lockstep, and a test selects every message.
 
 mod cached_cuts;
+mod checkpoints;
 mod elections;
+mod marks;
 mod overrides;
 mod purges;
 mod requests;
@@ -47,14 +49,23 @@ struct Cluster {
     undelivered: Vec<(NodeId, NodeId, PeerMessage)>,
 }
 
+/// The content of a message is private to the core, but not its description.
+fn has_raft_message(message: &PeerMessage, kind: &str) -> bool {
+    format!("{message:?}").contains(&format!("({:?}, Raft(RaftMessage {{ kind: {kind},", ShardId::METADATA))
+}
+
 impl Cluster {
     fn get_member(&mut self, id: NodeId) -> &mut Member {
         &mut self.members[id.0 as usize - 1]
     }
 
     fn get_replica(&self, id: NodeId) -> ReplicaStatus {
+        self.get_shard_replica(id, ShardId::METADATA)
+    }
+
+    fn get_shard_replica(&self, id: NodeId, shard: ShardId) -> ReplicaStatus {
         let status = self.members[id.0 as usize - 1].node.as_ref().unwrap().get_status();
-        status.replicas.into_iter().find(|replica| replica.shard == ShardId::METADATA).unwrap()
+        status.replicas.into_iter().find(|replica| replica.shard == shard).unwrap()
     }
 
     fn get_recovery_state(&self, id: NodeId) -> ReplicaRecoveryState {

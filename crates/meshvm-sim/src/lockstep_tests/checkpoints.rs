@@ -1,0 +1,100 @@
+//! A checkpoint that does not finish, while the log still syncs.
+
+use meshvm_core::CHECKPOINT_STALL_TIMEOUT;
+use meshvm_protocol::Record;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
+
+use super::*;
+use crate::workload::encode_document;
+
+const VALUE_BYTES: usize = 1000;
+const ALL_NODES: [NodeId; 3] = [FIRST_LEADER, CANDIDATE, VOTER];
+
+/// A cluster with an open import into its data shard.
+struct ImportingCluster {
+    cluster: Cluster,
+    shard: ShardId,
+    import_id: u128,
+}
+
+impl ImportingCluster {
+    fn start() -> Self {
+        let config = Config { checkpoint_log_bytes: 5 * VALUE_BYTES as u64, ..Config::default() };
+        let mut cluster = Cluster::initialize(1, config);
+        let shard = cluster.build_map().locate_partition("p");
+        let response = cluster.call_shard(shard, ShardRequest::OpenImport { nonce: 0 });
+        let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+        cluster.responses.clear();
+        Self { cluster, shard, import_id }
+    }
+
+    fn get_replica(&self, id: NodeId) -> ReplicaStatus {
+        self.cluster.get_shard_replica(id, self.shard)
+    }
+
+    /// Offers a batch every 100 ms for twice `CHECKPOINT_STALL_TIMEOUT`, and returns how many were committed. Only
+    /// `healthy_nodes` finish checkpoints.
+    fn import_batches(&mut self, healthy_nodes: &[NodeId]) -> u64 {
+        let (cluster, mut random) = (&mut self.cluster, SmallRng::seed_from_u64(1));
+        let (end_time, earlier_count) = (cluster.now + 2 * CHECKPOINT_STALL_TIMEOUT, count_imported_batches(cluster));
+        while cluster.now < end_time {
+            if cluster.now.as_millis().is_multiple_of(100) {
+                let (import_id, batch_index) = (self.import_id, count_imported_batches(cluster));
+                let value = encode_document(&Alphanumeric.sample_string(&mut random, VALUE_BYTES));
+                let records = vec![Record { partition: "p".into(), key: batch_index.to_string(), value }];
+                let request = Request::Shard(self.shard, ShardRequest::Import { import_id, batch_index, records });
+                for node in ALL_NODES {
+                    let id = RequestId(cluster.now.as_micros() as u64 + u64::from(node.0));
+                    cluster.pass_input(node, Input::Request { id, request: request.clone() });
+                }
+            }
+            cluster.step_nodes(|_, _, _| true);
+            for &id in healthy_nodes {
+                let Member { disk, unwritten_checkpoint, .. } = cluster.get_member(id);
+                if let Some(checkpoint) = unwritten_checkpoint.take() {
+                    disk.write_checkpoint(&checkpoint, None).unwrap();
+                    let store = disk.view_store();
+                    cluster.pass_input(id, Input::CheckpointWritten(store));
+                }
+            }
+        }
+        count_imported_batches(cluster) - earlier_count
+    }
+}
+
+fn count_imported_batches(cluster: &Cluster) -> u64 {
+    cluster.responses.values().filter(|&response| *response == Response::Done).count() as u64
+}
+
+fn has_stalled_checkpoint(replica: &ReplicaStatus) -> bool {
+    replica.problem.as_ref().is_some_and(|text| text.contains("checkpoint"))
+}
+
+#[test]
+fn leader_whose_checkpoint_hangs_is_replaced_until_it_finishes() {
+    let mut test = ImportingCluster::start();
+    let stalled_node = test.get_replica(FIRST_LEADER).leader.unwrap();
+    let healthy_nodes: Vec<_> = ALL_NODES.into_iter().filter(|&id| id != stalled_node).collect();
+    test.import_batches(&healthy_nodes);
+
+    let (epoch, log_end) = (test.get_replica(stalled_node).epoch, test.cluster.get_member(stalled_node).disk.end());
+    assert_eq!(test.import_batches(&healthy_nodes), 200);
+    let replica = test.get_replica(stalled_node);
+    assert!(has_stalled_checkpoint(&replica) && replica.epoch == epoch, "{replica:?}");
+    assert!(test.cluster.get_member(stalled_node).disk.end() < log_end + 5 * VALUE_BYTES as u64);
+
+    test.import_batches(&ALL_NODES);
+    let replica = test.get_replica(stalled_node);
+    assert_eq!((replica.leader, replica.problem), (Some(stalled_node), None));
+}
+
+#[test]
+fn leader_stays_while_the_checkpoints_of_all_replicas_hang() {
+    let mut test = ImportingCluster::start();
+    let leader = test.get_replica(FIRST_LEADER).leader.unwrap();
+    test.import_batches(&[]);
+    let replica = test.get_replica(leader);
+    assert!(has_stalled_checkpoint(&replica) && replica.leader == Some(leader), "{replica:?}");
+}

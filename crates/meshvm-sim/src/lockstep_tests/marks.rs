@@ -1,0 +1,88 @@
+//! Old copies of two disks raise a generation of the mark that the history which they have lost has confirmed.
+
+use meshvm_protocol::ReplicaRole;
+
+use super::*;
+
+fn contains_text(message: &PeerMessage, text: &str) -> bool {
+    format!("{message:?}").contains(text)
+}
+
+fn is_unconfirmed(cluster: &Cluster, id: NodeId) -> bool {
+    cluster.get_replica(id).is_unconfirmed
+}
+
+/// Restarts the first leader and the candidate from `images`. The voter answers them, but receives no mark.
+fn restart_pair(cluster: &mut Cluster, images: &[DiskImage; 3]) {
+    [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.restart_from_copy(id, images));
+    cluster.run_until(
+        |cluster| is_unconfirmed(cluster, FIRST_LEADER) && is_unconfirmed(cluster, CANDIDATE),
+        |_, _, message| contains_text(message, "Rejoin"),
+    );
+}
+
+/// Returns a cluster in which two replicas have lost a committed entry and are marked, and the old disk images. The
+/// voter lacks the entry, and has a confirmation of the same generation from a delayed heartbeat.
+fn reuse_confirmed_generation() -> (Cluster, [DiskImage; 3]) {
+    let mut cluster = Cluster::elect_first_leader();
+    let old_images = cluster.copy_disks();
+    restart_pair(&mut cluster, &old_images);
+    let end_time = cluster.now + Duration::from_secs(3);
+    cluster.run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| ![sender, recipient].contains(&VOTER));
+    assert_eq!(cluster.get_replica(FIRST_LEADER).role, ReplicaRole::Leader);
+    let lost_entry = cluster.get_recovery_state(CANDIDATE).last_entry;
+    let is_heartbeat = |(sender, recipient, message): &(NodeId, NodeId, PeerMessage)| {
+        (*sender, *recipient) == (CANDIDATE, VOTER) && contains_text(message, "Heartbeat")
+    };
+    let (sender, _, message) = std::mem::take(&mut cluster.undelivered).into_iter().rfind(is_heartbeat).unwrap();
+
+    restart_pair(&mut cluster, &old_images);
+    cluster.pass_input(VOTER, Input::Message { sender, message });
+    let states = [FIRST_LEADER, CANDIDATE, VOTER].map(|id| cluster.get_recovery_state(id));
+    assert!(states.iter().all(|state| state.last_entry < lost_entry && state.mark_generation == 1), "{states:?}");
+    assert!(!is_unconfirmed(&cluster, VOTER));
+    (cluster, old_images)
+}
+
+fn assert_leader_awaits_audit(leader: NodeId) {
+    let (mut cluster, _) = reuse_confirmed_generation();
+    let end_time = cluster.now + Duration::from_secs(5);
+    cluster.run_until(
+        |cluster| {
+            assert_ne!(cluster.get_replica(leader).role, ReplicaRole::Leader, "the shard serves without an audit");
+            cluster.now >= end_time
+        },
+        |sender, _, message| {
+            !contains_text(message, "Audit") && (sender == leader || !has_raft_message(message, "PreVote"))
+        },
+    );
+    assert!(cluster.is_leader(leader));
+    assert!(is_unconfirmed(&cluster, VOTER), "the voter could serve after the next election");
+    // No other shard has evidence of the loss, so the audit confirms the shard.
+    cluster.run_until(
+        |cluster| [FIRST_LEADER, CANDIDATE, VOTER].into_iter().all(|id| !is_unconfirmed(cluster, id)),
+        |_, _, _| true,
+    );
+}
+
+#[test]
+fn stale_confirmation_of_a_follower_does_not_confirm_its_leader() {
+    assert_leader_awaits_audit(FIRST_LEADER);
+}
+
+#[test]
+fn unconfirmed_vote_revokes_the_stale_confirmation_of_a_candidate() {
+    assert_leader_awaits_audit(VOTER);
+}
+
+#[test]
+fn stale_confirmation_in_one_rejoin_answer_does_not_cancel_the_mark_in_another() {
+    let (mut cluster, old_images) = reuse_confirmed_generation();
+    cluster.restart_from_copy(CANDIDATE, &old_images);
+    cluster.run_until(
+        |cluster| cluster.get_recovery_state(CANDIDATE).mark_generation > 0,
+        |_, _, message| contains_text(message, "Rejoin"),
+    );
+    let state = cluster.get_recovery_state(CANDIDATE);
+    assert_eq!((state.mark_generation, state.is_unconfirmed), (1, true));
+}
