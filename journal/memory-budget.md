@@ -49,7 +49,7 @@ the store, the active and frozen memtables took up to 240 MiB, and the pools cam
 
 ## Not bounded
 
-Running stops, memtables (up to 2.5 times their share) and locks do not shrink. A new leader's deferred writes grow by about 100 bytes each
+Running stops, memtables (up to 3 times their share) and locks do not shrink. A new leader's deferred writes grow by about 100 bytes each
 when it sorts them, so with very small records the memtables can briefly exceed that.
 
 ## The store's file
@@ -77,3 +77,15 @@ measured, made large scattered checkpoints [three times slower](storage.md#lmdb)
 All writes used to wait once the memtables exceeded their limit by a quarter. When a lag ends, the backlog of a large job
 arrives at once, and the entries that are in flight when the next lag begins are not subject to its quota. In the simulator,
 with a budget of 8 MiB, they took one node to 140% of its limit, and a small job waited 1.46 s. The reserve is now a half.
+
+The active and the frozen memtables can now take 43% of the budget instead of 36%. The table has the peak `RssAnon` of three nodes,
+sampled every 20 ms, in MiB. The load was an import of 4 million records of 120 bytes in random order beside 60,000 programs
+with 36 inserts each, on a busy machine.
+
+| Budget | With a half | Version 0.1.0 |
+|---|---|---|
+| 512 | 313, 313 | 359 |
+| 256 | 201 | |
+| 128 | 141 | 144 |
+
+So the larger reserve does not break the default budget. Both versions exceed a budget of 128 MiB under this load.
