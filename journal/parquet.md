@@ -37,4 +37,4 @@ turned into arrays, or compressed as gzip members on 6 threads. The Parquet writ
 | Parquet | 6.24, 7.46, 5.81 | 3.75, 4.13, 3.78 |
 
 A node reads uploaded Parquet in its own process, where a panic is fatal. Of 5,200 files with one random byte replaced,
-none caused one.
+none caused one, and neither did 6,000 more with nested, dictionary and delta encodings and one or two replaced bytes.

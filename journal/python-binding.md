@@ -46,8 +46,10 @@ No Rust thread of the module takes the GIL: the waiting Python thread wakes ever
 log queued warnings. A forked child creates its own runtime and leaks the inherited one. Commands run only on runtime
 threads, because `rand` does not reseed a thread's generator after a fork.
 
-The release profile's `panic = "abort"` also applies here, so a panic ends the interpreter. Unwinding would compile
-every dependency a second time, and a parser thread that unwinds closes its channel as the end of a file does.
+The module first relied on the release profile's `panic = "abort"`, because a parser thread that unwinds closes its
+channel as the end of a file does. [Workers](workers.md) later made release builds unwind, with a hook that only the
+executable installs. A panic in a decoder then ended an import early and successfully. The parser threads now record
+the end of their source, so a panic fails the command, which Python gets as `MeshvmError`. No input is known that panics.
 
 ## Packaging
 

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -171,13 +172,13 @@ impl JsonLines {
             thread_count = file.length.div_ceil(CHUNK_BYTES as u64).clamp(1, thread_count as u64) as usize;
         }
         let (order_sender, order_receiver) = mpsc::channel(thread_count * READ_AHEAD_PER_THREAD);
-        let cursor = Arc::new(Mutex::new(self.cursor));
+        let (cursor, is_exhausted) = (Arc::new(Mutex::new(self.cursor)), Arc::<AtomicBool>::default());
         for _ in 0..thread_count {
             let (cursor, order_sender, convert_row) = (cursor.clone(), order_sender.clone(), convert_row.clone());
-            let flat_layout = self.flat_layout.clone();
+            let (flat_layout, is_exhausted) = (self.flat_layout.clone(), is_exhausted.clone());
             thread::spawn(move || {
                 let (mut buffer, mut document) = (Vec::new(), Vec::new());
-                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender) {
+                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender, &is_exhausted) {
                     let (text, read_outcome) = match claim {
                         Claim::Range(file, offset) => match file.read_chunk(offset, &mut buffer) {
                             Ok(text) => (text, Ok(())),
@@ -203,17 +204,22 @@ impl JsonLines {
                 }
             });
         }
-        ChunkStream { name: self.name, order_receiver, next_line_number: 1, error: None }
+        ChunkStream { name: self.name, order_receiver, is_exhausted, next_line_number: 1, error: None }
     }
 }
 
-/// Takes the next chunk and its position in the output; `None` at the end or when the consumer is gone.
+/// Takes the next chunk and its position in the output; `None` at the end, after a panic of another thread, or when the
+/// consumer is gone.
 fn claim_in_order<T>(
     cursor: &Mutex<Cursor>,
     order_sender: &mpsc::Sender<oneshot::Receiver<T>>,
+    is_exhausted: &AtomicBool,
 ) -> Option<(Claim, oneshot::Sender<T>)> {
-    let mut cursor = cursor.lock().unwrap();
-    let claim = cursor.claim_chunk()?;
+    let mut cursor = cursor.lock().ok()?;
+    let Some(claim) = cursor.claim_chunk() else {
+        is_exhausted.store(true, Ordering::Release);
+        return None;
+    };
     let (sender, receiver) = oneshot::channel();
     order_sender.blocking_send(receiver).ok()?;
     Some((claim, sender))
@@ -259,6 +265,8 @@ pub(crate) struct Chunk<Output> {
 pub(crate) struct ChunkStream<Output> {
     name: String,
     order_receiver: mpsc::Receiver<oneshot::Receiver<ParsedChunk<Output>>>,
+    /// Whether the source has ended. A panic of the source also closes `order_receiver`.
+    is_exhausted: Arc<AtomicBool>,
     next_line_number: u64,
     error: Option<ClientError>,
 }
@@ -269,7 +277,10 @@ impl<Output> ChunkStream<Output> {
         if let Some(error) = self.error.take() {
             return Err(error);
         }
-        let Some(receiver) = self.order_receiver.recv().await else { return Ok(None) };
+        let Some(receiver) = self.order_receiver.recv().await else {
+            assert!(self.is_exhausted.load(Ordering::Acquire), "a parser thread panicked");
+            return Ok(None);
+        };
         let parsed = receiver.await.expect("a parser thread panicked");
         let first_line_number = self.next_line_number;
         self.next_line_number += parsed.line_count;

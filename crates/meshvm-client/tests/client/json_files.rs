@@ -1,8 +1,8 @@
 //! JSON Lines: chunk boundaries, encodings and invalid lines.
 
-use meshvm_client::FileOptions;
+use meshvm_client::{FileOptions, ImportProgress, Source};
 
-use crate::mock_cluster::import_bytes;
+use crate::mock_cluster::{MockCluster, import_bytes};
 
 /// The length of the chunks that are parsed in parallel.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -87,4 +87,14 @@ async fn invalid_lines_name_their_cause() {
         let error = error.unwrap();
         assert!(records.is_empty() && error.contains("line 1: ") && error.contains(expected), "{error}");
     }
+}
+
+/// The Python client has no panic hook that would end the process.
+#[tokio::test]
+#[should_panic(expected = "a parser thread panicked")]
+async fn panic_of_a_source_is_not_the_end_of_its_rows() {
+    let row = b"{\"partition\": \"p\", \"key\": \"k\", \"value\": 1}\n".to_vec();
+    let blocks = std::iter::once(Ok(row)).chain(std::iter::from_fn(|| panic!("the decoder has a bug")));
+    let (cluster, source) = (MockCluster::start().await, Source::from_json_blocks("the table", blocks));
+    let _ = cluster.connect().await.import_records(source, &FileOptions::default(), &ImportProgress::default()).await;
 }
