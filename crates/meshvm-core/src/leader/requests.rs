@@ -74,6 +74,7 @@ impl Leader {
                 context.node
             ))));
         }
+        let is_merge = matches!(request, ShardRequest::Merge { .. });
         match request {
             ShardRequest::Cut(cut, request) => handle_cut_request(id, cut, request, &mut self.tail, shard, context)?,
             ShardRequest::Restore(backup, request) => {
@@ -129,20 +130,11 @@ impl Leader {
             ShardRequest::CloseImport { import_id } => {
                 self.imports.close_import(id, import_id, shard, &mut self.tail, context)?
             }
-            ShardRequest::Import { import_id, batch_index, records } => self.imports.handle_import(
-                ImportBatch { request: id, import_id, batch_index, records, is_merge: false },
-                &mut self.participant.locks,
-                &mut self.tail,
-                shard,
-                context,
-            )?,
-            ShardRequest::Merge { import_id, batch_index, records } => self.imports.handle_import(
-                ImportBatch { request: id, import_id, batch_index, records, is_merge: true },
-                &mut self.participant.locks,
-                &mut self.tail,
-                shard,
-                context,
-            )?,
+            ShardRequest::Import { import_id, batch_index, records }
+            | ShardRequest::Merge { import_id, batch_index, records } => {
+                let batch = ImportBatch { request: id, import_id, batch_index, records, is_merge };
+                self.imports.handle_import(batch, &mut self.participant.locks, &mut self.tail, shard, context)?
+            }
             ShardRequest::ReadRecords(query) => {
                 self.reads.handle_read(id, query, &mut self.participant.locks, &mut self.tail, shard, context)?
             }
