@@ -25,7 +25,7 @@ pub(crate) use self::report::Report;
 /// What may differ from a case's definition.
 #[derive(Args, Clone, Default)]
 pub(crate) struct Settings {
-    /// The number of node processes [default: one per core, at least 3; pauses: 40; dense: 400]
+    /// The number of node processes [default: as for `cluster up`; pauses: 40; dense: 400]
     #[arg(long = "nodes", value_name = "N")]
     pub(crate) node_count: Option<usize>,
     /// The number of data shards [default: 4 per node]

@@ -28,7 +28,7 @@ pub(crate) struct Arguments {
     /// [default: 50000, or what the cores, the memory and the free disk allow]
     #[arg(long = "programs", value_name = "N")]
     program_count: Option<NonZeroUsize>,
-    /// [default: one per core, at least 3]
+    /// [default: one per core and per GiB of available memory, at least 3]
     #[arg(long = "nodes", value_name = "N")]
     node_count: Option<usize>,
     /// The seed of the generated data [default: random]

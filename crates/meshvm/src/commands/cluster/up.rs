@@ -15,7 +15,7 @@ pub(super) struct Arguments {
     /// Where the cluster keeps its data and logs
     #[arg(long = "data-dir", value_name = "DIR")]
     directory: PathBuf,
-    /// The number of nodes of a new cluster [default: one per core, at least 3]
+    /// The number of nodes of a new cluster [default: one per core and per GiB of available memory, at least 3]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
     /// The number of data shards of a new cluster [default: 4 per node]
