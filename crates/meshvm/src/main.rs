@@ -4,6 +4,7 @@ mod allocator;
 mod benchmark;
 mod commands;
 mod data_output;
+mod descriptors;
 mod exit_code;
 mod logging;
 mod options;
@@ -12,7 +13,6 @@ mod text;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -42,10 +42,7 @@ fn main() -> ExitCode {
     let CommandLine { command, options, logging } =
         CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     logging.install_subscriber(matches!(command, commands::Command::Node(_)));
-    // A command may connect to every node, a node has up to two sockets per peer and lane, and the usual soft limit is
-    // 1,024 descriptors.
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    descriptors::reserve_descriptors();
     command.execute(&options).unwrap_or_else(exit_code::report_error)
 }
 
