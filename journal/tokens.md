@@ -14,3 +14,5 @@ A metrics scraper needed the one token, which can overwrite every record. Only t
 - A gateway may have an old map after a restart. A forwarded request names that version, and a leader with later tokens refuses it.
 - The HTTP API shares one client among all callers, because a client per token would multiply connections. So it checks roles by route.
 - A stored map has no format version. The table is its last field, so a map of version 1 is one that ends early.
+- The author first answered from its own map. A leader that had been paused then confirmed the revocation of a token that it had never
+  seen, and the token stayed valid. Its answers now wait for a commit, like other reads.

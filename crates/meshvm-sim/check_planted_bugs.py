@@ -143,6 +143,10 @@ BUGS = {
         (Edit("leader/tail/mod.rs", "|| context.disk.has_load_wait()", ""),),
         test_name="program_finishes_although_its_stop_waits_for_a_stalled_load",
     ),
+    "token-response-not-confirmed": Bug(
+        (Edit("node/requests.rs", "&& !matches!(response,", "&& false && !matches!(response,"),),
+        test_name="deposed_leader_does_not_confirm_the_revocation_of_a_token_that_it_lacks",
+    ),
     "import-applied-again": plant("leader/records/imports.rs", "if batch.batch_index == next_index {", "if true {"),
     "import-applied-after-its-end": plant(
         "leader/records/imports.rs",

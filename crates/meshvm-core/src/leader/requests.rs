@@ -38,6 +38,11 @@ impl Leader {
             .or_else(|failure| self.tail.report_failure(id, failure, context))
     }
 
+    /// Sends `response` once a quorum has confirmed this leader.
+    pub(crate) fn respond_after_commit(&mut self, id: RequestId, response: Response, context: &Context) {
+        self.tail.respond_after_commit(id, response, 0, context);
+    }
+
     fn decide_request(
         &mut self,
         id: RequestId,

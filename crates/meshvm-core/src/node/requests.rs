@@ -63,7 +63,15 @@ impl Node {
                 if self.replicas.get(&ShardId::METADATA).is_some_and(|replica| replica.leader.is_some()) =>
             {
                 let replica = self.replicas.get_mut(&ShardId::METADATA).expect("the node leads the shard");
-                self.membership.authority.handle_token_request(request, replica, &mut self.context)
+                let response = self.membership.authority.handle_token_request(request, replica, &mut self.context);
+                // A deposed leader may lack the token that the request revokes or lists.
+                if let Some(leader) = &mut replica.leader
+                    && !matches!(response, Response::Error(RequestError::Busy { .. }))
+                {
+                    leader.respond_after_commit(id, response, &self.context);
+                    return Ok(());
+                }
+                response
             }
             Request::Shard(shard, request) => match self.replicas.get_mut(&shard) {
                 Some(replica) => match request {

@@ -8,6 +8,7 @@ mod overrides;
 mod purges;
 mod requests;
 mod stalled_loads;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
