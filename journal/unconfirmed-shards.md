@@ -80,7 +80,7 @@ model would have hidden the defect: with one delayed heartbeat, the core in lock
 | An unconfirmed leader revokes its followers' confirmations. | The model passes with 2 epochs, but has no delayed heartbeat. In lockstep, a follower stays confirmed, and could be elected. |
 
 The model also lacked the mark in a request for votes, which the core has always sent and logged before it votes. With that and the four
-rules, it passes 78.7 million states. Each rule has a planted bug.
+rules, it passes 78.7 million states with 2 epochs and, in one run of 11 minutes, 292 million with 3. Each rule has a planted bug.
 
 The price is a second audit, or a second `accept-disks`, if the leader fails while a voter knows of the mark but not of its confirmation.
 That is normally one heartbeat. One case remains: a replica that has raised the mark takes a confirmation from a message that the lost
