@@ -42,10 +42,10 @@ Scattered overwrites, one per leaf, of 1.6 million values in tmpfs, alternating:
 A checkpoint also requests its next 32 cold leaves at once, where it used to fault them in one by one. While it runs, the core's
 thread no longer syncs the log itself, because that sync can wait behind the store's pages.
 
-## The delta
+## The delta, which was removed
 
-A job's write of 200 bytes rewrites a leaf of 4 KiB, which it may first have to read. Such writes now go to a dense key range of the same
-tree, in the same transaction, and are merged later. The price is a second lookup per read until then. The merge still rewrites the leaves,
+A job's write of 200 bytes rewrites a leaf of 4 KiB, which it may first have to read. At `6eec014`, such writes went to a dense key range of the same
+tree, in the same transaction, and were merged later. The price is a second lookup per read until then. The merge still rewrites the leaves,
 so the delta moves that work out of a job and saves only repeated writes. Its thresholds scale with the settings that bound a checkpoint.
 
 Three nodes with 3.5 million records each, all in the page cache, and 12,000 uniform programs. The runs alternated, at a load average of up to 60.
@@ -57,7 +57,20 @@ Three nodes with 3.5 million records each, all in the page cache, and 12,000 uni
 | First and last of the import's six parts in the quietest pair, s | 1.1 and 3.0 | 1.4 and 3.4 |
 
 Only the pages show a gain. An import inserts whole partitions, which bypass the delta: its checkpoints of 70 MB write 80 MB of pages at first,
-and 220 MB at the end. A store that exceeds the memory was not measured.
+and 220 MB at the end.
+
+Stores that exceed the memory gained no time either, so the delta was removed. Each build had its own 8 one-core machines with 60 million records,
+and ran jobs of 8,000 uniform programs, whose answers were not checked:
+
+| | Without | With |
+|---|---|---|
+| Job on 768,000 records, s | 7.7, 6.5, 6.3 | 7.0, 7.9, 7.8 |
+| Import in ten parts, s | 29, 29, 29, 32, 31, 37, 37, 40, 38, 53 | 30, 28, 35, 39, 41, 38, 42, 54, 40, 53 |
+| Job on all records, s | 11.3, 12.5, 10.0, 20.0 | 15.3, 12.4, 17.5, 16.4 |
+| Ratio of the medians | 1.8 | 2.0 |
+| Start until healthy, s | 0.4 | 0.8 |
+
+Neither had an election. The large job was not profiled. More than half of a store does not fit in the page cache.
 
 ## The start
 

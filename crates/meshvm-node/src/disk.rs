@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_core::{LoadSequence, Log, LogPosition, LogReader, StoreCursor, StoreView};
-use meshvm_storage::{LogAppender, MergedSnapshot, PageLoader};
+use meshvm_storage::{LogAppender, PageLoader, StoreSnapshot};
 
 /// The core appends through one clone, and the driver submits through another after each step.
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl LogReader for BackgroundLogReader {
     }
 }
 
-pub(crate) struct SnapshotView(pub(crate) MergedSnapshot, pub(crate) PageLoader);
+pub(crate) struct SnapshotView(pub(crate) StoreSnapshot, pub(crate) PageLoader);
 
 impl StoreView for SnapshotView {
     fn get(&self, key: &[u8]) -> io::Result<Option<&[u8]>> {

@@ -2,7 +2,7 @@
 
 use meshvm_core::{FatalError, LoadSequence, PageRequest, PeerMessage, RecordPage, TaskResult};
 use meshvm_protocol::{NodeId, Request};
-use meshvm_storage::MergedSnapshot;
+use meshvm_storage::StoreSnapshot;
 use meshvm_transport::{FrameReader, FrameWriter, PeerHello};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -17,8 +17,8 @@ pub(crate) enum Event {
     },
     Request(Request, Responder),
     LogSynced(u64),
-    CheckpointWritten(MergedSnapshot),
-    StoreReplaced(MergedSnapshot),
+    CheckpointWritten(StoreSnapshot),
+    StoreReplaced(StoreSnapshot),
     PagesLoaded(LoadSequence),
     PeerConnected(PeerHello, Box<(FrameReader, FrameWriter)>),
     PeerUnreachable(NodeId),

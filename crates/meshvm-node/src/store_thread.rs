@@ -1,4 +1,4 @@
-//! The thread that writes checkpoints. Between them, it compacts the store, merges its delta and verifies it, in steps.
+//! The thread that writes checkpoints. Between them, it compacts and verifies the store in steps.
 
 use std::io;
 use std::sync::Arc;
@@ -7,9 +7,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meshvm_core::{Checkpoint, Config, FatalError, StoreWrite};
+use meshvm_core::{Checkpoint, FatalError, StoreWrite};
 use meshvm_protocol::{RequestError, Response};
-use meshvm_storage::{CompactionProgress, DeltaBatch, MergedSnapshot, Store, StoreSize, StoreWriter, merge_delta};
+use meshvm_storage::{CompactionProgress, Store, StoreSize, StoreWriter};
 
 use crate::clients::Responder;
 use crate::disk::BackgroundLogReader;
@@ -17,16 +17,11 @@ use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 
 const COMPACTION_STEP_BYTES: usize = 8 << 20;
-const MERGE_STEP_BYTES: usize = 1 << 20;
 const VERIFICATION_STEP_BYTES: usize = 1 << 20;
 /// After a step of each kind, the thread pauses for this multiple of its duration.
 const COMPACTION_PAUSE_FACTOR: u32 = 1;
-const MERGE_PAUSE_FACTOR: u32 = 3;
 const VERIFICATION_PAUSE_FACTOR: u32 = 19;
-/// Of `Worker::large_store_bytes`. Each checkpoint of scattered writes rewrites most of the delta, which must cost less
-/// than their own leaves.
-const DELTA_PERCENT_MAX: u64 = 37;
-/// For this long after a checkpoint, the store keeps its delta, and the free pages that further checkpoints of its size need.
+/// For this long after a checkpoint, the store keeps the free pages that further checkpoints of its size need.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// LMDB reuses the pages that a commit frees only two commits later.
 const RESERVED_CHECKPOINT_COUNT: u64 = 3;
@@ -56,7 +51,6 @@ struct Flags {
 impl StoreThread {
     pub(crate) fn start(
         store: Store,
-        config: &Config,
         log: BackgroundLogReader,
         inbox: Inbox,
         metrics: Arc<Metrics>,
@@ -64,9 +58,6 @@ impl StoreThread {
         let ((tasks, receiver), flags, now) = (mpsc::channel(), Arc::<Flags>::default(), Instant::now());
         metrics.record_store_size(store.measure_size());
         let mut worker = Worker {
-            delta_bytes: MergedSnapshot::take(&store)?.get_delta_bytes(),
-            next_merged_key: Vec::new(),
-            large_store_bytes: config.checkpoint_log_bytes.min(config.memory_budget_bytes as u64),
             writer: StoreWriter::new(store),
             log,
             inbox,
@@ -114,11 +105,6 @@ fn needs_compaction(size: StoreSize, reserved_bytes: u64) -> bool {
 
 struct Worker {
     writer: StoreWriter,
-    /// As of the last snapshot.
-    delta_bytes: usize,
-    next_merged_key: Vec<u8>,
-    /// A smaller store gets no delta, because one checkpoint can write a large part of it.
-    large_store_bytes: u64,
     log: BackgroundLogReader,
     inbox: Inbox,
     metrics: Arc<Metrics>,
@@ -164,9 +150,6 @@ impl Worker {
         {
             self.advance_compaction(size.file_bytes)?;
             Ok(start.elapsed() * COMPACTION_PAUSE_FACTOR)
-        } else if self.delta_bytes > 0 && start >= self.reserve.1 {
-            self.advance_merge()?;
-            Ok(start.elapsed() * MERGE_PAUSE_FACTOR)
         } else if !self.writer.is_verified() {
             self.writer.verify_entries(VERIFICATION_STEP_BYTES)?;
             Ok(start.elapsed() * VERIFICATION_PAUSE_FACTOR)
@@ -177,12 +160,7 @@ impl Worker {
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<(), FatalError> {
         self.flags.is_writing.store(true, Ordering::Relaxed);
-        let delta_bytes_max = (self.large_store_bytes / 100 * DELTA_PERCENT_MAX) as usize;
-        while self.delta_bytes > delta_bytes_max && !self.flags.is_cancelled.load(Ordering::Relaxed) {
-            self.advance_merge()?;
-        }
         let (start, store) = (Instant::now(), self.writer.store());
-        let may_grow_delta = store.measure_size().used_bytes >= self.large_store_bytes;
         let (mut open_batch, mut entry_bytes, mut page_bytes) = (None, 0, 0);
         checkpoint.write_to(&self.log, &mut |write| {
             if self.flags.is_cancelled.load(Ordering::Relaxed) {
@@ -190,7 +168,7 @@ impl Worker {
             }
             let batch = match &mut open_batch {
                 Some(batch) => batch,
-                None => open_batch.insert(DeltaBatch::begin(&self.writer, may_grow_delta)?),
+                None => open_batch.insert(self.writer.begin_batch()?),
             };
             match write {
                 StoreWrite::Put { key, value } => batch.put(key, value),
@@ -204,7 +182,6 @@ impl Worker {
                 }
             }
         })?;
-        drop(open_batch);
         tracing::debug!(
             "wrote a checkpoint of {entry_bytes} bytes to {page_bytes} bytes of pages in {:?}",
             start.elapsed()
@@ -213,22 +190,9 @@ impl Worker {
             if start < self.reserve.1 { self.reserve.0.min(store.measure_size().file_bytes) / 2 } else { 0 };
         self.reserve = (earlier_bytes.max(RESERVED_CHECKPOINT_COUNT * page_bytes), Instant::now() + IDLE_TIMEOUT);
         self.metrics.checkpoint_bytes_written.add(entry_bytes as usize);
-        Ok(self.publish_snapshot(Event::CheckpointWritten)?)
-    }
-
-    /// The core drops its previous snapshot, so the pages that the last commits have freed become reusable.
-    fn publish_snapshot(&mut self, create_event: fn(MergedSnapshot) -> Event) -> io::Result<()> {
-        let snapshot = MergedSnapshot::take(self.writer.store())?;
-        self.delta_bytes = snapshot.get_delta_bytes();
-        self.metrics.record_store_size(self.writer.store().measure_size());
-        self.inbox.push(create_event(snapshot));
+        self.metrics.record_store_size(store.measure_size());
+        self.inbox.push(Event::CheckpointWritten(store.take_snapshot()?));
         Ok(())
-    }
-
-    fn advance_merge(&mut self) -> io::Result<()> {
-        self.flags.is_writing.store(true, Ordering::Relaxed);
-        merge_delta(&self.writer, &mut self.next_merged_key, MERGE_STEP_BYTES)?;
-        self.publish_snapshot(Event::StoreReplaced)
     }
 
     fn advance_compaction(&mut self, old_file_bytes: u64) -> io::Result<()> {
@@ -239,7 +203,8 @@ impl Worker {
                 let size = self.writer.store().measure_size();
                 tracing::info!("compacted the store from {old_file_bytes} to {} bytes", size.file_bytes);
                 self.metrics.store_compactions.add(1);
-                self.publish_snapshot(Event::StoreReplaced)?;
+                self.metrics.record_store_size(size);
+                self.inbox.push(Event::StoreReplaced(self.writer.store().take_snapshot()?));
                 Response::StoreCompacted { old_file_bytes, new_file_bytes: size.file_bytes }
             }
             CompactionProgress::Failed(error) => {

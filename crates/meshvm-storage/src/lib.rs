@@ -13,6 +13,6 @@ pub use files::{create_directory, is_corruption};
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
 pub use page_loader::PageLoader;
 pub use store::{
-    CompactionProgress, DeltaBatch, FaultAction, MergedSnapshot, Store, StoreSize, StoreSnapshot, StoreTransaction,
-    StoreWriter, WriteBatch, handle_store_faults, merge_delta,
+    CompactionProgress, FaultAction, Store, StoreSize, StoreSnapshot, StoreTransaction, StoreWriter, WriteBatch,
+    handle_store_faults,
 };

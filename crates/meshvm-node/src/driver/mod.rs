@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{Request, Response};
-use meshvm_storage::{DataDirectory, LogReplay, MergedSnapshot, PageLoader, SEGMENT_BYTES, Store};
+use meshvm_storage::{DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Responder;
@@ -67,7 +67,7 @@ impl Driver {
             core_thread.unpark();
         })?;
         let mut startup =
-            Startup::new(identity, config, Rc::new(SnapshotView(MergedSnapshot::take(&store)?, page_loader.clone())))?;
+            Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?, page_loader.clone())))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
         while let Some((position, record)) = replay.read_record()? {
             startup.replay_record(position, record)?;
@@ -78,8 +78,8 @@ impl Driver {
             core_thread.unpark();
         })?;
         let metrics = Arc::<Metrics>::default();
-        let log_reader = BackgroundLogReader(appender.reader().clone());
-        let store_thread = StoreThread::start(store, &options.config, log_reader, inbox.clone(), metrics.clone())?;
+        let store_thread =
+            StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
         let links = PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner);
         Ok(Self {

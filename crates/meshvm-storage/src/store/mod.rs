@@ -7,7 +7,6 @@
 mod batch;
 mod compaction;
 mod data_file;
-mod delta;
 mod entry;
 mod fault_handler;
 mod hash_file;
@@ -30,7 +29,6 @@ use heed::{CommitOrAbort, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 pub use self::batch::WriteBatch;
 use self::compaction::remove_incomplete_copies;
 use self::data_file::{Commit, verify_free_pages};
-pub use self::delta::{DeltaBatch, MergedSnapshot, merge_delta};
 use self::entry::Summary;
 use self::fault_handler::FaultScope;
 pub use self::fault_handler::{FaultAction, handle_store_faults};

@@ -9,7 +9,7 @@ use super::Store;
 use super::entry::{Entry, SUMMARY_KEY, Summary};
 use super::fault_handler::FaultScope;
 use super::page_hashes::PageVerifier;
-use super::residency::{READ_AHEAD_BYTES, find_leaf_end};
+use super::residency::READ_AHEAD_BYTES;
 use crate::PageLoader;
 
 /// LMDB refuses the empty key, so no key is less than this.
@@ -54,11 +54,6 @@ impl StoreSnapshot {
         let _scope = FaultScope::enter(&self.store.paths.hash_file);
         let ranges = self.store.find_missing_ranges(&self.pages, first_key, prefix, bytes_max);
         (!ranges.is_empty()).then(|| loader.submit(self.store.file.clone(), ranges))
-    }
-
-    /// Returns a key after those of the leaf that a write of `key` changes.
-    pub(super) fn find_leaf_end(&self, key: &[u8]) -> io::Result<Vec<u8>> {
-        self.store.paths.call_lmdb(|| Ok(find_leaf_end(&self.pages, key).unwrap_or(SUMMARY_KEY).to_vec()))
     }
 
     /// Scans about `bytes_max` from `first_key` with read-ahead, and returns the next key, if there is one.
