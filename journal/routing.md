@@ -139,8 +139,11 @@ Twice Valkey's speed is now 3.0 to 3.6 s. The busiest resource is the client's l
 after 1.9 to 2.2 s. The last programs then need 40 hops, which take 0.4 s on an idle cluster: a roofline of 2.3 s. They took 3.0 s, because
 each hop waited for three cycles of the schedule; [run-ahead](run-ahead.md) saves one.
 
-On a further set of 400, `6eb3394` took 12.27, 12.56 and 7.18 s, with 634, 536 and 401 µs of CPU per stop, and Valkey 9.04, 8.48 and 8.23 s. No earlier
-build ran there, and the runs were not traced. Candidates are a slow leader of the hottest partition, and the changes after `a680426`, none of which was timed on 400.
+On a further set of 400, `6eb3394` took 12.27, 12.56 and 7.18 s, with 634, 536 and 401 µs of CPU per stop, and Valkey 9.04, 8.48 and 8.23 s. Those runs were not traced.
+[Alternating builds](scale.md#version-020) later showed no regression, which leaves the machines as the likely cause.
+
+With run-ahead, `5b1ba99` takes 4.3 s against Valkey's 7.45 s: a ratio of 1.7, and 1.9 times the roofline. The last launch is acknowledged after 2.2 s, and each
+of the 40 hops after it waits for two cycles of the schedule.
 
 ## Open
 

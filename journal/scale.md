@@ -198,3 +198,28 @@ On 750 machines, the 500 programs of a machine are spread over 350 connections, 
 102 s on 985.
 
 With 3,000 nodes, `cluster init` takes 13 s. While a cluster is saturated, `cluster status` can list nodes as not answering.
+
+## Version 0.2.0
+
+`docs/scale.md` has the runs of `5b1ba99`. On 400 and on 8 machines, that build lacked the [delta](large-stores.md#the-delta-which-was-removed). The 990
+machines ran `e2819a1`. The run of `shared-partition` on 400 was ended after 45 s, import included, while its answers were being checked.
+
+`6eb3394` had taken 7 to 12 s on one set of 400, which suggested a regression. Builds that alternated on the same machines show none:
+
+| Build | 400 machines, `main` | 100 machines, 16,000 programs, exponent 1.0 |
+|---|---|---|
+| `58cb790` | | 6.36, 5.13, 5.55 |
+| `a680426` | 4.17, 4.35, 5.37 | 6.80, 4.23, 4.43 |
+| `5b1ba99` | 4.20, 4.22, 4.11 | 4.72, 4.26, 4.01 |
+
+Earlier figures of this version, on other machines:
+
+| Build | Machines | Job | Seconds |
+|---|---|---|---|
+| `f9f2e2d` | 400 | `main` | 5.62, 5.02, 5.06, 4.97; Valkey 7.09, 6.63, 7.36, 7.17 with 48 shards, 7.75 with 24 and 6.86 with 32 |
+| `f9f2e2d` | 400 | `main` with a pause, cut or power loss every 3 s | 5.88, 5.09, 5.66 |
+| `e2819a1` | 100, shared with the largest cluster | `main`; `hot` | 11.9, 18.0; 23.1 |
+| `e2819a1` | 10 with 4 nodes each, likewise | 5,000 uniform programs | 17.0, 10.2, 9.4 |
+| `e2819a1` | 990 with 4 nodes each | `main`, as the first job | 29.4 |
+
+With `4107210`, three one-core machines with 1.8 GB of memory and 7.5 million records each imported them in 88 s, and ran `main` in 226 s. Anonymous memory stayed below 350 MB.
