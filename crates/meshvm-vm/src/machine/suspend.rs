@@ -53,13 +53,13 @@ impl Interpreter {
         self.heap.charge(HOP_GAS + stack_length)?;
         self.save_output()?;
         self.clear_dead_registers(module);
-        let patch_length = if module.snapshot.is_some() { self.heap.patches.get_saved_length() } else { 0 };
-        let root_length = stack_length + partition_bytes.div_ceil(WORD_BYTES) + patch_length;
         let hop_count = self.stop.hop_count + 1;
         let is_census_hop = CENSUS_HOP_COUNTS.contains(&hop_count) || hop_count.is_multiple_of(CENSUS_HOP_INTERVAL);
         if !(is_census_hop && self.try_absorb_input(module)?) {
-            self.collect_at_hop(module, root_length, is_census_hop)?;
+            self.collect_at_hop(module, self.get_root_length(module, partition), is_census_hop)?;
         }
+        // The collection adds patches when it packs a dict of the module, so the length is final only now.
+        let root_length = self.get_root_length(module, partition);
         if root_length > self.layout.root_capacity as usize {
             // Each new root area is encoded whole, so a growing stack gets twice its room, unless the limit is near.
             let is_small = (self.get_image_length(module) + root_length) * WORD_BYTES < STATE_BYTES_MAX / 4;
@@ -77,6 +77,12 @@ impl Interpreter {
         self.stop.hop_count = hop_count;
         let image = self.write_image(module, partition);
         Ok(self.heap.input.build_state(image, hop_count))
+    }
+
+    /// The words that the root area needs for the stack, the name `partition` and the patches.
+    fn get_root_length(&self, module: &Module, partition: &str) -> usize {
+        let patch_length = if module.snapshot.is_some() { self.heap.patches.get_saved_length() } else { 0 };
+        self.get_stack_length(module) + partition.len().div_ceil(WORD_BYTES) + patch_length
     }
 
     /// In words.

@@ -36,6 +36,18 @@ fn each_program_sees_only_its_own_changes_to_module_level_objects() {
 }
 
 #[test]
+fn keys_added_to_many_module_level_dicts_survive_a_hop() {
+    let mut runner = Runner::new(
+        "from meshvm import hop\nTOTALS = [{} for _ in range(200)]\ndef main(request):\n    \
+         for total in TOTALS[:request]:\n        total['count'] = 1\n    hop('a')\n    \
+         return sum(total.get('count', 0) for total in TOTALS)\n",
+    );
+    for dict_count in (0..=200).map(|count| count.to_string()) {
+        assert_eq!(format_result(&runner.run(&dict_count)), dict_count);
+    }
+}
+
+#[test]
 fn top_level_still_costs_gas_prints_and_hops() {
     let mut runner = new_table_runner("TABLE = [index for index in range(100_000)]", "pass");
     assert!(runner.run("null").usage.gas_used > 100_000);
