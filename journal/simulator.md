@@ -75,6 +75,7 @@ What the 100,000 seeds reached:
 | 9 | 1 of 675 beyond the promise | Only a joined node without replicas had the latest map. No other node knew it, so none asked it, and `cluster recover` waited for ever. | Such a node sends its map with each poll. |
 | 10 | The check for leaked keys, in 3 of 1,500 beyond the promise | A recovery dropped only the locks that a checkpoint or an election had indexed. A later leader could load the others. | It indexes them first. |
 | 11 | 1 of 30,000 | Like 6: the only stop of a leader waited for a page from its stalled disk, so it proposed nothing and never resigned. | It also proposes the empty entry while anything on its node waits for a load. Resigning after a slow load by itself was not built: a saturated disk would cause elections. So a disk whose reads hang while its syncs finish is not detected. |
+| 12 | 1 of 3,000 beyond the promise | A recovery lost the map with a plan that an intact shard had followed. That shard ignored the earlier plan of the recovered map, so its move never ended. | The planner raises the plan's version above the one that the shard reports. |
 
 Only bug 2 gave a wrong answer. The first failures of all were the simulator's own: its log discarded the record that contained the
 discard position.
@@ -108,6 +109,10 @@ A later run missed 4 of 126. None of their rules is redundant, and a test in `sr
 | `purge-precedes-decision` | Only 2 of 16,000 seeds had shown it, and every change to the core gives a seed another run. | Drops the decisions until the job is purged at its home. |
 | `cache-request-lacks-cut-clock`, `cache-response-lacks-cut-clock` | Probably because an exporter starts its cut on all shards at once, and transfers carry the clock too. | Starts the cut on one shard, while only a cache connects it to the other. Without either rule, the export has a write but lacks an import that precedes it. |
 | `overridden-shard-commits-records-ahead` | Its test imported without opening an import and ignored the response, so it had no records. | Checks each response. |
+
+In the next run, `gateway-takes-a-response-of-its-last-process` needed 5,200 seeds, and `input-wait-ends-without-a-new-offer` was still uncaught when
+the run was ended after 38 core-minutes: a node with a replica of the home answers its own request. Both
+now name tests too.
 
 `no-epoch-check` lets followers take a deposed leader's entries. The receiver's check of an offer's epoch has no planted bug: a zombie
 offers only committed transfers, so deduplication alone keeps them safe, and the check only ends the zombie sooner.

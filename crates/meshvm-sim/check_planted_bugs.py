@@ -390,6 +390,10 @@ BUGS = {
         (Edit("state/incarnation.rs", "self.table.index_footprints(); self.delete_prefix", "self.delete_prefix"),),
         test_name="recovery_drops_the_locks_that_no_checkpoint_has_indexed",
     ),
+    "recovery-keeps-an-outdated-plan": Bug(
+        (Edit("membership/placement.rs", "supersede_lost_plans(map);", ""),),
+        test_name="plan_supersedes_a_lost_one_that_a_shard_has_followed",
+    ),
     "follower-keeps-old-configuration": plant("raft/group.rs", "if may_change_configuration {", "if false {"),
     "replica-deleted-before-removal": plant(
         "membership/mod.rs",
@@ -494,11 +498,13 @@ BUGS = {
             ),
         )
     ),
-    "input-wait-ends-without-a-new-offer": plant(
-        "leader/execution/remote_input.rs", "inbox.evict_arrival(arrival);", ""
+    "input-wait-ends-without-a-new-offer": Bug(
+        (Edit("leader/execution/remote_input.rs", "inbox.evict_arrival(arrival);", ""),),
+        test_name="stop_runs_again_after_its_last_request_for_an_input_part_times_out",
     ),
-    "gateway-takes-a-response-of-its-last-process": plant(
-        "routing/gateway.rs", "if key.boot_id == self.boot_id && self.forwarded", "if self.forwarded"
+    "gateway-takes-a-response-of-its-last-process": Bug(
+        (Edit("routing/gateway.rs", "if key.boot_id == self.boot_id && self.forwarded", "if self.forwarded"),),
+        test_name="a_response_is_bounded_and_answers_only_its_own_process_once",
     ),
     "checkpoint-writes-two-runs": plant(
         "store/table.rs",

@@ -50,7 +50,7 @@ pub struct ReplicaSet {
     pub configuration: Configuration,
     /// Where the replicas should be. The first node is the preferred leader.
     pub target: [NodeId; REPLICA_COUNT],
-    /// The number of changes to the nodes in `target`.
+    /// Increases with each change to the nodes in `target`.
     pub plan_version: u64,
 }
 

@@ -29,6 +29,7 @@ struct MovePlanner<'a> {
 }
 
 pub(super) fn plan_moves(map: &mut ClusterMap) {
+    supersede_lost_plans(map);
     remove_empty_nodes(map);
     let mut planner = MovePlanner::new(map);
     for shard in planner.map.all_shards() {
@@ -54,6 +55,16 @@ pub(super) fn cancel_rebuilds(map: &mut ClusterMap, node: NodeId) {
         {
             *replacement = node;
             replicas.plan_version += 1;
+        }
+    }
+}
+
+/// A recovery of the metadata shard can lose a plan that another shard has followed. That shard ignores earlier ones.
+fn supersede_lost_plans(map: &mut ClusterMap) {
+    for shard in map.all_shards() {
+        let replicas = map.get_replica_set_mut(shard);
+        if replicas.configuration.plan_version > replicas.plan_version {
+            replicas.plan_version = replicas.configuration.plan_version + 1;
         }
     }
 }
@@ -286,6 +297,17 @@ mod tests {
         add_node(&mut map, 2);
         complete_moves(&mut map);
         assert_eq!(count_domains_min(&map), 3);
+    }
+
+    #[test]
+    fn plan_supersedes_a_lost_one_that_a_shard_has_followed() {
+        let mut map = build_map(5, 1);
+        complete_moves(&mut map);
+        map.get_replica_set_mut(ShardId(1)).configuration.plan_version = 7;
+        let expected_target = map.get_replica_set(ShardId(1)).target;
+        plan_moves(&mut map);
+        let replicas = map.get_replica_set(ShardId(1));
+        assert_eq!((replicas.plan_version, replicas.target), (8, expected_target));
     }
 
     #[test]

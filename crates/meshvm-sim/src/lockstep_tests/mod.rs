@@ -6,6 +6,7 @@ mod elections;
 mod marks;
 mod overrides;
 mod purges;
+mod remote_inputs;
 mod requests;
 mod stalled_loads;
 mod tokens;
