@@ -8,7 +8,6 @@ use tokio::sync::watch;
 
 const READ_INTERVAL: Duration = Duration::from_millis(50);
 
-#[derive(Clone)]
 pub(crate) struct BlockedPeers(watch::Receiver<Vec<NodeId>>);
 
 impl BlockedPeers {

@@ -1,7 +1,7 @@
 //! Drives the meshvm protocol core with real sockets, files and threads.
 //!
 //! One thread runs the core (`driver`). Tokio tasks encode, decode and do all socket I/O (`listener`, `peers`,
-//! `clients`, `http`): on that thread while it has time to spare, otherwise on their own (`io_runtime`). One thread
+//! `clients`, `http`): on that thread while it has time to spare, otherwise on another (`io_runtime`). One thread
 //! writes the log, one writes the store (`store_thread`), and one loads pages that the core would wait for (`disk`).
 //! One sends keepalives while the core is late (`peers`). Long stops run on `workers`. They all reach the
 //! core through one channel of batched events (`inbox`), and every queue between them is bounded in bytes (`quota`).

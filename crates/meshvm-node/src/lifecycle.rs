@@ -177,13 +177,13 @@ fn serve(
     address: SocketAddr,
     stop_request: Option<&Arc<Notify>>,
 ) -> Result<(), NodeError> {
-    let runtime = IoRuntime::new(options.choose_io_threads())?;
+    let runtime = IoRuntime::new(options.choose_offload_policy())?;
     let _runtime_guard = runtime.enter();
     let describe = |cause| NodeError::Listen { address: address.to_string(), cause };
     let socket = bind_socket(address).map_err(describe)?;
 
     let (inbox, mut events) = Inbox::new();
-    let driver = Driver::recover(options, directory, &inbox, runtime.spawner())?;
+    let driver = Driver::recover(options, directory, &inbox)?;
     driver.publish_tokens();
     forward_stop_request(stop_request.cloned(), inbox.clone())?;
     // Until here connections were refused, so that clients and peers turned to other replicas without a timeout.
@@ -192,14 +192,7 @@ fn serve(
     let local_listener = (options.credentials.is_none() && !options.is_tcp_only)
         .then(|| listener.local_addr().and_then(meshvm_transport::listen_locally).map_err(report_fallback).ok())
         .flatten();
-    tokio::spawn(listener::accept_connections(
-        listener,
-        local_listener,
-        options.clone(),
-        inbox,
-        driver.metrics(),
-        runtime.spawner(),
-    ));
+    tokio::spawn(listener::accept_connections(listener, local_listener, options.clone(), inbox, driver.metrics()));
     tracing::info!("node {} of cluster {} listens on {address}", options.node, options.map.cluster_id);
     driver.run(&runtime, &mut events)
 }

@@ -17,7 +17,6 @@ use crate::clients::ClientServer;
 use crate::connection_slots::{ConnectionSlots, Slot};
 use crate::http::HttpServer;
 use crate::inbox::{Event, Inbox};
-use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::peers::LANE_COUNT;
 
@@ -69,7 +68,6 @@ pub(crate) async fn accept_connections(
     options: NodeOptions,
     inbox: Inbox,
     metrics: Arc<Metrics>,
-    spawner: Arc<Spawner>,
 ) {
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let available_count = descriptor_limit.saturating_sub(FIXED_DESCRIPTOR_COUNT);
@@ -102,7 +100,7 @@ pub(crate) async fn accept_connections(
         match accepted.and_then(|accepted| accepted.0.check_descriptor(descriptor_limit).map(|()| accepted)) {
             Ok((socket, address)) => {
                 let (server, handshake_slot) = (server.clone(), handshake_slots.acquire_slot().await);
-                spawner.spawn(async move {
+                tokio::spawn(async move {
                     match server.serve_connection(socket, handshake_slot).await {
                         Err(error) if error.is_protocol_violation() => {
                             tracing::warn!("closed the connection from {address}: {error}");

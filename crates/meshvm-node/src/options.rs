@@ -7,9 +7,7 @@ use meshvm_core::Config;
 use meshvm_protocol::{ClusterMap, NodeId, extract_host};
 use meshvm_transport::Credentials;
 
-use crate::io_runtime::IoThreads;
-
-const IO_THREAD_COUNT_MAX: usize = 4;
+use crate::io_runtime::OffloadPolicy;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -23,9 +21,9 @@ pub struct NodeOptions {
     pub credentials: Option<Credentials>,
     /// Served on the node's port. The router must check the token, `Host` and `Origin`, as that of `meshvm-http` does.
     pub http_router: Option<axum::Router>,
-    /// The threads that take over socket I/O while the core's thread is busy. By default, this node's share of the
-    /// host's cores, from 1 to 4, and none on a host with one core.
-    pub io_thread_count: Option<usize>,
+    /// Whether a thread takes over socket I/O while the core's thread is busy. By default, that depends on this node's
+    /// share of the host's cores.
+    pub has_io_thread: Option<bool>,
     /// Off by default, so that without credentials, processes of the same user connect through a Unix socket, at half
     /// the CPU time per message (journal/transport.md). Turn it on to apply firewall rules or delays to local traffic.
     pub is_tcp_only: bool,
@@ -48,7 +46,7 @@ impl NodeOptions {
             config: Config::default(),
             credentials: None,
             http_router: None,
-            io_thread_count: None,
+            has_io_thread: None,
             is_tcp_only: false,
             release_free_memory: None,
             blocked_peers_file: None,
@@ -69,12 +67,14 @@ impl NodeOptions {
         cores_per_node.min(self.config.memory_budget_bytes / WORKER_BYTES_MAX).max(self.config.worker_count)
     }
 
-    pub(crate) fn choose_io_threads(&self) -> IoThreads {
+    pub(crate) fn choose_offload_policy(&self) -> OffloadPolicy {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let cores_per_node = core_count / self.count_local_nodes();
-        IoThreads {
-            count: self.io_thread_count.unwrap_or(cores_per_node.clamp(2, IO_THREAD_COUNT_MAX).min(core_count - 1)),
-            has_spare_cores: self.io_thread_count.is_some() || cores_per_node >= 2,
+        if !self.has_io_thread.unwrap_or(core_count > 1) {
+            OffloadPolicy::Never
+        } else if self.has_io_thread.is_some() || core_count / self.count_local_nodes() >= 2 {
+            OffloadPolicy::WhileBusy
+        } else {
+            OffloadPolicy::WhileBusyWithHotShard
         }
     }
 }

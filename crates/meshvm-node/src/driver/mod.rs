@@ -16,7 +16,6 @@ use rustc_hash::FxHashMap;
 use crate::clients::Responder;
 use crate::disk::{BackgroundLogReader, SharedLog, SnapshotView};
 use crate::inbox::{Event, Inbox};
-use crate::io_runtime::Spawner;
 use crate::memory_monitor::MemoryMonitor;
 use crate::metrics::Metrics;
 use crate::peers::{KeepaliveThread, PeerLinks};
@@ -46,12 +45,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Rebuilds the core from the last checkpoint and the log behind it.
-    pub(crate) fn recover(
-        options: &NodeOptions,
-        directory: &DataDirectory,
-        inbox: &Inbox,
-        spawner: Arc<Spawner>,
-    ) -> Result<Self, NodeError> {
+    pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
@@ -81,7 +75,7 @@ impl Driver {
         let store_thread =
             StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
-        let links = PeerLinks::new(options, inbox.clone(), metrics.clone(), spawner);
+        let links = PeerLinks::new(options, inbox.clone(), metrics.clone());
         Ok(Self {
             _keepalive_thread: KeepaliveThread::start(&links)?,
             links,

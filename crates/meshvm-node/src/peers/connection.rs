@@ -20,7 +20,7 @@ impl Connection {
     pub(super) fn start(peer: NodeId, lane: u8, halves: (FrameReader, FrameWriter), context: &LinkContext) -> Self {
         let ((reader, writer), (mut error_sender, read_error)) = (halves, oneshot::channel());
         let (quota, inbox) = (context.inbound_quotas[usize::from(lane)].clone(), context.inbox.clone());
-        context.spawner.spawn(async move {
+        tokio::spawn(async move {
             tokio::select! {
                 biased;
                 Err(error) = receive_messages(peer, reader, &quota, &inbox) => drop(error_sender.send(error)),

@@ -4,7 +4,7 @@
 //! of its own and uses almost no CPU time, so only a pause of the process or a network fault silences it too.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::{LinkContext, PeerLinks};
-use crate::io_runtime::{IoMode, IoRuntime, IoThreads};
+use super::PeerLinks;
+use crate::io_runtime::{IoMode, IoRuntime, OffloadPolicy};
 
 /// A peer gets a keepalive at least this often, so that the connection is open when it is needed.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
@@ -69,9 +69,9 @@ pub(crate) struct KeepaliveThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>)
 
 impl KeepaliveThread {
     pub(crate) fn start(links: &PeerLinks) -> io::Result<Self> {
-        let runtime = IoRuntime::new(IoThreads { count: 0, has_spare_cores: false })?;
-        let context = LinkContext { spawner: runtime.spawner(), ..LinkContext::clone(&links.context) };
-        let (schedule, mut links) = (context.keepalive_schedule.clone(), PeerLinks::from_context(Arc::new(context)));
+        let runtime = IoRuntime::new(OffloadPolicy::Never)?;
+        let (schedule, mut links) =
+            (links.context.keepalive_schedule.clone(), PeerLinks::from_context(links.context.clone()));
         let (stop_sender, mut stop_receiver) = oneshot::channel();
         let send_keepalives = async move {
             loop {

@@ -57,7 +57,7 @@ pub(super) fn start_link(context: &Arc<LinkContext>, peer: NodeId, lane: u8) -> 
         compresses: false,
         failure_count: 0,
     };
-    context.spawner.spawn(task.run());
+    tokio::spawn(task.run());
     Link { quota, pending: Batch::default(), batches: batch_sender, accepted_connections: connection_sender }
 }
 

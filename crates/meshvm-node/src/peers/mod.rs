@@ -23,7 +23,6 @@ use self::link_task::start_link;
 use crate::NodeOptions;
 use crate::fault_injection::BlockedPeers;
 use crate::inbox::Inbox;
-use crate::io_runtime::Spawner;
 use crate::metrics::Metrics;
 use crate::quota::{InboundQuota, OutboundLimits, OutboundQuota};
 
@@ -46,7 +45,6 @@ struct Link {
 }
 
 /// What all links share.
-#[derive(Clone)]
 struct LinkContext {
     node: NodeId,
     cluster_id: ClusterId,
@@ -60,7 +58,6 @@ struct LinkContext {
     keepalive_schedule: Arc<KeepaliveSchedule>,
     inbox: Inbox,
     metrics: Arc<Metrics>,
-    spawner: Arc<Spawner>,
 }
 
 impl LinkContext {
@@ -84,7 +81,7 @@ pub(crate) struct PeerLinks {
 }
 
 impl PeerLinks {
-    pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>, spawner: Arc<Spawner>) -> Self {
+    pub(crate) fn new(options: &NodeOptions, inbox: Inbox, metrics: Arc<Metrics>) -> Self {
         let budget_bytes = options.config.memory_budget_bytes;
         let context = LinkContext {
             node: options.node,
@@ -99,7 +96,6 @@ impl PeerLinks {
             keepalive_schedule: Arc::new(KeepaliveSchedule::new(options.config.heartbeat_interval)),
             inbox,
             metrics,
-            spawner,
         };
         Self::from_context(Arc::new(context))
     }

@@ -46,7 +46,8 @@ pub(super) struct Settings {
     /// The bytes per second at which this node copies shards from other nodes [default: 64MiB]
     #[arg(long = "rebuild-rate", value_name = "SIZE", value_parser = parse_byte_count)]
     pub(super) rebuild_bytes_per_second: Option<u64>,
-    /// Threads that take over network I/O while the main thread is busy; 0 is none [default: by cores per node]
+    /// With 1 or more, one thread takes over network I/O while the main thread is busy; with 0, none does [default: by
+    /// cores per node]
     #[arg(long = "io-threads", value_name = "N")]
     pub(super) io_thread_count: Option<u8>,
     /// In a cluster of more nodes than this, hops use relays even on an idle cluster or one host [default: 128]
@@ -102,7 +103,7 @@ impl Settings {
         options.config.relay_threshold = self.relay_threshold.unwrap_or(options.config.relay_threshold);
         options.config.compresses_transfers = !self.is_uncompressed.unwrap_or_default();
         options.is_tcp_only = self.is_tcp_only.unwrap_or_default();
-        options.io_thread_count = self.io_thread_count.map(usize::from);
+        options.has_io_thread = self.io_thread_count.map(|count| count > 0);
         options.credentials = self.credentials_directory.as_deref().map(Credentials::load_for_node).transpose()?;
         let config = &mut options.config;
         if let Some(byte_count) = self.memory_budget_bytes {
