@@ -42,7 +42,7 @@ impl Client {
         let mut ids: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_concat().await?;
         ids.sort_by_key(|block| block.first_program);
 
-        let (output, mut blocks) = TaskStream::new();
+        let (output, mut blocks) = self.create_page_stream();
         let (client, job_id) = (self.clone(), job_id.to_owned());
         blocks.spawn(async move {
             let shards: Vec<_> = client.map().data_shards().collect();
@@ -118,6 +118,7 @@ impl Client {
     ) -> Result<u64> {
         let (mut cursor, mut omitted_count) = (Bytes::new(), 0);
         loop {
+            let Ok(slot) = output.reserve().await else { return Ok(omitted_count) };
             let request = HistoryRequest::ReadWrites { jobs: jobs.to_vec(), cursor, is_finished };
             let HistoryResponse::Writes { blocks, next_cursor } = self.request_history(shard, request).await? else {
                 return Err(ClientError::unexpected_response("the writes of a job"));
@@ -128,8 +129,7 @@ impl Client {
                 write_change_line(write, ids, &mut lines)?;
             }
             if !lines.is_empty() {
-                // A closed channel means that the stream was dropped, which aborts this task.
-                let _ = output.send(lines).await;
+                slot.send(lines);
             }
             let Some(next_cursor) = next_cursor else { return Ok(omitted_count) };
             cursor = next_cursor;

@@ -76,7 +76,7 @@ impl Client {
     fn spawn_undo(&self, job_id: &str, jobs: Vec<JobNumber>, mode: UndoMode) -> JobUndo {
         let (reverted_count, conflict_count) = Default::default();
         let task = Arc::new(UndoTask { client: self.clone(), jobs, mode, reverted_count, conflict_count });
-        let (output, mut conflicts) = TaskStream::new();
+        let (output, mut conflicts) = self.create_page_stream();
         conflicts.spawn(task.clone().undo_shards(job_id.to_owned(), output));
         JobUndo { task, conflicts }
     }
@@ -107,6 +107,8 @@ impl UndoTask {
     async fn undo_shard(&self, shard: ShardId, output: &mpsc::Sender<Vec<u8>>) -> Result<()> {
         let mut start_after = None;
         loop {
+            // A closed channel means that the stream was dropped, which aborts this task.
+            let slot = output.reserve().await;
             let request =
                 UndoRequest { jobs: self.jobs.clone(), mode: self.mode, start_after, page_bytes: BATCH_BYTES };
             let HistoryResponse::Undo(page) = self.client.request_history(shard, HistoryRequest::Undo(request)).await?
@@ -121,9 +123,10 @@ impl UndoTask {
                 write_member(br#","key":"#, &record.key, &mut lines);
                 lines.extend_from_slice(b",\"status\":\"conflict\"}\n");
             }
-            if !lines.is_empty() {
-                // A closed channel means that the stream was dropped, which aborts this task.
-                let _ = output.send(lines).await;
+            if let Ok(slot) = slot
+                && !lines.is_empty()
+            {
+                slot.send(lines);
             }
             if !page.has_more {
                 return Ok(());

@@ -22,6 +22,15 @@ pub(crate) struct Download {
     _permit: Option<OwnedSemaphorePermit>,
 }
 
+impl Download {
+    /// Keeps the permit until `blocks` is dropped.
+    pub(crate) fn attach_to<S: Stream>(self, blocks: S) -> impl Stream<Item = S::Item> {
+        blocks.inspect(move |_| {
+            let _owned_by_stream = &self;
+        })
+    }
+}
+
 impl Api {
     pub(crate) async fn begin_download(&self) -> Result<Download, ClientError> {
         let _permit = self.parallel_downloads.clone().try_acquire_owned().ok();
@@ -58,9 +67,7 @@ pub(crate) fn stream_rows(
     kind: TableKind,
     blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static,
 ) -> Response {
-    let blocks = blocks.inspect(move |_| {
-        let _owned_by_stream = &download;
-    });
+    let blocks = download.attach_to(blocks);
     let content_type = match format {
         OutputFormat::JsonLines => return stream_json_lines(blocks),
         OutputFormat::Gzip => "application/gzip",

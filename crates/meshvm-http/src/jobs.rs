@@ -113,7 +113,9 @@ pub(crate) async fn delete_job(State(api): ApiState, id: JobId) -> Result<Json<V
 }
 
 pub(crate) async fn read_changes(State(api): ApiState, id: JobId) -> Result<Response, ApiError> {
-    Ok(stream_json_lines(api.get_client().await?.read_changes(&id?).await?.into_stream()))
+    let download = api.begin_download().await?;
+    let blocks = download.client.read_changes(&id?).await?.into_stream();
+    Ok(stream_json_lines(download.attach_to(blocks)))
 }
 
 pub(crate) fn is_undo_dry_run(uri: &axum::http::Uri) -> bool {
@@ -132,14 +134,18 @@ pub(crate) async fn undo_job(
     if !matches!(body?.trim_ascii(), b"" | b"{}") {
         return Err(ApiError::invalid("an undo takes no body; for a dry run, add ?dry_run=true to the URL"));
     }
-    let undo = api.get_client().await?.start_undo(&id?, dry_run).await?;
-    Ok(stream_json_lines(stream::try_unfold(Some(undo), async |undo| {
+    let download = api.begin_download().await?;
+    // A limited read-ahead would also limit the shards that revert at a time.
+    let client = if dry_run { &download.client } else { api.get_client().await? };
+    let undo = client.start_undo(&id?, dry_run).await?;
+    let blocks = stream::try_unfold(Some(undo), async |undo| {
         let Some(mut undo) = undo else { return Ok(None) };
         Ok(Some(match undo.next_conflicts().await? {
             Some(lines) => (lines, Some(undo)),
             None => (format!("{}\n", json!(undo.get_summary())).into_bytes(), None),
         }))
-    })))
+    });
+    Ok(stream_json_lines(download.attach_to(blocks)))
 }
 
 pub(crate) async fn read_results(

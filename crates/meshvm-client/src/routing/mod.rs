@@ -115,7 +115,7 @@ impl Client {
         Ok(Self { shared, uses_gateways: false, page_count_max: None })
     }
 
-    /// Returns a handle whose streams of records and results hold at most `page_count` pages of about 1 MiB each.
+    /// Returns a handle whose streams hold at most `page_count` pages of about 1 MiB each.
     pub fn limit_read_ahead(&self, page_count: usize) -> Self {
         Self { page_count_max: Some(page_count.max(1)), ..self.clone() }
     }

@@ -105,6 +105,33 @@ fn clients_that_stop_reading_results_stay_within_the_memory_budget() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn clients_that_stop_reading_changes_or_conflicts_stay_within_the_memory_budget() {
+    let test = &TestCluster::start(ClusterOptions::new(3));
+    let source = "from meshvm import hop, put\n\ndef main(partition):\n    hop(str(partition))\n    \
+                  for index in range(400):\n        put(str(index).zfill(1000), index)\n";
+    let inputs = (0..100).map(|id| format!("{}\n", json!({"id": id.to_string(), "input": id})));
+    test.sandbox.write_file("inputs.jsonl", inputs.collect::<String>());
+    test.sandbox.write_file("write.py", source);
+    for job_option in ["--job-id=first", "--job-id=overwriter"] {
+        test.run_client(&["run", "write.py", "--inputs=inputs.jsonl", job_option]).assert_success();
+    }
+
+    let pid = test.cluster.nodes()[0].get_pid().unwrap().unwrap();
+    for request_line in ["GET /v1/jobs/first/changes", "POST /v1/jobs/first/undo?dry_run=true"] {
+        let sockets = Vec::from_iter((0..40).map(|_| begin_request(test, request_line, "", 0)));
+        sockets.iter().for_each(assert_status_ok);
+        // The others fill their buffers while this one reads all 40 MB.
+        let mut response = String::new();
+        begin_request(test, request_line, "", 0).read_to_string(&mut response).unwrap();
+        assert_eq!(response.matches("\"key\"").count(), 40_000);
+        let anonymous_bytes = meshvm_procfs::read_memory_bytes(pid, "RssAnon:").unwrap();
+        println!("{request_line}: the node has {} MiB", anonymous_bytes >> 20);
+        assert!(anonymous_bytes < 512 << 20);
+    }
+}
+
+#[test]
 fn stalled_parquet_downloads_block_no_other_download() {
     let test = &TestCluster::start(ClusterOptions::new(3));
     let mut rng = SmallRng::seed_from_u64(1);
