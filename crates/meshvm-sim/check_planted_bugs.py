@@ -107,7 +107,7 @@ BUGS = {
     "acknowledgement-before-fsync": Bug(simulator_arguments=("--lying-disks",)),
     "voting-after-disk-loss": plant("raft/group.rs", "rejoin: Some(Rejoin::new(nonce)),", "rejoin: None,"),
     "vote-of-an-earlier-start-counts": Bug(
-        (Edit("raft/ballot.rs", "vote.nonce == self.nonce &&", ""),),
+        (Edit("raft/group.rs", "nonce != self.nonce", "false"),),
         test_name="vote_for_an_earlier_start_elects_no_second_leader",
     ),
     "leader-with-stalled-checkpoint-stays": Bug(
@@ -123,9 +123,9 @@ BUGS = {
         test_name="crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica",
     ),
     "checkpoint-omits-deferred-links": plant("node/checkpoint.rs", "shard.table.index_links();", ""),
-    "votes-counted-before-fsync": Bug(
-        (Edit("raft/group.rs", "} else if self.is_durable(context) && let", "} else if let"),),
-        test_name="vote_counts_once_the_candidate_has_synced_its_own",
+    "votes-requested-before-fsync": Bug(
+        (Edit("raft/group.rs", "RaftKind::PreVoteResponse) {", "RaftKind::PreVoteResponse | RaftKind::Vote) {"),),
+        test_name="candidate_requests_votes_once_it_has_synced_its_own",
     ),
     "rejoin-ignores-the-epoch-of-its-floor": Bug(
         (Edit("raft/rejoin.rs", "fold(floor.epoch, Epoch::max)", "fold(epoch, Epoch::max)"),),

@@ -58,7 +58,7 @@ pub struct RejoinModel {
     /// The total number of restarts, with or without a loss.
     pub fault_count_max: u8,
     pub disk_losses: DiskLosses,
-    /// Whether a restart can lose the vote of a candidate for itself, and a vote can arrive late.
+    /// Whether a vote can arrive late.
     pub has_delayed_votes: bool,
     /// Whether overlapping restarts mark the shard. The audit cannot detect every loss, so only
     /// `DiskLosses::Unrestricted` may depend on that.
@@ -149,8 +149,6 @@ enum Loss {
 struct Replica {
     disk: Disk,
     role: Role,
-    /// The durable `epoch` and `has_voted`, until a candidate has synced its vote.
-    durable_vote: Option<(u8, bool)>,
     /// The epoch and the mark of a vote that is on its way to this replica.
     delayed_vote: Option<(u8, Mark)>,
     /// `cluster init` has told this process that the cluster is new.
@@ -187,7 +185,6 @@ impl Replica {
         if self.is_rejoining() {
             return false;
         }
-        self.durable_vote = None;
         if epoch > self.disk.epoch {
             (self.disk.epoch, self.disk.has_voted, self.role) = (epoch, false, Role::Follower);
         }
@@ -253,7 +250,6 @@ pub enum RejoinAction {
         peer: usize,
     },
     CountDelayedVote(usize),
-    SyncVote(usize),
     Propose(usize),
     /// The audit, or the operator, confirms the mark of a leader that has every commit.
     Confirm(usize),
@@ -359,9 +355,6 @@ impl RejoinModel {
         let replica = &mut cluster.replicas[index];
         (replica.role, replica.loss) = (Role::Rejoining(Answers::default()), loss.or(replica.loss));
         replica.may_initialize = false;
-        if let Some(vote) = replica.durable_vote.take().filter(|_| loss.is_none()) {
-            (replica.disk.epoch, replica.disk.has_voted) = vote;
-        }
         replica.delayed_vote.take_if(|_| !self.has_defect(RejoinDefect::NoVoteNonce));
         cluster.fault_count += 1;
         // Until `cluster init` has ended, a shard that has lost even its first commit looks new to it.
@@ -373,10 +366,9 @@ impl RejoinModel {
     }
 }
 
-/// The candidate syncs its own vote first.
 fn count_vote(cluster: &mut RejoinCluster, index: usize) {
     let candidate = &mut cluster.replicas[index];
-    (candidate.role, candidate.durable_vote, candidate.delayed_vote) = (Role::Leader, None, None);
+    (candidate.role, candidate.delayed_vote) = (Role::Leader, None);
     // A late winner may lack the commits of later epochs.
     let is_late = cluster.committed.last().is_some_and(|entry| entry.epoch > candidate.disk.epoch);
     cluster.has_contradiction |=
@@ -415,7 +407,6 @@ impl Model for RejoinModel {
             replicas: std::array::from_fn(|_| Replica {
                 disk: Disk::default(),
                 role,
-                durable_vote: None,
                 delayed_vote: None,
                 may_initialize: true,
                 loss: None,
@@ -456,7 +447,6 @@ impl Model for RejoinModel {
                             .is_some_and(|(epoch, _)| epoch == replica.disk.epoch)
                             .then_some(CountDelayedVote(index)),
                     );
-                    actions.extend(replica.durable_vote.map(|_| SyncVote(index)));
                 }
                 Role::Leader => {
                     actions.extend(peers.map(|peer| Replicate { leader: index, peer }));
@@ -495,12 +485,10 @@ impl Model for RejoinModel {
                     answers.has_founding_peer |= sender.is_founder();
                     self.merge_answer_mark(&mut answers.mark, disk.mark);
                 }
-                replicas[peer].durable_vote = None;
             }
             RejoinAction::EvaluateAnswers(index) => self.evaluate_answers(&mut replicas[index])?,
             RejoinAction::Campaign(index) => {
-                let Replica { disk, role, durable_vote, .. } = &mut replicas[index];
-                *durable_vote = durable_vote.or(self.has_delayed_votes.then_some((disk.epoch, disk.has_voted)));
+                let Replica { disk, role, .. } = &mut replicas[index];
                 (disk.epoch, disk.has_voted, *role) = (disk.epoch + 1, true, Role::Candidate);
             }
             RejoinAction::Vote { candidate, peer } => {
@@ -522,7 +510,6 @@ impl Model for RejoinModel {
                 (disk.log == cluster.committed && disk.get_last_entry().0 == disk.epoch).then_some(())?;
                 disk.mark.confirmed_generation = disk.mark.generation;
             }
-            RejoinAction::SyncVote(index) => replicas[index].durable_vote = None,
             RejoinAction::Propose(index) => {
                 let disk = &mut replicas[index].disk;
                 disk.log.push(Entry { epoch: disk.epoch, serial: cluster.entry_count });

@@ -62,9 +62,8 @@ fn only_losses_beyond_the_promise_stall_the_shard() {
 }
 
 #[test]
-fn one_lost_disk_and_one_restart_lose_a_commit_without_the_nonce_of_a_vote() {
-    let model = RejoinModel { defect: Some(RejoinDefect::NoVoteNonce), ..DELAYING_MODEL };
-    assert_counterexample(RejoinModel { disk_losses: DiskLosses::WithinPromise, ..model });
+fn two_lost_disks_lose_a_commit_without_the_nonce_of_a_vote() {
+    assert_counterexample(RejoinModel { defect: Some(RejoinDefect::NoVoteNonce), ..DELAYING_MODEL });
 }
 
 #[test]

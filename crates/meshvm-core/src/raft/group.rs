@@ -10,7 +10,6 @@ use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
 use raft::eraftpb::{ConfState, HardState};
 use raft::{INVALID_ID, RaftState, RawNode, StateRole};
 
-use super::ballot::Ballot;
 use super::configuration::Configurations;
 use super::election::Election;
 use super::raft_log::RaftStorage;
@@ -65,7 +64,9 @@ pub(crate) struct Group {
     /// Present from the start until all peers have answered.
     pub(super) rejoin: Option<Rejoin>,
     pub(super) election: Election,
-    ballot: Ballot,
+    /// Random for each start of this replica. Voters return it, and a vote with another one is dropped: after two
+    /// disks have lost an epoch, it could elect a second leader in that epoch.
+    nonce: u64,
     /// The end of this group's last log record.
     written_position: LogPosition,
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
@@ -96,7 +97,7 @@ impl Group {
             logged_replication: (saved_vote.map_or(0, |vote| vote.replicated_index), context.now),
             rejoin: Some(Rejoin::new(nonce)),
             election: Election::default(),
-            ballot: Ballot::new(nonce),
+            nonce,
             written_position: 0,
             first_vote_position: 0,
             unsynced: VecDeque::new(),
@@ -234,7 +235,7 @@ impl Group {
             RaftKind::AppendResponse | RaftKind::PreVoteResponse | RaftKind::VoteResponse if !self.has_peer(sender) => {
                 return;
             }
-            _ if self.is_granted_vote(&message) => return self.ballot.add_vote(sender, message),
+            _ if self.is_granted_vote(&message) && nonce != self.nonce => return,
             // The match index came from a delayed acknowledgement of a replica that the node has since deleted.
             RaftKind::AppendResponse
                 if self.is_learner(sender)
@@ -388,15 +389,10 @@ impl Group {
                     context.send_to_group(node, self.shard, message);
                 }
             }
-            if self.raw.has_ready() {
-                self.process_ready(context);
-            } else if self.is_durable(context)
-                && let Some((sender, vote)) = self.ballot.take_vote()
-            {
-                self.step_raft(sender, vote, context);
-            } else {
+            if !self.raw.has_ready() {
                 break;
             }
+            self.process_ready(context);
         }
         self.raw.store().failure.take().map_or(Ok(self.applicable_index), Err)
     }
@@ -442,10 +438,10 @@ impl Group {
         let mut held_messages = Vec::new();
         for (node, mut message) in ready.take_persisted_messages().into_iter().map(RaftMessage::from_raft) {
             if message.kind == RaftKind::Vote {
-                message.nonce = self.ballot.nonce;
+                message.nonce = self.nonce;
             }
-            // A pre-vote promises nothing, and nor does a request for votes (see `ballot`).
-            if matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse | RaftKind::Vote) {
+            // A pre-vote promises nothing.
+            if matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse) {
                 context.send_to_group(node, self.shard, GroupMessage::Raft(message, self.mark));
             } else {
                 held_messages.push((node, GroupMessage::Raft(message, self.mark)));

@@ -4,7 +4,6 @@
 //! all their shards, and `election` decides when to campaign. An idle group therefore does no Raft work, and a run
 //! is reproducible from a seed.
 
-mod ballot;
 mod configuration;
 mod conversion;
 mod divergence;

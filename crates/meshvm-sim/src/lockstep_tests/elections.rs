@@ -1,26 +1,8 @@
 //! Elections in which single messages are delayed.
 
 use meshvm_core::STALL_TIMEOUT;
-use meshvm_protocol::Epoch;
 
 use super::*;
-
-impl Cluster {
-    /// Cuts the first leader off. Returns the vote for a candidate whose own vote is not durable, and its epoch.
-    fn intercept_vote() -> (Self, Input, Epoch) {
-        let mut cluster = Self::elect_first_leader();
-        cluster.get_member(CANDIDATE).is_disk_stalled = true;
-        let is_vote = |message: &PeerMessage| has_raft_message(message, "VoteResponse");
-        cluster.run_until(
-            |cluster| cluster.undelivered.last().is_some_and(|(.., message)| is_vote(message)),
-            |sender, recipient, message| ![sender, recipient].contains(&FIRST_LEADER) && !is_vote(message),
-        );
-        let (sender, recipient, message) = cluster.undelivered.pop().unwrap();
-        assert_eq!((sender, recipient), (VOTER, CANDIDATE));
-        let epoch = cluster.get_replica(CANDIDATE).epoch;
-        (cluster, Input::Message { sender, message }, epoch)
-    }
-}
 
 #[test]
 fn keepalives_prevent_an_election_until_the_stall_timeout() {
@@ -75,23 +57,37 @@ fn follower_with_a_long_timeout_replaces_an_outdated_candidate_at_once() {
 }
 
 #[test]
-fn vote_counts_once_the_candidate_has_synced_its_own() {
-    let (mut cluster, vote, epoch) = Cluster::intercept_vote();
-    cluster.pass_input(CANDIDATE, vote);
-    cluster.run_isolated(4 * STEP_DURATION);
-    assert!(!cluster.is_leader(CANDIDATE), "the candidate leads {epoch:?}, which its disk does not know");
+fn candidate_requests_votes_once_it_has_synced_its_own() {
+    let mut cluster = Cluster::elect_first_leader();
+    let first_epoch = cluster.get_replica(VOTER).epoch;
+    cluster.get_member(CANDIDATE).is_disk_stalled = true;
+    cluster.get_member(FIRST_LEADER).node = None;
+    cluster.run_until(|cluster| cluster.get_replica(CANDIDATE).epoch > first_epoch, |_, _, _| true);
+    let epoch = cluster.get_replica(CANDIDATE).epoch;
+    (0..4).for_each(|_| cluster.step_nodes(|_, _, _| true));
+    assert_eq!(cluster.get_replica(VOTER).epoch, first_epoch, "the candidate's disk does not know {epoch:?}");
     cluster.get_member(CANDIDATE).is_disk_stalled = false;
-    cluster.run_isolated(4 * STEP_DURATION);
-    assert!(cluster.is_leader(CANDIDATE) && cluster.get_replica(CANDIDATE).epoch == epoch);
+    cluster.run_until(|cluster| cluster.is_leader(CANDIDATE), |_, _, _| true);
+    assert_eq!(cluster.get_replica(CANDIDATE).epoch, epoch);
 }
 
 #[test]
 fn vote_for_an_earlier_start_elects_no_second_leader() {
-    let (mut cluster, vote, epoch) = Cluster::intercept_vote();
+    let mut cluster = Cluster::elect_first_leader();
+    let old_images = cluster.copy_disks();
+    let is_vote = |message: &PeerMessage| has_raft_message(message, "VoteResponse");
+    cluster.run_until(
+        |cluster| cluster.undelivered.last().is_some_and(|(.., message)| is_vote(message)),
+        |sender, recipient, message| ![sender, recipient].contains(&FIRST_LEADER) && !is_vote(message),
+    );
+    let (sender, recipient, message) = cluster.undelivered.pop().unwrap();
+    assert_eq!((sender, recipient), (VOTER, CANDIDATE));
+    let (vote, epoch) = (Input::Message { sender, message }, cluster.get_replica(CANDIDATE).epoch);
+
     // No disk knows the epoch after this.
-    cluster.get_member(CANDIDATE).disk.0.borrow_mut().image.drop_unsynced_records();
+    cluster.restart_from_copy(CANDIDATE, &old_images);
     cluster.get_member(VOTER).disk = Disk::default();
-    [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.start_node(id));
+    cluster.start_node(VOTER);
     cluster.run_isolated(Duration::from_secs(2));
     assert!(cluster.get_replica(CANDIDATE).epoch < epoch && !cluster.is_leader(FIRST_LEADER));
 
