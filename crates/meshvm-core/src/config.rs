@@ -47,10 +47,12 @@ pub struct Config {
     pub rebuild_timeout: Duration,
     /// The share of a core that a hot partition should take on each of its delegates (journal/delegates.md).
     pub delegate_core_share: f64,
-    /// Also gives delegates to partitions that are written often, although all nodes share a host. That takes all but the
-    /// commit of their stops off the leader. It is off because each grant then waits for the host's scheduler, which made
-    /// a busy host up to 2.4 times slower. Turn it on if cores are idle beside a hot leader (journal/delegates.md).
+    /// Whether every hot partition gets grants within one host too. By default only a small one on a bottleneck does, with
+    /// `has_own_core`, because grants made a large one 1.6 times slower, and a host with too few cores up to 2.4 times. Turn it
+    /// on if cores are idle beside a hot leader without delegates (journal/delegates.md).
     pub delegates_writes_within_host: bool,
+    /// Whether the host has at least one core for each of its nodes. The driver sets it.
+    pub has_own_core: bool,
     /// In a cluster of more nodes than this, hops always go through relays (journal/routing.md).
     pub relay_threshold: usize,
     /// Whether some peers are on other hosts. A packet then costs far more than a message, so a busy node uses relays
@@ -80,6 +82,7 @@ impl Default for Config {
             rebuild_timeout: Duration::from_secs(60),
             delegate_core_share: 0.3,
             delegates_writes_within_host: false,
+            has_own_core: false,
             relay_threshold: 128,
             spans_hosts: false,
             compresses_transfers: true,

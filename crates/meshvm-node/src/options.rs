@@ -59,19 +59,25 @@ impl NodeOptions {
         self.map.members.values().filter(|member| is_same_host(own_address, &member.address)).count()
     }
 
+    /// Rounds down.
+    pub(crate) fn count_cores_per_node(&self) -> usize {
+        std::thread::available_parallelism().map_or(1, usize::from) / self.count_local_nodes()
+    }
+
     /// Returns this node's share of the host's cores, as far as the memory budget allows, and at least the configured count.
     pub(crate) fn choose_worker_count(&self) -> usize {
         /// A heap at the VM's limit, with its garbage and the collector's buffers.
         const WORKER_BYTES_MAX: usize = 256 << 20;
-        let cores_per_node = std::thread::available_parallelism().map_or(1, usize::from) / self.count_local_nodes();
-        cores_per_node.min(self.config.memory_budget_bytes / WORKER_BYTES_MAX).max(self.config.worker_count)
+        self.count_cores_per_node()
+            .min(self.config.memory_budget_bytes / WORKER_BYTES_MAX)
+            .max(self.config.worker_count)
     }
 
     pub(crate) fn choose_offload_policy(&self) -> OffloadPolicy {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         if !self.has_io_thread.unwrap_or(core_count > 1) {
             OffloadPolicy::Never
-        } else if self.has_io_thread.is_some() || core_count / self.count_local_nodes() >= 2 {
+        } else if self.has_io_thread.is_some() || self.count_cores_per_node() >= 2 {
             OffloadPolicy::WhileBusy
         } else {
             OffloadPolicy::WhileBusyWithHotShard

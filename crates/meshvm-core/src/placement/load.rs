@@ -11,6 +11,8 @@ use crate::io::Timestamp;
 pub(crate) const LOAD_INTERVAL: Duration = Duration::from_millis(50);
 /// The weight of the earlier intervals.
 const DECAY: f64 = 0.75;
+/// A bottleneck leads more than this many times the stops of a typical node (journal/delegates.md).
+const BOTTLENECK_RATIO: f64 = 4.0;
 
 pub(crate) struct ShardLoad {
     pub shard: ShardId,
@@ -47,5 +49,35 @@ impl NodeLoad {
         let shards_per_node = f64::from(map.data_shard_count()) / map.members.len() as f64;
         self.own_stop_count = DECAY * self.own_stop_count + led_count as f64;
         self.typical_stop_count = DECAY * self.typical_stop_count + mean * shards_per_node;
+    }
+
+    pub(crate) fn is_bottleneck(&self) -> bool {
+        self.own_stop_count > BOTTLENECK_RATIO * self.typical_stop_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshvm_protocol::{ClusterId, Member};
+
+    use super::*;
+
+    #[test]
+    fn node_is_a_bottleneck_only_while_a_shard_that_it_leads_is_hot() {
+        let members = (1..=8).map(|id| Member { address: format!("127.0.0.1:{id}"), failure_domain: id.to_string() });
+        let map = ClusterMap::new(ClusterId(1), members.collect(), None).unwrap();
+        let (mut load, mut stop_counts, mut now) = (NodeLoad::default(), [0; 12], Timestamp::default());
+        // The node leads the first four shards.
+        for (hot_index, expected) in [(None, false), (Some(0), true), (None, false), (Some(11), false)] {
+            for _ in 0..10 {
+                now = now + LOAD_INTERVAL;
+                let loads = stop_counts.iter_mut().enumerate().map(|(index, stop_count)| {
+                    *stop_count += if Some(index) == hot_index { 2000 } else { 100 };
+                    ShardLoad { shard: ShardId(index as u32 + 1), stop_count: *stop_count, is_led: index < 4 }
+                });
+                load.update_counts(loads, &map, now);
+            }
+            assert_eq!(load.is_bottleneck(), expected, "{hot_index:?}");
+        }
     }
 }

@@ -52,6 +52,7 @@ impl Driver {
         let worker_count = options.choose_worker_count();
         let config = Config {
             worker_count,
+            has_own_core: options.count_cores_per_node() >= 1,
             spans_hosts: options.count_local_nodes() < options.map.members.len(),
             ..options.config.clone()
         };

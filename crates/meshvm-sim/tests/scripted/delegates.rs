@@ -146,3 +146,18 @@ fn cached_partition_survives_faults_of_its_leader_and_its_delegates() {
         &["cached_stops_proposed", "cached_hops_forwarded", "states_rebuilt"],
     );
 }
+
+#[test]
+fn one_host_grants_only_small_partitions_and_only_with_a_core_per_node() {
+    let count_delegated_stops = |has_own_core, memory_budget_bytes| {
+        let mut scenario = build_hot_scenario([]);
+        let config = &mut scenario.config;
+        (config.spans_hosts, config.delegates_writes_within_host, config.relay_threshold) = (false, false, 128);
+        (config.has_own_core, config.memory_budget_bytes) = (has_own_core, memory_budget_bytes);
+        check_completion(scenario, &["hot_partitions_detected"])["fetched_stops_committed"]
+    };
+    assert!(count_delegated_stops(true, 512 << 20) > u64::from(PROGRAM_COUNT * STOP_COUNT) * 3 / 4);
+    assert_eq!(count_delegated_stops(false, 512 << 20), 0);
+    // A whole copy may have 512 bytes.
+    assert_eq!(count_delegated_stops(true, 256 << 10), 0);
+}

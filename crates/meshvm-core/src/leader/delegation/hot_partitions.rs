@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
+use crate::config::Config;
 use crate::context::Context;
 
 use crate::io::Timestamp;
@@ -66,6 +67,8 @@ struct HotPartition {
     job_costs: JobCosts,
     /// The committed stops then understate the load, so the partition stays hot and keeps its delegates.
     has_backlog: bool,
+    /// Whether a delegate can copy it whole. Only a cluster on one host measures that, at the next stop.
+    is_small: Option<bool>,
     last_hot_time: Timestamp,
     assignment: Assignment,
     next_renewal: Timestamp,
@@ -101,6 +104,12 @@ impl HotPartitions {
     /// Marks the partitions for which `has_backlog` says that states have long been waiting at delegates.
     pub(super) fn record_backlogs(&mut self, has_backlog: impl Fn(QueueKey) -> bool) {
         self.partitions.iter_mut().for_each(|(&queue, partition)| partition.has_backlog = has_backlog(queue));
+    }
+
+    /// If the grants of `queue` depend on a size that is not known yet, returns the slot for `is_small`.
+    pub(crate) fn find_unknown_size(&mut self, queue: QueueKey, config: &Config) -> Option<&mut Option<bool>> {
+        let partition = self.partitions.get_mut(&queue).filter(|_| config.has_own_core && !config.spans_hosts)?;
+        Some(&mut partition.is_small).filter(|is_small| is_small.is_none())
     }
 
     /// Counts a stop that a delegate has run, or could have run.
@@ -156,18 +165,21 @@ impl HotPartitions {
             }
         }
         for queue in Vec::from_iter(self.iter_queues()) {
-            self.renew_assignment(queue, tail, context);
+            self.renew_assignment(queue, node_load, tail, context);
         }
     }
 
     /// Does so if that is due, or if the partition needs another delegate, another job or the other mode.
-    fn renew_assignment(&mut self, queue: QueueKey, tail: &Tail, context: &mut Context) {
+    fn renew_assignment(&mut self, queue: QueueKey, node_load: &NodeLoad, tail: &Tail, context: &mut Context) {
         let partition = self.partitions.get_mut(&queue).expect("the queue is hot");
         let (previous, load) = (&partition.assignment, partition.load);
         let mut assignment = Assignment { jobs: partition.job_costs.list_assigned_jobs(), ..Assignment::default() };
         if load.is_read_mostly(previous.is_cached(), context) {
             assignment.cache_bytes_max = Some(load.get_cache_bytes_max(context));
-        } else if context.config.spans_hosts || context.config.delegates_writes_within_host {
+        } else if context.config.spans_hosts
+            || context.config.delegates_writes_within_host
+            || (partition.is_small == Some(true) && (node_load.is_bottleneck() || !previous.delegates.is_empty()))
+        {
             let count_min = if partition.has_backlog { previous.delegates.len() } else { 0 };
             assignment.delegates = rank_candidates(queue, context.map.get_replicas(tail.shard), context);
             assignment.delegates.truncate(load.count_delegates(context).max(count_min));

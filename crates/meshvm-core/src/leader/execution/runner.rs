@@ -19,13 +19,13 @@ use crate::leader::payloads::PayloadRequests;
 use crate::leader::services::LeaderServices;
 use crate::leader::tail::{Inbound, Successor, Tail};
 use crate::locks::{Footprint, Owner};
-use crate::placement::estimate_stop_cost;
+use crate::placement::{estimate_stop_cost, get_copy_bytes_max};
 use crate::state::{Shard, split_trace, strip_trace};
 use crate::stop::{
     AccessTracker, Attempt, DELEGATED_GAS_MAX, Ending, LoadedJob, RunEnd, RunningStop, STOP_OVERHEAD_GAS, StopMode,
     StopRun, Tracer,
 };
-use crate::store::{LOAD_COUNT_MAX, Memtable};
+use crate::store::{LOAD_COUNT_MAX, Memtable, PartitionCopy};
 use crate::token::{FencingToken, InputReference, TransferKind};
 use crate::wire::{PredictedStop, PreparedStop};
 
@@ -142,7 +142,7 @@ impl StopRunner<'_> {
             job.scanned_bytes.set(stop.scanned_bytes);
         }
         if ending.is_some() && tracker.is_none() && job.placement != Placement::Move {
-            self.record_delegable_stop(&arrival, &stop, context);
+            self.record_delegable_stop(&arrival, &stop, shard, context)?;
         }
         let (end, gas) = (RunEnd::new(ending, &stop), stop.slice_gas_used);
         let run = StopRun { end, tracker, gas, running_us: None, writes: stop.into_writes(&mut self.services.runtime) };
@@ -291,14 +291,27 @@ impl StopRunner<'_> {
     }
 
     /// Counts a finished plain stop toward the load of its partition.
-    fn record_delegable_stop(&mut self, arrival: &Arrival, stop: &RunningStop, context: &Context) {
+    fn record_delegable_stop(
+        &mut self,
+        arrival: &Arrival,
+        stop: &RunningStop,
+        shard: &Shard,
+        context: &Context,
+    ) -> Result<()> {
         let gas = stop.slice_gas_used;
         if let Origin::Transfer { token: FencingToken { ref transfer, .. }, .. } = arrival.origin
             && (gas <= DELEGATED_GAS_MAX || !stop.has_writes())
         {
             let cost = estimate_stop_cost(transfer, gas, arrival.input_request_count, context);
             self.hot_partitions.record_stop(transfer, cost, stop.has_writes());
+            if let Some(is_small) = self.hot_partitions.find_unknown_size(transfer.queue, &context.config) {
+                let (reader, bytes_max) = (self.tail.read(shard), get_copy_bytes_max(context));
+                let read_copy =
+                    || PartitionCopy::read(&reader, &stop.partition_prefix, bytes_max, &mut PartitionCopy::default());
+                *is_small = shard.table.call_without_blocking(read_copy).ok().transpose()?.map(|copy| copy.is_some());
+            }
         }
+        Ok(())
     }
 
     /// Proposes a stop that ran here, and returns the size of its new image. A plain stop's `footprint` has only
