@@ -169,7 +169,7 @@ fn check_fixture(fixture_path: &Path) {
 
 #[test]
 fn programs_of_every_fixture_finish_with_the_expected_results_and_records() {
-    for version in 1..DISK_FORMAT_VERSION {
+    for version in 1..=DISK_FORMAT_VERSION {
         assert!(get_fixture_path(version).exists(), "format version {version} has no fixture");
     }
     for entry in fs::read_dir(get_fixture_directory()).unwrap() {
