@@ -79,6 +79,8 @@ pub(super) struct Rejoin {
     /// Random for each start of a replica.
     nonce: u64,
     answers: BTreeMap<NodeId, RejoinAnswer>,
+    /// The nodes that were asked again, because their first answer suggested an old copy.
+    requeried_nodes: BTreeSet<NodeId>,
     obstacle: Option<Obstacle>,
     /// The operator has said that the cluster is new.
     may_initialize: bool,
@@ -227,9 +229,19 @@ impl Group {
         let has_entries = has_moved || disks().any(|disk| disk.position.index > 0);
         let replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
         // A voter that is joining or leaving may lack that entry without having lost it.
-        let is_old =
-            |node, disk: &RejoinAnswer| lasting_voters.contains(node) && disk.position.index < replicated_index;
-        let lost_disks = || voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(*node, disk));
+        let is_old = |node: &NodeId, disk: &RejoinAnswer| {
+            lasting_voters.contains(node) && disk.position.index < replicated_index
+        };
+        // A restarted peer may have caught up between its answer and the one with `replicated_index`.
+        let is_doubtful = |(node, disk): &(&NodeId, &RejoinAnswer)| {
+            disk.has_restarted && !disk.is_blank && is_old(node, disk) && !rejoin.requeried_nodes.contains(*node)
+        };
+        if let Some((&node, _)) = rejoin.answers.iter().find(is_doubtful).filter(|_| absent_node.is_none()) {
+            rejoin.requeried_nodes.insert(node);
+            rejoin.answers.remove(&node);
+            return;
+        }
+        let lost_disks = || voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(node, disk));
         let lost_count = lost_disks().count();
         if lost_count < 2 || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
             // A blank learner is new. If it had been promoted, a voter that has not restarted would know.

@@ -86,3 +86,34 @@ fn stale_confirmation_in_one_rejoin_answer_does_not_cancel_the_mark_in_another()
     let state = cluster.get_recovery_state(CANDIDATE);
     assert_eq!((state.mark_generation, state.is_unconfirmed), (1, true));
 }
+
+#[test]
+fn peer_that_has_caught_up_since_its_answer_is_no_old_copy() {
+    let mut cluster = Cluster::elect_first_leader();
+    let shard = ShardId(1);
+    let leader = cluster.find_leader(shard).unwrap();
+    let mut followers = [FIRST_LEADER, CANDIDATE, VOTER].into_iter().filter(|&id| id != leader);
+    let (first, second) = (followers.next().unwrap(), followers.next().unwrap());
+    let run_for = |cluster: &mut Cluster, milliseconds, cut_node| {
+        let end_time = cluster.now + Duration::from_millis(milliseconds);
+        cluster.run_until(
+            |cluster| cluster.now >= end_time,
+            |sender, recipient, _| {
+                ![(Some(sender), recipient), (Some(recipient), sender)].contains(&(cut_node, leader))
+            },
+        );
+    };
+    // The first follower misses an entry, and the second one answers it before its own restart.
+    cluster.get_member(first).node = None;
+    cluster.import_record(&cluster.find_partition(shard), "key", 1);
+    cluster.start_node(first);
+    run_for(&mut cluster, 30, Some(first));
+    // The first one answers without that entry, and then catches up. Only after that does the leader answer.
+    cluster.start_node(second);
+    run_for(&mut cluster, 600, Some(second));
+    run_for(&mut cluster, 3000, None);
+    for id in [leader, first, second] {
+        let replica = cluster.get_shard_replica(id, shard);
+        assert!(!replica.is_unconfirmed && replica.problem.is_none(), "{replica:?}");
+    }
+}
