@@ -7,7 +7,7 @@ use meshvm_sim::{JobPlan, ProgramInput, Report, Scenario, run_scenario};
 use crate::{LAUNCH_TIME, build_programs, build_scenario, get_time};
 
 /// Runs `heavy_count` programs whose stop loops `spin_count` times, and 200 ms later a small job on the same partitions.
-fn run_jobs(heavy_count: u32, spin_count: u32, small_program: ProgramInput) -> Report {
+fn run_jobs(seed: u64, heavy_count: u32, spin_count: u32, small_program: ProgramInput) -> Report {
     let base = build_scenario(0, []);
     let build_job = |name: &str, time, mut programs: Vec<ProgramInput>| {
         programs.iter_mut().for_each(|program| program.id.insert_str(0, name));
@@ -18,7 +18,7 @@ fn run_jobs(heavy_count: u32, spin_count: u32, small_program: ProgramInput) -> R
         build_job("heavy", LAUNCH_TIME, build_programs(heavy_count, heavy_program)),
         build_job("small", get_time(200), build_programs(20, small_program)),
     ];
-    run_scenario(&Scenario { jobs, ..base }, false).unwrap()
+    run_scenario(&Scenario { seed, jobs, ..base }, false).unwrap()
 }
 
 fn get_duration(report: &Report, job: &str) -> Duration {
@@ -29,9 +29,9 @@ fn get_duration(report: &Report, job: &str) -> Duration {
 #[test]
 fn small_job_overtakes_long_stops_and_stops_just_within_a_slice_without_an_election() {
     let reader = ProgramInput { stop_count: 3, read_only_hops: vec![1, 2, 3], ..Default::default() };
-    let election_count = run_jobs(1, 1, reader.clone()).counters["elections_started"];
+    let election_count = run_jobs(1, 1, 1, reader.clone()).counters["elections_started"];
     for (heavy_count, spin_count, uses_workers) in [(8, 20_000_000, true), (2000, 100_000, false)] {
-        let report = run_jobs(heavy_count, spin_count, reader.clone());
+        let report = run_jobs(1, heavy_count, spin_count, reader.clone());
         assert_eq!(
             (report.counters["elections_started"], report.counters["tasks_started"] > 0),
             (election_count, uses_workers)
@@ -43,17 +43,31 @@ fn small_job_overtakes_long_stops_and_stops_just_within_a_slice_without_an_elect
 
 #[test]
 fn long_stops_and_short_writers_of_their_records_take_turns() {
-    let report = run_jobs(16, 2_000_000, ProgramInput { stop_count: 20, ..Default::default() });
-    assert_eq!(report.counters["result Completed"], 36);
-    assert!((1..=2 * 16).contains(&report.counters["tasks_outdated"]) && report.counters["writers_deferred"] > 0);
+    let writer = ProgramInput { stop_count: 20, ..Default::default() };
+    let reports = [1, 2, 3, 4].map(|seed| run_jobs(seed, 16, 2_000_000, writer.clone()));
+    for Report { counters, .. } in &reports {
+        assert_eq!(counters["result Completed"], 36);
+        assert!(counters["tasks_outdated"] <= 2 * 16);
+    }
+    // Whether a writer arrives during the repeat of an outdated stop depends on the seed.
+    assert!(
+        reports
+            .iter()
+            .any(|Report { counters, .. }| counters["tasks_outdated"] > 0 && counters["writers_deferred"] > 0)
+    );
 }
 
 #[test]
 fn small_jobs_do_not_wait_for_the_checkpoints_of_a_large_one() {
-    let mut scenario = build_scenario(0, []);
-    (scenario.config.memory_budget_bytes, scenario.checkpoint_duration_max) = (8 << 20, Duration::from_secs(2));
+    (1..=3).for_each(check_small_jobs_beside_checkpoints);
+}
+
+fn check_small_jobs_beside_checkpoints(seed: u64) {
+    let mut scenario = Scenario { seed, ..build_scenario(0, []) };
+    // The least `--memory-budget`.
+    (scenario.config.memory_budget_bytes, scenario.checkpoint_duration_max) = (16 << 20, Duration::from_secs(2));
     let program = ProgramInput { stop_count: 1, read_only_hops: vec![1], ..Default::default() };
-    let programs = build_programs(20_000, program.clone());
+    let programs = build_programs(30_000, program.clone());
     scenario.jobs[0].batches =
         (0..).zip(programs.chunks(20)).map(|(index, batch)| (get_time(4 * index), batch.to_vec())).collect();
     let launches = Vec::from_iter((1..=20).map(|index| (format!("small{index}"), get_time(300 * index))));
@@ -70,6 +84,6 @@ fn small_jobs_do_not_wait_for_the_checkpoints_of_a_large_one() {
     assert!(get_duration(&report, "i") > Duration::from_secs(6), "no checkpoint has delayed the large job");
     for (name, time) in launches {
         let duration = report.result_times[&name] - time;
-        assert!(duration < Duration::from_millis(500), "{name} took {duration:?}");
+        assert!(duration < Duration::from_millis(500), "{name} took {duration:?} with seed {seed}");
     }
 }
