@@ -207,3 +207,16 @@ to be faster: it won on the contended VM, and lost the single pair on the other.
 why both builds fall to a third of their throughput after 8 s of `sustained`.
 
 Not measured: a full shard, `sustained` for its 30 minutes, `--placement move` and `fetch`, TLS, and PostgreSQL.
+
+## `8b2f659` against `4107210`
+
+Alternating on one idle 32-vCPU VM, in seconds. The new build ran through `peers/compare.py CASE --rounds 1`. No run had a violation.
+
+| Case | `4107210` | `8b2f659` | Valkey |
+|---|---|---|---|
+| `main` | 5.33, 4.67, 4.55 | 4.36, 4.47, 4.58 | 4.68, 4.37, 4.34 |
+| `scan` | 1.91, 2.13, 2.18 | 1.62, 1.81, 1.82 | 1.41, 1.39, 1.46 |
+| `hot` | 6.38, 7.14, 6.58 | 7.02, 6.11, 7.11 | 6.04, 4.92, 5.33 |
+
+`hot` is as fast as the release again ([why](delegates.md#within-one-host)). `failover`, `shared-partition` and `grouped-rows` were
+repeated too, in [failover.md](failover.md#the-early-vote-request) and [delegates.md](delegates.md#within-one-host).

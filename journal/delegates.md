@@ -50,7 +50,22 @@ each visit, so more delegates cost latency, and fewer become the bottleneck them
 | 50,000 | 92 | 39 |
 
 A byte is cheap there, each grant waits for the scheduler twice, and diverted states escape the congestion control that would
-keep most programs from starting. So grants for hot partitions are off within one host. An idle host was not measured.
+keep most programs from starting. So grants for hot partitions were turned off within one host.
+
+On an idle host that made `hot` a fifth slower than `4107210`: its leader's thread bounded the job while other cores were idle. Grants for
+every hot partition made a large one 1.6 times slower. So `8b2f659` grants a partition that can be copied whole, on a node with 4 times the
+typical stops, if each node has a core. Seconds on an idle 32-vCPU VM, alternating:
+
+| Case | Without grants | **With them** |
+|---|---|---|
+| `hot` | 9.36, 10.49, 9.73 | 5.87, 5.49, 5.89 |
+| `main` | 4.01, 4.22, 4.27 | 4.25, 4.22, 4.02 |
+| `shared-partition` | 8.23, 8.54, 8.67 | 8.69, 8.25, 7.68 |
+| `grouped-rows` | 3.41, 3.20, 3.02 | 3.84, 3.88, 3.59 |
+| `atomic-counter` | 4.71, 4.74, 5.35 | 4.94, 4.94, 4.60 |
+
+The loss of `grouped-rows` was not traced, and was accepted for the larger gain of `hot`. The second build also gave an I/O thread to every
+such node, for the sake of `atomic-counter`. That gained nothing there and was dropped; without it, `hot` took 6.1 to 7.1 s on another VM.
 
 ## What failed
 

@@ -56,6 +56,10 @@ voted for another. So a vote returns a nonce of the candidate's start, and count
 
 The first version counted the votes before raft-rs had been told of the sync, and failed its assertion in simulator seed 53.
 
+[By itself](keepalives.md#related-mechanisms-each-by-itself) the early request gained less than the spread, so `807767a` deleted it. Three runs
+of `bench failover --duration 20` on an idle VM then had a p50 of 452, 461 and 404 ms, and a worst time of 660, 554 and 534 ms.
+The nonce stays: two lost disks can make a candidate reuse an epoch in either order.
+
 | Not built | Reason |
 |---|---|
 | The voter answers before its vote is durable | A crash of the voter and a lost disk of the candidate could then reuse an epoch. |

@@ -56,11 +56,23 @@ Node CPU per stop of `main --nodes 3 --programs 15000`, in µs, on a shared mach
 | History | One after another | Off and on at the same time | Log entry bytes per stop | MiB checkpointed |
 |---|---|---|---|---|
 | Off | 69.3, 61.3, 80.4, 57.0, 54.0, 67.1 | 59.7, 65.5, 71.1, 71.1, 65.1, 61.1 | 1,388 | 128 to 131 |
-| **zstd** | 63.3, 59.8, 68.9, 57.6, 61.7, 60.6 | 61.1, 70.8, 73.8, 76.8, 76.4, 63.0 | 1,442 | 135 to 137 |
+| zstd | 63.3, 59.8, 68.9, 57.6, 61.7, 60.6 | 61.1, 70.8, 73.8, 76.8, 76.4, 63.0 | 1,442 | 135 to 137 |
 | LZ4 | 63.5, 63.5, 58.0, 60.1, 58.0, 65.0 | | 1,470 | 140 to 142 |
 
 Checkpoints now store 7 MiB of history instead of 170. The first series is within its noise. The simultaneous pairs differ by 2 to 17%,
-with a median of 6%, so the limit of 5% is still not shown to hold.
+with a median of 6%, so zstd missed the limit of 5%.
+
+A block has only a few KB, and zstd took most of the history's CPU time. So the final build uses LZ4. Ten alternating runs of `8b2f659` on an
+idle 32-vCPU VM, as median and range:
+
+| `meshvm bench` | Figure | Off | **LZ4** |
+|---|---|---|---|
+| `main` | Wall time, s | 4.20 (3.88 to 5.01) | 4.21 (4.08 to 4.40) |
+| | CPU per stop, µs | 92.5 (86.9 to 115.4) | 95.1 (91.3 to 98.6) |
+| `main --nodes 3 --programs 15000` | Wall time, s | 4.95 (4.87 to 5.58) | 5.36 (4.78 to 6.50) |
+| | CPU per stop, µs | 64.7 (62.6 to 70.1) | 66.7 (61.7 to 79.5) |
+
+The CPU time rises by 3% in both. The wall time on 3 nodes rises by 8%, which is less than its spread.
 
 ## Failures and limits
 

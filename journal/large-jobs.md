@@ -47,6 +47,9 @@ other work, at times so much that it took 1 s alone. Each row is one run of a bu
 
 Batches below 256 showed no gain, and the launch took 58 and over 100 s instead of 31 s. Of changes 1 to 3, only the quota was
 measured by itself: in the simulator, with slow checkpoints, a small job takes 1.4 s without it, and at most 0.22 s with it.
+That was one seed with a budget of 8 MiB, and 4 of 12 seeds had a small job of 0.5 to 1.1 s. When the quota ends, the refused launches return
+at once, and can fill the last 600 KB of the memtables before the peers hear of the next lag. With 16 MiB, the least that a node accepts,
+and with 32 MiB, none of the 12 exceeded 0.5 s.
 
 ## CPU per program
 

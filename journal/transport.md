@@ -78,6 +78,17 @@ Alternating runs on a 32-core machine that other jobs kept at a load of 45 to 65
 `main` was expected to gain from decoding on the thread that runs the stop. It did not: its nodes are busy and stay
 offloaded, and they used about 8% more CPU in these runs, with wall times that overlap. Repeat this on a quiet machine.
 
+Up to four I/O threads, among which tasks migrated, were replaced by one in `3cc14f9`. Seconds and µs per stop on an idle 32-vCPU VM, alternating:
+
+| `meshvm bench` | Up to four | **One** |
+|---|---|---|
+| `main --nodes 4 --programs 20000` | 5.83, 5.93, 5.69; 85, 81, 77 | 5.48, 5.82, 5.08; 70, 75, 67 |
+| The same with `--tls` | 5.72, 5.96, 5.62; 87, 89, 85 | 6.27, 5.97, 5.55; 84, 83, 77 |
+| The same with `--tls -- --io-threads 0` | 7.34, 6.77, 6.50; 79, 73, 72 | 6.66, 7.37, 6.78; 75, 82, 71 |
+| `hot` | 11.4, 10.0, 11.7; 189, 163, 173 | 10.0, 9.2, 13.3; 164, 153, 169 |
+
+One thread still beats none, by 12% of the wall time.
+
 ## Where the CPU goes in `main`
 
 One profile of the first version: core thread 57%, I/O threads 34%, log 4%, checkpoints 4%. Of the total, `send` is 9%,

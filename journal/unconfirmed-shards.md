@@ -85,3 +85,16 @@ rules, it passes 78.7 million states with 2 epochs and, in one run of 11 minutes
 The price is a second audit, or a second `accept-disks`, if the leader fails while a voter knows of the mark but not of its confirmation.
 That is normally one heartbeat. One case remains: a replica that has raised the mark takes a confirmation from a message that the lost
 history's leader sent before its restart, if that arrives after the rejoin. Only the set of ids would close it.
+
+## A current disk that counted as old
+
+Simulator seed 24418 stalled a cluster with one data shard, although no disk had lost anything. A restarted follower answered a rejoin query,
+and then caught up. The leader's answer came later, and named an entry that all three had by then. So the first answer looked like that of an
+old copy, and the mark required a second data shard to confirm it.
+
+| Option | Outcome |
+|---|---|
+| Only a replica itself decides that its disk is old | Not built. Two old disks would no longer stop the shard at once. |
+| Drop such an answer once, and ask again | Chosen. It is as safe as a lost message, and delays the rejoin by a heartbeat. |
+
+A delayed duplicate of the first answer can still cause the stall, which `cluster accept-disks` ends without a loss.
