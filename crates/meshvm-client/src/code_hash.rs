@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use meshvm_protocol::JobDefinition;
-use meshvm_vm::bytecode::{Constant, MAGIC, Program};
+use meshvm_vm::bytecode::{Constant, Instruction, MAGIC, Program};
 use serde_json::{Value, json};
 use twox_hash::XxHash3_128;
 
@@ -106,6 +106,12 @@ impl Traversal {
         description["lines"].take();
         // Earlier compilers did not qualify the names of nested functions.
         description["name"] = json!(function.name.rsplit('.').next());
+        // Nor did they append an unreachable return to a final raise.
+        if let [.., Instruction::Raise { .. }, Instruction::Return { .. }] = function.instructions[..]
+            && function.lines.last() == Some(&0)
+        {
+            description["instructions"].as_array_mut()?.pop();
+        }
         for instruction in description["instructions"].as_array_mut()? {
             for (opcode, fields) in instruction.as_object_mut()? {
                 self.renumber_fields(opcode, fields)?;
@@ -131,5 +137,24 @@ impl Traversal {
             }
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hash_ignores_only_the_return_that_the_compiler_appends_to_a_final_raise() {
+        let source = "def main(amount):\n    if amount >= 0:\n        return 1\n    raise ValueError('negative')\n";
+        let module = meshvm_compiler::compile(source).unwrap();
+        let mut program: Program = postcard::from_bytes(&module[MAGIC.len()..]).unwrap();
+        let expected = hash_program(&program).unwrap();
+        for is_equal in [true, false] {
+            let function = program.functions.iter_mut().find(|function| function.name == "main").unwrap();
+            function.instructions.pop();
+            function.lines.pop();
+            assert_eq!(hash_program(&program) == Some(expected), is_equal);
+        }
     }
 }
