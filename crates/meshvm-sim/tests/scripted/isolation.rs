@@ -43,7 +43,7 @@ fn small_job_overtakes_long_stops_and_stops_just_within_a_slice_without_an_elect
 
 #[test]
 fn long_stops_and_short_writers_of_their_records_take_turns() {
-    let writer = ProgramInput { stop_count: 20, ..Default::default() };
+    let writer = ProgramInput { stop_count: 300, ..Default::default() };
     let reports = [1, 2, 3, 4].map(|seed| run_jobs(seed, 16, 2_000_000, writer.clone()));
     for Report { counters, .. } in &reports {
         assert_eq!(counters["result Completed"], 36);
@@ -81,9 +81,9 @@ fn check_small_jobs_beside_checkpoints(seed: u64) {
     }
     scenario.heal_time = get_time(7000);
     let report = run_scenario(&scenario, false).unwrap();
-    assert!(get_duration(&report, "i") > Duration::from_secs(6), "no checkpoint has delayed the large job");
     for (name, time) in launches {
         let duration = report.result_times[&name] - time;
         assert!(duration < Duration::from_millis(500), "{name} took {duration:?} with seed {seed}");
     }
+    assert!(get_duration(&report, "i") > Duration::from_secs(8), "no checkpoint has delayed the large job");
 }
