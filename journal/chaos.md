@@ -115,7 +115,20 @@ partitions of their own, against `--dry-run`. The checker reported each of ten k
 - A power loss closes no connection, so an HTTP client without a timeout waits for ever. In the first run on machines,
   that left 122 of 170 s without client reads. The second run gave them a timeout of 4 s.
 
+## An independent check of 0.2.0
+
+Another model checked `8b2f659` in the same way, with a hot partition, an amended shared table, atomic programs, killed and doubled
+`run` commands, and undos. Its checker rejected each of 11 doctored histories.
+
+| Cluster | Load | Faults | Violations |
+|---|---|---|---|
+| 3 to 8 local nodes, 4 runs | 570,934 programs, 132 undone jobs | 91 pauses, 66 kills of one or all nodes, 20 empty and 13 old disks, 550 killed clients | 0 |
+| 100 one-core machines, TLS, 1 run | 210,350 programs, 37 undone jobs | 253 pauses, 121 kills, 10 cuts, 279 clock steps of up to an hour, power loss on one machine 7 times and on all once, 199 killed clients | 0 |
+
+Faults were aimed at hot leaders, delegates, relays and gateways by their counters, so many hit other nodes. The check did not use HTTP,
+Python, backups or membership changes.
+
 ## Not checked
 
-A failing `fsync`, clock jumps, a loss of data on a second node during a recovery, and the serializability of what an
+A failing `fsync`, a loss of data on a second node during a recovery, and the serializability of what an
 aborted attempt read.

@@ -40,3 +40,12 @@ The token named only the length of the launch input.
 | **Hash once, and pass the hash on in the transfer** | 8 bytes per offer and stop record. A rebuild verifies it, and the home compares it before it serves a part. |
 
 The new enum replaces a `bool`, whose two values are its first two variants, so version 1 transfers decode unchanged.
+
+## An upgrade from `4107210` by its manual
+
+A model that wrote none of meshvm upgraded four clusters of 3 or 4 nodes to `2e00e88`, after SIGTERM and SIGKILL, with and without TLS. Each had 3,000
+plain and about 3,870 atomic programs in flight. All results and records equalled a CPython model's. An old backup restored whole, and the
+examples of the old manual differed only as the changelog says. Several hosts and a crash during the migration were not covered.
+
+It also repeated the commands of 262 programs across the upgrade. Those with a function that ends in `raise` were refused as another
+program, because the compiler now appends a return; the code hash now ignores it. Those that call `isocalendar()` are still refused.

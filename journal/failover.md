@@ -47,6 +47,13 @@ Two earlier pairs of 24 s had worst times of 514 and 1,063 ms without the pause,
 median, and was kept for the tail, on a small sample. Its cost is that two nodes serve none of their other shards for 250 ms. It ends early if
 the leader was only late, and happens at most once a second.
 
+Four alternating runs of `bench failover --duration 30` at `2e00e88` on an idle VM confirmed the whole mechanism:
+
+| | p50, ms | Worst, ms | Thousand stops per second |
+|---|---|---|---|
+| Without the priority | 580, 551, 464, 458 | 866, 774, 778, 757 | 115, 137, 132, 129 |
+| **With it** | 382, 405, 493, 398 | 641, 768, 649, 629 | 163, 164, 157, 151 |
+
 ## The early vote request
 
 A voter that loses its disk learns from its peers in which epoch it may have voted. That relied on the candidate having made the epoch durable
