@@ -260,10 +260,15 @@ fn find_survivor(
             && candidate.last_entry >= candidate.floor
             && members.iter().filter(refuses).count() < 2
     };
+    let has_leader = members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state));
+    // The lost entries may have changed the voters, so that no leader can commit, not even its report of the loss.
+    let has_unreported_loss =
+        is_unconfirmed && !has_leader && members.iter().any(|(_, state)| state.holds_lost_entries);
     // A learner cannot campaign, even if only it has the entries that the voters wait for.
-    let is_lost = is_forced || !members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
+    let has_candidate = members.iter().any(|&(node, state)| configuration.has_voter(node) && can_win(state));
+    let is_lost = is_forced || has_unreported_loss || !has_candidate;
     let has_quorum = members.iter().filter(|(_, state)| !state.has_seen_loss).count() >= 2;
-    if !is_lost && has_quorum && members.iter().any(|(_, state)| state.is_leader || is_unconfirmed_leader(state)) {
+    if !is_lost && has_quorum && has_leader {
         return Ok(None);
     }
     let create_error = |reason: String| RecoveryError::ShardNotReady { shard, reason };
@@ -280,4 +285,40 @@ fn find_survivor(
     let request =
         ShardOverride { boot_id: states[&node].boot_id, shard, incarnation, voters, map_version: map.version };
     Ok(Some(Survivor { node, state: state.clone(), request }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterId, Epoch, Member};
+
+    #[test]
+    fn unconfirmed_shard_without_a_leader_restarts_only_from_a_disk_with_lost_entries() {
+        let members = (1..=3).map(|id| Member { address: format!("node{id}"), failure_domain: id.to_string() });
+        let (map, shard) = (ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap(), ShardId(1));
+        for diverged_node in [None, Some(NodeId(2))] {
+            let build_state = |node| {
+                let has_diverged = Some(node) == diverged_node;
+                let replica = ReplicaRecoveryState {
+                    shard,
+                    is_leader: false,
+                    audit: Some(AuditState::AwaitingLeader),
+                    mark_generation: 1,
+                    awaited_node: None,
+                    configuration: map.get_replica_set(shard).configuration,
+                    has_seen_loss: has_diverged,
+                    holds_lost_entries: has_diverged,
+                    is_unconfirmed: true,
+                    last_entry: (Epoch(if has_diverged { 1 } else { 4 }), 11),
+                    floor: Default::default(),
+                    incarnation: Incarnation(0),
+                    last_job: JobNumber(0),
+                };
+                NodeRecoveryState { boot_id: 1, map_version: 0, last_observed_node: node, replicas: vec![replica] }
+            };
+            let states = map.members.keys().map(|&node| (node, build_state(node))).collect();
+            let survivor = find_survivor(&map, shard, &states, Incarnation(1), false);
+            assert_eq!(survivor.ok().map(|survivor| survivor.unwrap().node), diverged_node);
+        }
+    }
 }
