@@ -94,3 +94,9 @@ only once new voters have recovered too.
 It stalled in 1 of 160 runs under load. It had waited for the text `cluster accept-disks`, which a replica that rejoins also reports. So the
 directory came back before four shards had a leader, those elected it and lost nothing, and the test waited for their loss. It now waits for
 the state that only an elected leader reports.
+
+## A leader that cannot report a loss
+
+In unrestricted seed 3382, six disk faults during a move lost the entries that had changed a shard's voters. A replica with those entries refused
+to follow, so the new leader lacked a quorum, and could not commit its report of the loss. `cluster recover` waited for that report. It now also
+restarts an unconfirmed shard without a working leader if a replica holds lost entries.
