@@ -220,3 +220,10 @@ Alternating on one idle 32-vCPU VM, in seconds. The new build ran through `peers
 
 `hot` is as fast as the release again ([why](delegates.md#within-one-host)). `failover`, `shared-partition` and `grouped-rows` were
 repeated too, in [failover.md](failover.md#the-early-vote-request) and [delegates.md](delegates.md#within-one-host).
+
+## `sustained` on `a2842d0`
+
+One run of 30 minutes on an idle 32-vCPU VM: 14.4 million programs, 325 million stops and no violation. That is 180,000
+stops/s, with 166,000 to 192,000 in windows of 3 minutes, so the fall that the runs of 40 s show does not last. The second
+half against the first: throughput 1.002, RSS 1.018, disk use 1.040. The largest node had 338 MB of anonymous memory.
+Elections were not counted, and `4107210` was not run beside it.
