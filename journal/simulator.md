@@ -40,10 +40,13 @@ All on 8 threads of a 32-core machine that other work had overloaded.
 | `b1f9a5e`, `--undo` | 0 to 9,999 | 0 | 49 h | 211 s on 10 threads |
 | `b1f9a5e`, `--beyond-promise` | 0 to 9,999 | 0 | 89 h | 246 s on 10 threads |
 | `b1f9a5e`, `--unrestricted` | 0 to 9,999; 32 had a rollback without evidence | 1 | 87 h | 251 s on 10 threads |
+| `a2842d0` | 0 to 99,999 | the same 2 | 460 h | 664 s on 30 threads |
+| `a2842d0`, `--undo` | 0 to 9,999 | 0 | 49 h | 86 s on 30 threads |
 
 Seeds 41937 and 93715 still fail. They pair a memory budget of 5 and 9 KB with checkpoints of up to 0.5 s and a retained log of a few bytes, so
 replicas copy snapshots for minutes. Both pass if the two timeouts of 30 s are 120 s; the timeouts were left as they are. The unrestricted
-failure was a recovery that never started (lost-shards.md); with its fix, the last two rows had no failure.
+failure was a recovery that never started (lost-shards.md); with its fix, `--beyond-promise` and `--unrestricted` had no failure.
+All 134 planted bugs are caught at `a2842d0`.
 
 The two failures at `6871b9e` were stalls after two overlapping faults, which the simulator had counted as one (lost-shards.md).
 The two at `b3a264f` were exports that broke real-time order (consistent-export.md), and the one beyond the promise was a recovery
