@@ -100,3 +100,13 @@ the state that only an elected leader reports.
 In unrestricted seed 3382, six disk faults during a move lost the entries that had changed a shard's voters. A replica with those entries refused
 to follow, so the new leader lacked a quorum, and could not commit its report of the loss. `cluster recover` waited for that report. It now also
 restarts an unconfirmed shard without a working leader if a replica holds lost entries.
+
+## An unconfirmed shard is no witness
+
+An independent check put old copies on three of four nodes after a drain, so that only the fourth node's map proved the loss. The data shard
+waited for the metadata shard, and `cluster recover` counted such a shard as intact. It did not ask for `--forget-jobs`, and repeated commands ran
+1,503 programs again. Now only a confirmed data shard shows that no job is lost. The price is a needless question when the disks were current.
+
+In 2 of those 19 runs, the cluster served after a rollback without evidence, and a node then exited at every start, on a result without a launch
+record. That stays: ignoring the entry would hide the same violation when a bug causes it. In the one run that was tried, the recovery succeeded, at its
+second attempt, once that node was empty.

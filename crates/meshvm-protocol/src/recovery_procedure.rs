@@ -136,10 +136,8 @@ impl RecoveryPlan {
     fn may_have_forgotten_jobs(&self, last_job: JobNumber) -> bool {
         let states = self.survivors.iter().map(|survivor| &survivor.state).chain(&self.unconfirmed_leaders);
         let states: BTreeMap<_, _> = states.map(|state| (state.shard, state)).collect();
-        let is_intact = |shard| {
-            states.get(&shard).is_none_or(|state| matches!(state.audit, Some(AuditState::AwaitingShards { .. })))
-        };
-        let has_intact_shard = self.map.data_shards().any(is_intact)
+        // An unconfirmed shard may have been rolled back together with the metadata shard.
+        let has_intact_shard = self.map.data_shards().any(|shard| !states.contains_key(&shard))
             && !self.is_repeated
             && states.values().all(|state| state.audit != Some(AuditState::AwaitingOperator));
         states
@@ -292,33 +290,60 @@ mod tests {
     use super::*;
     use crate::{ClusterId, Epoch, Member};
 
+    fn build_map() -> ClusterMap {
+        let members = (1..=3).map(|id| Member { address: format!("node{id}"), failure_domain: id.to_string() });
+        ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap()
+    }
+
+    fn build_unconfirmed_replica(map: &ClusterMap, shard: ShardId, audit: AuditState) -> ReplicaRecoveryState {
+        ReplicaRecoveryState {
+            shard,
+            is_leader: false,
+            audit: Some(audit),
+            mark_generation: 1,
+            awaited_node: None,
+            configuration: map.get_replica_set(shard).configuration,
+            has_seen_loss: false,
+            holds_lost_entries: false,
+            is_unconfirmed: true,
+            last_entry: (Epoch(4), 11),
+            floor: Default::default(),
+            incarnation: Incarnation(0),
+            last_job: JobNumber(0),
+        }
+    }
+
+    /// The replicas of an unconfirmed `shard` have no leader, and that of `diverged_node` holds lost entries.
+    fn find_leaderless_survivor(map: &ClusterMap, shard: ShardId, diverged_node: Option<NodeId>) -> Option<Survivor> {
+        let build_state = |node| {
+            let mut replica = build_unconfirmed_replica(map, shard, AuditState::AwaitingLeader);
+            if Some(node) == diverged_node {
+                (replica.has_seen_loss, replica.holds_lost_entries, replica.last_entry.0) = (true, true, Epoch(1));
+            }
+            NodeRecoveryState { boot_id: 1, map_version: 0, last_observed_node: node, replicas: vec![replica] }
+        };
+        let states = map.members.keys().map(|&node| (node, build_state(node))).collect();
+        find_survivor(map, shard, &states, Incarnation(1), false).ok().map(Option::unwrap)
+    }
+
     #[test]
     fn unconfirmed_shard_without_a_leader_restarts_only_from_a_disk_with_lost_entries() {
-        let members = (1..=3).map(|id| Member { address: format!("node{id}"), failure_domain: id.to_string() });
-        let (map, shard) = (ClusterMap::new(ClusterId(1), members.collect(), Some(1)).unwrap(), ShardId(1));
         for diverged_node in [None, Some(NodeId(2))] {
-            let build_state = |node| {
-                let has_diverged = Some(node) == diverged_node;
-                let replica = ReplicaRecoveryState {
-                    shard,
-                    is_leader: false,
-                    audit: Some(AuditState::AwaitingLeader),
-                    mark_generation: 1,
-                    awaited_node: None,
-                    configuration: map.get_replica_set(shard).configuration,
-                    has_seen_loss: has_diverged,
-                    holds_lost_entries: has_diverged,
-                    is_unconfirmed: true,
-                    last_entry: (Epoch(if has_diverged { 1 } else { 4 }), 11),
-                    floor: Default::default(),
-                    incarnation: Incarnation(0),
-                    last_job: JobNumber(0),
-                };
-                NodeRecoveryState { boot_id: 1, map_version: 0, last_observed_node: node, replicas: vec![replica] }
-            };
-            let states = map.members.keys().map(|&node| (node, build_state(node))).collect();
-            let survivor = find_survivor(&map, shard, &states, Incarnation(1), false);
-            assert_eq!(survivor.ok().map(|survivor| survivor.unwrap().node), diverged_node);
+            let survivor = find_leaderless_survivor(&build_map(), ShardId(1), diverged_node);
+            assert_eq!(survivor.map(|survivor| survivor.node), diverged_node);
         }
+    }
+
+    #[test]
+    fn unconfirmed_data_shard_does_not_prove_that_no_job_is_lost() {
+        let map = build_map();
+        let survivors = vec![find_leaderless_survivor(&map, ShardId::METADATA, Some(NodeId(2))).unwrap()];
+        let incarnation = Incarnation(1);
+        let mut plan = RecoveryPlan { survivors, unconfirmed_leaders: vec![], is_repeated: false, incarnation, map };
+        assert!(!plan.may_have_forgotten_jobs(JobNumber(0)));
+
+        let audit = AuditState::AwaitingShards { first_shard: ShardId::METADATA, shard_count: 1 };
+        plan.unconfirmed_leaders.push(build_unconfirmed_replica(&plan.map, ShardId(1), audit));
+        assert!(plan.may_have_forgotten_jobs(JobNumber(0)));
     }
 }
