@@ -61,7 +61,7 @@ impl NodeOptions {
 
     /// Rounds down.
     pub(crate) fn count_cores_per_node(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, usize::from) / self.count_local_nodes()
+        count_cores() / self.count_local_nodes()
     }
 
     /// Returns this node's share of the host's cores, as far as the memory budget allows, and at least the configured count.
@@ -74,7 +74,7 @@ impl NodeOptions {
     }
 
     pub(crate) fn choose_offload_policy(&self) -> OffloadPolicy {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = count_cores();
         if !self.has_io_thread.unwrap_or(core_count > 1) {
             OffloadPolicy::Never
         } else if self.has_io_thread.is_some() || self.count_cores_per_node() >= 2 {
@@ -83,6 +83,10 @@ impl NodeOptions {
             OffloadPolicy::WhileBusyWithHotShard
         }
     }
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 pub(crate) fn is_same_host(own_address: &str, address: &str) -> bool {

@@ -122,14 +122,10 @@ fn replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost() {
     assert!(lost_epoch > first_epoch);
 
     // The first leader learns the voter's position before that is lost too, and reports it to the candidate.
-    let end_time = cluster.now + Duration::from_millis(200);
     cluster.restart_from_copy(FIRST_LEADER, &old_images);
-    cluster
-        .run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| ![sender, recipient].contains(&CANDIDATE));
+    cluster.run_for(Duration::from_millis(200), |sender, recipient, _| ![sender, recipient].contains(&CANDIDATE));
     [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
-    let end_time = cluster.now + Duration::from_millis(200);
-    cluster
-        .run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| [sender, recipient].contains(&CANDIDATE));
+    cluster.run_for(Duration::from_millis(200), |sender, recipient, _| [sender, recipient].contains(&CANDIDATE));
     let (floor_epoch, _) = cluster.get_recovery_state(CANDIDATE).floor;
     assert_eq!((floor_epoch, cluster.get_replica(CANDIDATE).epoch), (lost_epoch, lost_epoch));
 }
@@ -172,13 +168,11 @@ fn disk_of_another_history_is_detected_behind_an_equal_entry() {
         [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
         let retention = ShardRequest::SetRetention(Some(Duration::from_secs(days * 86_400)));
         for request in [retention, ShardRequest::GetRetention, ShardRequest::GetRetention] {
-            let end_time = cluster.now + Duration::from_secs(3);
-            cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+            cluster.run_for(Duration::from_secs(3), |_, _, _| true);
             let request = Request::Shard(ShardId::METADATA, request);
             cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(cluster.now.as_secs()), request });
         }
-        let end_time = cluster.now + Duration::from_secs(1);
-        cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+        cluster.run_for(Duration::from_secs(1), |_, _, _| true);
         (cluster.copy_disks(), cluster.get_recovery_state(VOTER).last_entry)
     });
     assert_eq!(lost_entry, last_entry);

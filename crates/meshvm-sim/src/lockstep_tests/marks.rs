@@ -27,8 +27,7 @@ fn reuse_confirmed_generation() -> (Cluster, [DiskImage; 3]) {
     let mut cluster = Cluster::elect_first_leader();
     let old_images = cluster.copy_disks();
     restart_pair(&mut cluster, &old_images);
-    let end_time = cluster.now + Duration::from_secs(3);
-    cluster.run_until(|cluster| cluster.now >= end_time, |sender, recipient, _| ![sender, recipient].contains(&VOTER));
+    cluster.run_for(Duration::from_secs(3), |sender, recipient, _| ![sender, recipient].contains(&VOTER));
     assert_eq!(cluster.get_replica(FIRST_LEADER).role, ReplicaRole::Leader);
     let lost_entry = cluster.get_recovery_state(CANDIDATE).last_entry;
     let is_heartbeat = |(sender, recipient, message): &(NodeId, NodeId, PeerMessage)| {
@@ -94,24 +93,20 @@ fn peer_that_has_caught_up_since_its_answer_is_no_old_copy() {
     let leader = cluster.find_leader(shard).unwrap();
     let mut followers = [FIRST_LEADER, CANDIDATE, VOTER].into_iter().filter(|&id| id != leader);
     let (first, second) = (followers.next().unwrap(), followers.next().unwrap());
-    let run_for = |cluster: &mut Cluster, milliseconds, cut_node| {
-        let end_time = cluster.now + Duration::from_millis(milliseconds);
-        cluster.run_until(
-            |cluster| cluster.now >= end_time,
-            |sender, recipient, _| {
-                ![(Some(sender), recipient), (Some(recipient), sender)].contains(&(cut_node, leader))
-            },
-        );
+    let cut_from_leader = |follower| {
+        move |sender, recipient, _: &PeerMessage| {
+            ![(sender, recipient), (recipient, sender)].contains(&(follower, leader))
+        }
     };
     // The first follower misses an entry, and the second one answers it before its own restart.
     cluster.get_member(first).node = None;
     cluster.import_record(&cluster.find_partition(shard), "key", 1);
     cluster.start_node(first);
-    run_for(&mut cluster, 30, Some(first));
+    cluster.run_for(Duration::from_millis(30), cut_from_leader(first));
     // The first one answers without that entry, and then catches up. Only after that does the leader answer.
     cluster.start_node(second);
-    run_for(&mut cluster, 600, Some(second));
-    run_for(&mut cluster, 3000, None);
+    cluster.run_for(Duration::from_millis(600), cut_from_leader(second));
+    cluster.run_for(Duration::from_secs(3), |_, _, _| true);
     for id in [leader, first, second] {
         let replica = cluster.get_shard_replica(id, shard);
         assert!(!replica.is_unconfirmed && replica.problem.is_none(), "{replica:?}");

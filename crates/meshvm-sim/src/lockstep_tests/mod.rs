@@ -150,9 +150,14 @@ impl Cluster {
         panic!("the condition does not hold after {STEP_COUNT_MAX} steps");
     }
 
-    fn run_isolated(&mut self, duration: Duration) {
+    #[track_caller]
+    fn run_for(&mut self, duration: Duration, is_delivered: impl Fn(NodeId, NodeId, &PeerMessage) -> bool) {
         let end_time = self.now + duration;
-        self.run_until(|cluster| cluster.now >= end_time, |_, _, _| false);
+        self.run_until(|cluster| cluster.now >= end_time, is_delivered);
+    }
+
+    fn run_isolated(&mut self, duration: Duration) {
+        self.run_for(duration, |_, _, _| false);
     }
 
     fn elect_first_leader() -> Self {

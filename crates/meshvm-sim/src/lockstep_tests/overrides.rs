@@ -40,8 +40,7 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
         disk.write_checkpoint(&cluster.override_shard(ShardId::METADATA), None).unwrap();
         cluster.pass_input(FIRST_LEADER, Input::CheckpointWritten(disk.view_store()));
         (0..RECORD_COUNT).for_each(|index| cluster.import_record("p", &index.to_string(), 1));
-        let end_time = cluster.now + Duration::from_secs(1);
-        cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+        cluster.run_for(Duration::from_secs(1), |_, _, _| true);
 
         disk.write_checkpoint(&cluster.override_shard(shard), part_count).unwrap();
         cluster.start_node(FIRST_LEADER);

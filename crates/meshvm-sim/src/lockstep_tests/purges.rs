@@ -34,8 +34,7 @@ fn purge_waits_for_the_decision_of_a_finished_program() {
     assert!(!cluster.undelivered.is_empty(), "no decision was delayed");
     assert!(matches!(response, Response::Error(RequestError::Busy { .. })), "PurgeJob returned {response:?}");
 
-    let end_time = cluster.now + Duration::from_secs(5);
-    cluster.run_until(|cluster| cluster.now >= end_time, |_, _, _| true);
+    cluster.run_for(Duration::from_secs(5), |_, _, _| true);
     assert_eq!(cluster.call_shard(PARTICIPANT, purge), Response::Done);
     cluster.run_until(|cluster| cluster.list_temporary_keys().is_empty(), |_, _, _| true);
 }
