@@ -128,6 +128,10 @@ Another model checked `8b2f659` in the same way, with a hot partition, an amende
 Faults were aimed at hot leaders, delegates, relays and gateways by their counters, so many hit other nodes. The check did not use HTTP,
 Python, backups or membership changes.
 
+A further model checked `a2842d0` on 3 to 8 local nodes through HTTP, Python and the command line: 461,688 programs, 401 faults, 3 restores
+and 6 undos, without a violation. Its checker rejected each of 7 doctored histories. It had no cuts, power loss or TLS. Beyond the promises, it found
+[a recovery that hid lost jobs](lost-shards.md#an-unconfirmed-shard-is-no-witness). Nine runs of its scripts after that fix had no violation.
+
 ## Not checked
 
 A failing `fsync`, a loss of data on a second node during a recovery, and the serializability of what an

@@ -107,6 +107,6 @@ An independent check put old copies on three of four nodes after a drain, so tha
 waited for the metadata shard, and `cluster recover` counted such a shard as intact. It did not ask for `--forget-jobs`, and repeated commands ran
 1,503 programs again. Now only a confirmed data shard shows that no job is lost. The price is a needless question when the disks were current.
 
-In 2 of those 19 runs, the cluster served after a rollback without evidence, and a node then exited at every start, on a result without a launch
+In 2 of the 19 runs with such copies, the cluster served after a rollback without evidence, and a node then exited at every start, on a result without a launch
 record. That stays: ignoring the entry would hide the same violation when a bug causes it. In the one run that was tried, the recovery succeeded, at its
 second attempt, once that node was empty.
