@@ -168,10 +168,14 @@ fn check_fixture(fixture_path: &Path) {
 }
 
 #[test]
-fn programs_of_every_fixture_finish_with_the_expected_results_and_records() {
+fn every_format_version_has_a_fixture() {
     for version in 1..=DISK_FORMAT_VERSION {
         assert!(get_fixture_path(version).exists(), "format version {version} has no fixture");
     }
+}
+
+#[test]
+fn programs_of_every_fixture_finish_with_the_expected_results_and_records() {
     for entry in fs::read_dir(get_fixture_directory()).unwrap() {
         let path = entry.unwrap().path();
         eprintln!("checking {}", path.display());
