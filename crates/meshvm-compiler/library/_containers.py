@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
-from _native import MISSING, find_special, is_object, is_set_like, register, unwrap
+from _native import MISSING, find_special, is_object, is_set_like, merge_origins, register, unwrap
 
 # Shorter lists are sorted with exactly the comparisons of CPython.
 MERGE_LENGTH_MIN = 64
@@ -155,6 +155,8 @@ def list_pairs(source: Any) -> Iterable[Any]:
 
 @register("overload:dict.update")
 def update_dict(target: Any, source: Any = (), /, **entries: Any) -> None:
+    merge_origins(target, source)
+    merge_origins(target, entries)
     for key, value in list_pairs(source):
         target[key] = value
     for key, value in entries.items():
@@ -172,6 +174,7 @@ def extend_display(collection: Any, source: Any, rejects_duplicates: bool) -> No
     elif not rejects_duplicates:
         collection.update(source)
     else:
+        merge_origins(collection, source)
         for key, value in list_pairs(source):
             if key in collection:
                 raise TypeError(f"got multiple values for keyword argument '{key}'")
@@ -180,6 +183,7 @@ def extend_display(collection: Any, source: Any, rejects_duplicates: bool) -> No
 
 def combine_sets(symbol: str, in_place: bool, left: Any, right: Any) -> Any:
     """Return `left symbol right`, or `None` unless that is an operation on sets or views."""
+    left, right = [unwrap(operand) if is_set_like(unwrap(operand)) else operand for operand in (left, right)]
     has_view = any(is_set_like(operand) and not isinstance(operand, (set, frozenset)) for operand in (left, right))
     if not has_view and not (is_set_like(left) and is_set_like(right)):
         return None

@@ -90,7 +90,7 @@ def apply_to_wrapped(operator: int, in_place: bool, left: Any, right: Any) -> An
     elif operator == MODULO and isinstance(first, str):
         return first % right
     elif (operator == SUBTRACT or operator >= AND) and (
-        result := combine_sets("-&|^"[max(0, operator - AND + 1)], in_place, first, second)
+        result := combine_sets("-&|^"[max(0, operator - AND + 1)], in_place, left, right)
     ) is not None:
         pass
     else:

@@ -6,7 +6,7 @@ from typing import Any
 from _classes import create_class, initialize_class
 from _containers import count_items, guard_repr, search_items, update_dict
 from _conversions import convert_to_index
-from _native import MISSING, bind_arguments, new_instance, refuse, store_attribute, unwrap
+from _native import MISSING, bind_arguments, merge_operand_origins, new_instance, refuse, store_attribute, unwrap
 
 _KEYWORDS = (
     "False None True and as assert async await break class continue def del elif else except finally for from global "
@@ -123,11 +123,13 @@ class Counter(dict):
             elif not target:
                 unwrap(self).update(source)
             else:
+                merge_operand_origins(self, source)
                 for key, count in source.items():
                     target[key] = count + target.get(key, 0)
 
     def subtract(self, iterable: Any = None, /, **counts: Any) -> None:
         for source in () if iterable is None else iterable, counts:
+            merge_operand_origins(self, source)
             for key, count in source.items() if isinstance(source, dict) else ((key, 1) for key in source):
                 self[key] = self.get(key, 0) - count
 
@@ -157,9 +159,13 @@ class Counter(dict):
     def _combine(self, other: Any, combine: Callable[[Any, Any], Any]) -> Any:
         if not isinstance(other, Counter):
             return NotImplemented
-        return Counter({key: count for key in {**self, **other} if (count := combine(self[key], other[key])) > 0})
+        result = Counter({key: count for key in {**self, **other} if (count := combine(self[key], other[key])) > 0})
+        merge_operand_origins(result, self)
+        merge_operand_origins(result, other)
+        return result
 
     def _combine_in_place(self, keys: Iterable[Any], other: Any, combine: Callable[[Any, Any], Any]) -> Any:
+        merge_operand_origins(self, other)
         for key in list(keys):
             self[key] = combine(self[key], other[key])
         for key in [key for key, count in self.items() if not count > 0]:
@@ -270,8 +276,9 @@ class deque:
         return self._pull(self._front, self._back)
 
     def extend(self, iterable: Iterable[Any], /) -> None:
+        merge_operand_origins(self, iterable)
         if self._limit is None and type(iterable) in (list, tuple, range):
-            self._back += iterable
+            self._back += tuple(iterable)
             self._version += 1 if iterable else 0
             return
         append = deque.append
@@ -279,6 +286,7 @@ class deque:
             append(self, item)
 
     def extendleft(self, iterable: Iterable[Any], /) -> None:
+        merge_operand_origins(self, iterable)
         append = deque.appendleft
         for item in self._list_items() if iterable is self else iterable:
             append(self, item)

@@ -32,6 +32,13 @@ pub(crate) enum Fault {
     TailCall(Call),
 }
 
+impl Fault {
+    /// Whether the operation that has failed runs again, natively or as bytecode, and so must have had no effect.
+    pub(crate) fn repeats_operation(&self) -> bool {
+        matches!(self, Self::PendingGenerator(_) | Self::NeedsFallback | Self::PendingCalls(_))
+    }
+}
+
 /// Builds a catchable exception: `exception!(ValueError, "invalid width {width}")`.
 macro_rules! exception {
     ($class:ident, $($message:tt)*) => {

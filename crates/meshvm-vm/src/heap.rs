@@ -46,6 +46,8 @@ pub(crate) struct Heap {
     pub patterns: crate::library::PatternCache,
     pub members: crate::classes::MemberCache,
     pub replies: crate::classes::Replies,
+    /// During an instruction that calls with `**`, the dict of its keywords, whose origins a `**` parameter inherits.
+    pub keyword_source: Option<Value>,
 }
 
 #[cold]

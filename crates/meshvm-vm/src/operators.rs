@@ -5,7 +5,7 @@ use crate::bytecode::{BinaryOperator, UnaryOperator};
 use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library;
-use crate::objects::{Number, is_set_like};
+use crate::objects::{Number, Precedence, is_set_like};
 use crate::value::{Kind, Value};
 
 impl BinaryOperator {
@@ -95,7 +95,8 @@ pub(crate) fn apply_builtin_operator(
         (Add, kind @ Kind::List, Kind::List) | (Add, kind @ Kind::Tuple, Kind::Tuple) => {
             let parts = [heap.get_item_block(left)?, heap.get_item_block(right)?];
             let concatenation = heap.concatenate_blocks(kind, &parts, 1)?;
-            heap.inherit_list_origin(concatenation, &[left, right])
+            let concatenation = heap.inherit_list_origin(concatenation, &heap.get_origins(left)?)?;
+            heap.add_origins(concatenation, &heap.get_origins(right)?, Precedence::Target).map(|()| concatenation)
         }
         (Add, Kind::Bytes, _) => Err(exception!(TypeError, "can't concat {} to bytes", heap.get_type_name(right))),
         (Add, _, _) if is_sequence(left) => {
@@ -146,7 +147,7 @@ fn repeat_sequence(heap: &mut Heap, sequence: Value, count: Value, in_place: boo
     let items = heap.get_item_block(sequence)?;
     let repeated = heap.concatenate_blocks(sequence.kind(), &[items], count)?;
     if !in_place || sequence.has_tag(Kind::Tuple) {
-        return Ok(repeated);
+        return heap.inherit_list_origin(repeated, &heap.get_origins(sequence)?);
     }
     let storage = heap.get_item_block(repeated)?;
     heap.set_list_storage(sequence, storage.length, storage).map(|()| sequence)

@@ -3,7 +3,7 @@
 use crate::classes::{SubscriptOperation, apply_subscript, involves_object};
 use crate::fault::{Fault, Result, exception, new_big_int_error, new_corruption_error};
 use crate::heap::Heap;
-use crate::objects::{ExceptionClass, IntRange};
+use crate::objects::{ExceptionClass, IntRange, Precedence};
 use crate::value::{Block, Kind, Value};
 
 /// The `start`, `stop` and `step` of a slice.
@@ -164,16 +164,17 @@ pub(crate) fn get_slice(heap: &mut Heap, object: Value, bounds: SliceBounds) -> 
             })
         }
         _ => {
-            let source = heap.get_item_block(object)?;
+            let (source, origins) = (heap.get_item_block(object)?, heap.get_origins(object)?);
             if indexes.step == 1 {
                 let slice = heap.concatenate_blocks(kind, &[Block { offset: source.offset + start, length }], 1)?;
-                return heap.inherit_list_origin(slice, &[object]);
+                return heap.inherit_list_origin(slice, &origins);
             }
             let items = heap.allocate(length)?;
             for (offset, index) in items.to_range().zip(iterate_indexes(indexes)) {
                 heap.store(offset, heap.load(source.offset + index)?)?;
             }
-            heap.new_sequence(kind, items)
+            let slice = heap.new_sequence(kind, items)?;
+            heap.inherit_list_origin(slice, &origins)
         }
     }
 }
@@ -185,16 +186,17 @@ pub(crate) fn set_slice(heap: &mut Heap, list: Value, bounds: SliceBounds, sourc
     let items = heap.get_item_block(list)?;
     let indexes = resolve_slice(heap, bounds, items.length as i64)?;
     let (start, length) = (indexes.start as usize, indexes.get_length() as usize);
-    let replacement = heap.collect_items(source)?;
-    if indexes.step == 1 {
-        return heap.replace_items(list, start..start + length, &replacement);
-    }
-    if replacement.len() != length {
+    let (origins, replacement) = (heap.get_item_origins(source)?, heap.collect_items(source)?);
+    if indexes.step != 1 && replacement.len() != length {
         let count = replacement.len();
         return Err(exception!(
             ValueError,
             "attempt to assign sequence of size {count} to extended slice of size {length}"
         ));
+    }
+    heap.add_origins(list, &origins, if length == items.length { Precedence::Source } else { Precedence::Target })?;
+    if indexes.step == 1 {
+        return heap.replace_items(list, start..start + length, &replacement);
     }
     iterate_indexes(indexes).zip(replacement).try_for_each(|(index, item)| heap.store(items.offset + index, item))
 }
@@ -241,7 +243,7 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
         targets.copy_from_slice(&items);
         return Ok(());
     };
-    let items = heap.collect_items(iterator)?;
+    let (origins, items) = (heap.get_item_origins(source)?, heap.collect_items(iterator)?);
     let expected_count = target_count.checked_sub(1).ok_or_else(new_corruption_error)?;
     let Some(starred_count) = items.len().checked_sub(expected_count) else {
         let count = items.len();
@@ -250,7 +252,8 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
             "not enough values to unpack (expected at least {expected_count}, got {count})"
         ));
     };
-    targets[starred] = heap.new_list(&items[starred..starred + starred_count])?;
+    let rest = heap.new_list(&items[starred..starred + starred_count])?;
+    targets[starred] = heap.inherit_list_origin(rest, &origins)?;
     targets[..starred].copy_from_slice(&items[..starred]);
     targets[starred + 1..].copy_from_slice(&items[starred + starred_count..]);
     Ok(())

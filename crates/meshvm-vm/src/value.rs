@@ -47,7 +47,7 @@ pub(crate) enum Kind {
     /// Boxed like `Int`.
     Float = 25,
     Tuple = 26,
-    /// `[length, Storage or Document]`, followed by the origin if the list came from a record.
+    /// `[length, Storage or Document]`, followed by the origins if the list came from a record. See `objects::list`.
     List = 27,
     /// `[counts, Storage or Document, HashIndex and origins]`. Sets and views have the same layout.
     Dict = 28,

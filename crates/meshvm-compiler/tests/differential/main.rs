@@ -134,3 +134,13 @@ fn valid_python_never_raises_a_catchable_type_or_attribute_error() {
 fn random_module_calls_match_cpython() {
     check_cases(reference::generate_cases("generate_module_calls.py"));
 }
+
+#[test]
+fn random_uses_of_the_request_match_cpython() {
+    check_cases(reference::generate_cases("generate_request_uses.py"));
+}
+
+#[test]
+fn repeated_builtins_see_all_items_of_every_iterable() {
+    check_cases(reference::generate_cases("generate_iterable_uses.py"));
+}

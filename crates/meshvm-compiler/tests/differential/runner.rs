@@ -60,6 +60,7 @@ fn run_module(module: &Arc<Module>, request: &str, slice_gas: u64, reuses_machin
                     machine = Machine::new();
                 }
                 machine.resume(module, BUDGET, &state).unwrap();
+                assert!(!machine.refers_to_released_input(), "a reachable value is in the released input");
             }
             Step::Finished(outcome) => return (outcome, records),
         }

@@ -119,7 +119,7 @@ fn decode_record(
 /// Returns a list with the record, or `None`, of each key.
 fn read_records(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, &[keys, ..]: &Arguments) -> Result<Value> {
     stop.begin_access(heap)?;
-    if keys.has_tag(Kind::Str) {
+    if heap.unwrap_instance(keys).has_tag(Kind::Str) {
         return Err(exception!(TypeError, "keys must be an iterable of str, not a str"));
     }
     let mut records = heap.collect_items(keys)?;

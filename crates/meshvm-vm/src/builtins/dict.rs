@@ -53,7 +53,8 @@ fn or_none(value: Value) -> Value {
 
 pub(super) fn clear_table(heap: &mut Heap, &[table, ..]: &Arguments) -> Result<Value> {
     let empty = heap.new_table(table.kind(), 0)?;
-    heap.move_table(empty, table).map(|()| Value::NONE)
+    heap.move_table(empty, table)?;
+    heap.keep_first_origin(table).map(|()| Value::NONE)
 }
 
 fn update_from_arguments(heap: &mut Heap, dict: Value, source: Value, keywords: Value) -> Result<()> {
@@ -69,15 +70,19 @@ pub(crate) fn update_dict(heap: &mut Heap, dict: Value, source: Value) -> Result
         value if !heap.is_object(value) && heap.find_special(source, "__iter__")?.is_none() => value,
         _ => return Err(Fault::NeedsFallback.into()),
     };
+    heap.merge_origins(dict, source)?;
     if source.has_tag(Kind::Dict) {
-        heap.merge_origins(dict, source)?;
         return heap
             .collect_entries(source)?
             .into_iter()
             .try_for_each(|(key, value)| heap.set_dict_item(dict, key, value));
     }
     let mut index = 0;
-    let insert_pair = |heap: &mut Heap, dict, pair| {
+    let insert_pair = |heap: &mut Heap, dict, pair: Value| {
+        // A special method of a key restarts the update, which could not read this pair again.
+        if heap.has_classes() && matches!(pair.kind(), Kind::Iterator | Kind::Generator) {
+            return Err(Fault::NeedsFallback.into());
+        }
         let items = heap.collect_items(pair).map_err(|fault| match *fault {
             Fault::PendingGenerator(_) => {
                 unsupported!("dictionary update sequence element #{index} is a generator; use a tuple")

@@ -5,6 +5,7 @@ use crate::fault::{Result, exception};
 use crate::heap::Heap;
 use crate::library;
 use crate::native::{Arguments, Native};
+use crate::objects::Precedence;
 use crate::subscript::{clamp_index, resolve_index};
 use crate::value::{Kind, Value};
 
@@ -30,29 +31,33 @@ pub(super) const NATIVES: &[Native] = &[
 ];
 
 pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Result<Value> {
+    let origins = heap.get_item_origins(iterable)?;
     let items = match iterable.kind() {
         Kind::Tuple if kind == Kind::Tuple => return Ok(iterable),
         Kind::List | Kind::Tuple => {
             let items = heap.get_item_block(iterable)?;
             let copy = heap.concatenate_blocks(kind, &[items], 1)?;
-            return heap.inherit_list_origin(copy, &[iterable]);
+            return heap.inherit_list_origin(copy, &origins);
         }
         Kind::Unbound => Vec::new(),
         _ => heap.collect_items(iterable)?,
     };
-    if kind == Kind::Tuple { heap.new_tuple(&items) } else { heap.new_list(&items) }
+    let copy = if kind == Kind::Tuple { heap.new_tuple(&items)? } else { heap.new_list(&items)? };
+    heap.inherit_list_origin(copy, &origins)
 }
 
 pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Result<()> {
-    let items = heap.collect_items(iterable)?;
+    let (origins, items) = (heap.get_item_origins(iterable)?, heap.collect_items(iterable)?);
     let length = heap.get_item_block(list)?.length;
-    heap.replace_items(list, length..length, &items)
+    heap.replace_items(list, length..length, &items)?;
+    heap.add_origins(list, &origins, Precedence::Target)
 }
 
 fn clear_list(heap: &mut Heap, &[list, ..]: &Arguments) -> Result<Value> {
     let length = heap.get_item_block(list)?.length;
     heap.replace_items(list, 0..length, &[])?;
-    heap.set_list_storage(list, 0, crate::value::Block::default()).map(|()| Value::NONE)
+    heap.release_list_storage(list)?;
+    heap.keep_first_origin(list).map(|()| Value::NONE)
 }
 
 fn count_items(heap: &mut Heap, &[sequence, item, ..]: &Arguments) -> Result<Value> {

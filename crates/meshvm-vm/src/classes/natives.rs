@@ -8,7 +8,7 @@ use crate::bytecode::BinaryOperator;
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::native::{Arguments, Native, get_builtin_value};
-use crate::objects::{ExceptionClass, is_set_like};
+use crate::objects::{ExceptionClass, Precedence, is_set_like};
 use crate::registry::REGISTRY;
 use crate::signature::Signature;
 use crate::value::{Kind, Value};
@@ -41,6 +41,16 @@ pub(crate) const NATIVES: &[Native] = &[
         Ok(if value.has_tag(Kind::Instance) { heap.read_fields::<2>(value)?[HASH_FIELD] } else { Value::ZERO })
     }),
     Native::new("_native.copy_value", "value, /", |heap, &[value, ..]| copy_value(heap, value)),
+    Native::new("_native.merge_origins", "target, source, /", |heap, &[target, source, ..]| {
+        heap.merge_origins(target, source).map(|()| Value::NONE)
+    }),
+    // An aggregate can be computed from any number of records, so it keeps the origins of only two operands.
+    Native::new("_native.merge_operand_origins", "target, operand, /", |heap, &[target, operand, ..]| {
+        if heap.get_origins(target)?.len() < 2 {
+            heap.add_origins(target, &heap.get_origins(operand)?, Precedence::Target)?;
+        }
+        Ok(Value::NONE)
+    }),
     Native::new("_native.copy_graph", "root, memo, /", |heap, &[root, memo, ..]| copy_graph(heap, root, memo)),
     Native::new("_native.bind_arguments", "function_name, parameter_list, positional, keywords, /", bind_arguments),
     Native::new("_native.find_special", "value, name, /", find_special),

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::fault::{Result, new_corruption_error};
 use crate::heap::{Heap, WORD_BYTES, new_memory_error};
 use crate::limits::MEMORY_BYTES_MAX;
-use crate::objects::{Origin, get_used_entry_words};
+use crate::objects::{Origin, get_used_entry_words, is_dict_or_view};
 use crate::value::{Block, Kind, Span, Value};
 
 /// The longest span that counts against [`CopyOptions::short_input_bytes`].
@@ -160,7 +160,7 @@ impl Collector {
         if *self.block_offsets.get(index).ok_or_else(new_corruption_error)? == 0 {
             let words = heap.read(block)?;
             let packed_fields = match words.try_into() {
-                Ok(fields) if value.has_tag(Kind::Dict) && self.options.packs_dicts => self.pack_dict(heap, fields)?,
+                Ok(fields) if is_dict_or_view(value) && self.options.packs_dicts => self.pack_dict(heap, fields)?,
                 _ => None,
             };
             self.block_offsets[index] = self.reserve(block.length)? as u32;

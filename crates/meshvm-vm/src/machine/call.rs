@@ -20,7 +20,6 @@ use crate::value::{Block, Kind, Value};
 
 /// The cost of leaving the inner loop.
 const CONTROL_GAS: usize = 4;
-const DICT_TYPE: Value = crate::native::get_builtin_value("dict");
 
 type ArgumentList = SmallVec<[Value; NATIVE_PARAMETER_COUNT_MAX]>;
 
@@ -33,51 +32,43 @@ impl Interpreter {
         let (heap, registers) = (&mut self.heap, &self.stack[frame.base..]);
         let read = |operand| read_operand(module, registers, operand);
         let mut arguments = ArgumentList::new();
-        let (destination, callee, window, keyword_names) = match module.functions[frame.function].code.instructions
-            [frame.address]
-        {
-            Instruction::Call { destination, callee, arguments, keywords } => {
-                (destination, read(callee), arguments, keywords)
-            }
-            Instruction::CallMethod { destination, receiver, name, arguments: window, keywords } => {
-                let callee = match find_method(heap, module, read(receiver), name) {
-                    Ok((callee, receiver)) => {
-                        arguments.extend(receiver);
-                        callee
-                    }
-                    Err(fault) => {
-                        let Fault::TailCall(lookup) = *fault else { return Err(fault) };
-                        arguments.extend([lookup.callee, heap.new_tuple(&lookup.arguments)?]);
-                        module.symbols.runtime.get_hook(Hook::CallResult)
-                    }
-                };
-                (destination, callee, window, keywords)
-            }
-            Instruction::CallStarred { destination, callee, positional, keywords } => {
-                let (callee, read_register) = (read(callee), |register: Register| registers[usize::from(register)]);
-                let positional = heap.collect_items(expect_kind(read_register(positional), Kind::List)?)?;
-                // `dict(**record)` is a copy, which keeps the origin.
-                if let Some(dict) = keywords.filter(|_| callee == DICT_TYPE && positional.is_empty()).map(read_register)
-                    && heap
-                        .collect_entries(expect_kind(dict, Kind::Dict)?)?
-                        .iter()
-                        .all(|(key, _)| key.has_tag(Kind::Str))
-                {
-                    self.get_frame_mut().result_register = destination.into();
-                    return Ok(self.complete_call(dict));
+        let (destination, callee, window, keyword_names) =
+            match module.functions[frame.function].code.instructions[frame.address] {
+                Instruction::Call { destination, callee, arguments, keywords } => {
+                    (destination, read(callee), arguments, keywords)
                 }
-                let keywords = keywords.map(|dict| heap.collect_entries(expect_kind(read_register(dict), Kind::Dict)?));
-                let keywords = keywords.transpose()?.unwrap_or_default();
-                self.get_frame_mut().result_register = destination.into();
-                return self.call_value(module, host, callee, &positional, &keywords);
-            }
-            Instruction::ForNext { iterator, .. } => {
-                return self.resume_generator(module, registers[usize::from(iterator)]).map(|()| Flow::Continue);
-            }
-            Instruction::Yield { source } => return self.yield_item(module, read(source)).map(|()| Flow::Continue),
-            Instruction::Return { source } => return self.return_from_function(module, read(source)),
-            instruction => unreachable!("{instruction:?} is executed within its frame"),
-        };
+                Instruction::CallMethod { destination, receiver, name, arguments: window, keywords } => {
+                    let callee = match find_method(heap, module, read(receiver), name) {
+                        Ok((callee, receiver)) => {
+                            arguments.extend(receiver);
+                            callee
+                        }
+                        Err(fault) => {
+                            let Fault::TailCall(lookup) = *fault else { return Err(fault) };
+                            arguments.extend([lookup.callee, heap.new_tuple(&lookup.arguments)?]);
+                            module.symbols.runtime.get_hook(Hook::CallResult)
+                        }
+                    };
+                    (destination, callee, window, keywords)
+                }
+                Instruction::CallStarred { destination, callee, positional, keywords } => {
+                    let (callee, read_register) = (read(callee), |register: Register| registers[usize::from(register)]);
+                    let positional = heap.collect_items(expect_kind(read_register(positional), Kind::List)?)?;
+                    let source = keywords.map(|dict| expect_kind(read_register(dict), Kind::Dict)).transpose()?;
+                    let keywords = source.map(|dict| heap.collect_entries(dict)).transpose()?.unwrap_or_default();
+                    self.get_frame_mut().result_register = destination.into();
+                    self.heap.keyword_source = source;
+                    let flow = self.call_value(module, host, callee, &positional, &keywords);
+                    self.heap.keyword_source = None;
+                    return flow;
+                }
+                Instruction::ForNext { iterator, .. } => {
+                    return self.resume_generator(module, registers[usize::from(iterator)]).map(|()| Flow::Continue);
+                }
+                Instruction::Yield { source } => return self.yield_item(module, read(source)).map(|()| Flow::Continue),
+                Instruction::Return { source } => return self.return_from_function(module, read(source)),
+                instruction => unreachable!("{instruction:?} is executed within its frame"),
+            };
         for argument in &registers[window.to_range()] {
             arguments.push(*argument);
         }

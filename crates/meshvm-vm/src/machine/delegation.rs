@@ -139,7 +139,8 @@ impl Interpreter {
             *receiver = self.heap.unwrap_instance(*receiver);
         }
         let arguments = || positional.iter().chain(keywords.iter().map(|(_, value)| value)).copied();
-        let iterators = save_iterators(&self.heap, arguments())?;
+        let replies = self.heap.replies.get();
+        let iterators = save_iterators(&self.heap, arguments().chain(self.heap.read(replies)?.iter().copied()))?;
         let fault = match self.call_native(module, host, builtin, &positional, keywords) {
             Ok(flow) => return Ok(flow),
             Err(fault) => fault,
@@ -155,16 +156,35 @@ impl Interpreter {
             Fault::Exception { class: ExceptionClass::TypeError, message }
                 if !message.starts_with("unhashable") && !builtin.name.starts_with('_') =>
             {
+                let calls = self.heap.read(replies)?.as_chunks().0.iter();
+                let iterated: Vec<_> =
+                    calls.filter_map(|&[subject, result]| is_iterator(result).then_some(subject)).collect();
                 let unwrapped = arguments()
-                    .map(|argument| unwrap_argument(&mut self.heap, argument))
+                    .map(
+                        |value| {
+                            if iterated.contains(&value) { Ok(value) } else { unwrap_argument(&mut self.heap, value) }
+                        },
+                    )
                     .collect::<Result<Vec<_>>>()?;
                 if arguments().eq(unwrapped.iter().copied()) {
                     return Err(fault);
                 }
                 rewind_iterators(&mut self.heap)?;
+                // A second call of `__iter__` may find no items left.
+                if !iterated.is_empty() {
+                    self.heap.replies.set(replies);
+                }
                 let (positional, values) = unwrapped.split_at(positional.len());
                 let keywords: Vec<_> = keywords.iter().zip(values).map(|((name, _), value)| (*name, *value)).collect();
-                return self.call_native(module, host, builtin, positional, &keywords);
+                let outcome = self.call_native(module, host, builtin, positional, &keywords);
+                if outcome.as_ref().is_err_and(|fault| fault.repeats_operation()) {
+                    rewind_iterators(&mut self.heap)?;
+                }
+                return outcome;
+            }
+            Fault::PendingGenerator(_) => {
+                rewind_iterators(&mut self.heap)?;
+                return self.call_fallback(module, builtin, &positional, keywords, *fault);
             }
             _ => return self.call_fallback(module, builtin, &positional, keywords, *fault),
         }
@@ -187,10 +207,9 @@ fn unwrap_argument(heap: &mut Heap, argument: Value) -> Result<Value> {
     if unwrapped == items { Ok(argument) } else { heap.new_tuple(&unwrapped) }
 }
 
-/// The offsets and contents of the words that change when the native iterators among `arguments` advance.
-fn save_iterators(heap: &Heap, arguments: impl Iterator<Item = Value>) -> Result<Vec<(usize, Value)>> {
-    let (mut pending, mut words): (Vec<_>, _) =
-        (arguments.filter(|argument| is_iterator(*argument)).collect(), Vec::new());
+/// The offsets and contents of the words that change when the native iterators among `values` advance.
+fn save_iterators(heap: &Heap, values: impl Iterator<Item = Value>) -> Result<Vec<(usize, Value)>> {
+    let (mut pending, mut words): (Vec<_>, _) = (values.filter(|value| is_iterator(*value)).collect(), Vec::new());
     while let Some(iterator) = pending.pop() {
         let [_, _, third] = heap.read_fields(iterator)?;
         let sources =

@@ -53,9 +53,9 @@ pub(super) fn try_call_native(
     let Implementation::Function(function) = builtin.implementation else { return Ok(None) };
     let receiver_count = usize::from(receiver.is_some());
     let argument_count = receiver_count + positional.len();
-    // With classes, a call that advances an iterator may have to be undone.
+    // With classes, a call that advances an iterator may have to be undone. The reply of `__iter__` is one too.
     if argument_count > NATIVE_PARAMETER_COUNT_MAX
-        || (heap.has_classes() && positional.iter().copied().any(is_iterator))
+        || (heap.has_classes() && (heap.replies.get().length > 0 || positional.iter().copied().any(is_iterator)))
     {
         return Ok(None);
     }
@@ -72,9 +72,7 @@ pub(super) fn try_call_native(
         arguments = bind_native_arguments(heap, module, builtin, &arguments[..argument_count], &[])?;
     }
     match function(heap, &arguments) {
-        Err(fault) if matches!(*fault, Fault::PendingGenerator(_) | Fault::NeedsFallback | Fault::PendingCalls(_)) => {
-            Ok(None)
-        }
+        Err(fault) if fault.repeats_operation() => Ok(None),
         Err(fault)
             if heap.has_classes() && matches!(*fault, Fault::Exception { class: ExceptionClass::TypeError, .. }) =>
         {

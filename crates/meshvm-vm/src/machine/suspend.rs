@@ -1,7 +1,7 @@
 //! `hop()`: deciding what travels.
 
 use super::image::HEADER_WORDS;
-use super::{Interpreter, OUTPUT_SLOT, new_limit_error};
+use super::{Interpreter, Machine, OUTPUT_SLOT, new_limit_error};
 use crate::collector::CopyOptions;
 use crate::fault::{Fault, Result, exception};
 use crate::heap::WORD_BYTES;
@@ -28,6 +28,17 @@ const REMOTE_INPUT_BYTES_MIN: usize = 8 << 10;
 const SHORT_INPUT_COPY_BYTES: usize = 256;
 /// A larger input and heap stay apart, so that the input cannot bring a state near its limit.
 const ABSORPTION_BYTES_MAX: usize = STATE_BYTES_MAX / 8;
+
+impl Machine {
+    /// Whether the state that has just been resumed has no input, but can reach a part of one. For tests.
+    #[doc(hidden)]
+    pub fn refers_to_released_input(&mut self) -> bool {
+        let (Some(module), interpreter) = (&self.module, &mut self.interpreter) else { return false };
+        interpreter.heap.input.len() == 0
+            && interpreter.copy_all_objects(module, CopyOptions::default()).is_ok()
+            && interpreter.collector.input_bytes > 0
+    }
+}
 
 impl Interpreter {
     pub(super) fn suspend(&mut self, module: &Module, partition: Value) -> Result<State> {
@@ -195,9 +206,10 @@ impl Interpreter {
         let mut roots = self.copy_all_objects(module, options)?;
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;
         let copy_bytes_max = if is_near_limit { 0 } else { INPUT_COPY_BYTES_MAX };
-        let drops_input = self.collector.input_bytes <= copy_bytes_max.min(self.heap.input.len() / INPUT_COPY_DIVISOR);
-        let copies_input = drops_input && self.collector.input_bytes > 0;
-        if copies_input {
+        let input_length = self.heap.input.len();
+        let drops_input =
+            input_length > 0 && self.collector.input_bytes <= copy_bytes_max.min(input_length / INPUT_COPY_DIVISOR);
+        if drops_input && self.collector.input_bytes > 0 {
             roots = self.copy_all_objects(module, CopyOptions { input_copy_bytes_max: usize::MAX, ..options })?;
         }
         let live_length = self.collector.get_end() - image_start + stack_length + 2 * self.heap.patches.list.len();
@@ -205,7 +217,8 @@ impl Interpreter {
         // If this stop created most of what is reachable, the images differ that much with or without compaction.
         let is_rewritten = self.heap.words.len() - self.heap.nursery_start > live_length / 2;
         let garbage_length_max = if is_rewritten { live_length / 2 } else { live_length };
-        if must_compact || copies_input || garbage_length > garbage_length_max.max(GARBAGE_WORDS_MIN) {
+        // Only the copy is independent of the input: packing a dict replaces its keys without counting them.
+        if must_compact || drops_input || garbage_length > garbage_length_max.max(GARBAGE_WORDS_MIN) {
             self.commit_compaction(module, &roots);
         }
         if drops_input {

@@ -13,7 +13,6 @@ use crate::value::{Block, Kind, Value};
 
 const COUNTS_FIELD: usize = 0;
 const ENTRIES_FIELD: usize = 1;
-const INDEX_FIELD: usize = 2;
 pub(crate) const LINEAR_SEARCH_CAPACITY_MAX: usize = 12;
 /// The width of each of the two counts, and of the entry number in a bucket. A bucket's other 8 bits are hash bits.
 const COUNT_BITS: u32 = 24;
@@ -65,6 +64,11 @@ impl Table {
 #[inline(always)]
 fn is_simple_key(key: Value) -> bool {
     key.has_tag(Kind::Str) || key.to_small_int().is_some() || key == Value::UNBOUND
+}
+
+/// A view refers to the fields of its dict.
+pub(crate) fn is_dict_or_view(value: Value) -> bool {
+    matches!(value.kind(), Kind::Dict | Kind::DictKeys | Kind::DictValues | Kind::DictItems)
 }
 
 fn get_bucket_tag(hash: u64) -> usize {
@@ -150,7 +154,7 @@ impl Heap {
     fn replace_storage(&mut self, dict: Value, entries: Block, index: Value) -> Result<()> {
         let [_, previous] = self.read_fields(dict)?;
         let was_replaced = previous.has_tag(Kind::Storage) && previous.to_block().offset >= self.nursery_start;
-        if dict.has_tag(Kind::Dict)
+        if is_dict_or_view(dict)
             && dict.to_block().offset < self.nursery_start
             && !was_replaced
             && self.expanded_dicts.len() < self.nursery_start
@@ -512,7 +516,7 @@ impl Heap {
         self.discard_entries(destination)?;
         let table = self.get_table(source)?;
         self.store_field(destination, ENTRIES_FIELD, Value::from_block(Kind::Storage, table.entries))?;
-        self.store_field(destination, INDEX_FIELD, table.index)?;
+        self.set_key_index(destination, table.index)?;
         self.set_counts(destination, table.length, table.used_count)
     }
 

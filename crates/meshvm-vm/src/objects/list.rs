@@ -1,4 +1,7 @@
 //! Lists and tuples.
+//!
+//! A list that is created without origins has no field for them. If it gets some later, its storage field refers to its
+//! *body*: a list with the storage and the origins, whose length is an upper bound.
 
 use std::ops::Range;
 
@@ -51,7 +54,11 @@ impl Heap {
     #[inline]
     pub(crate) fn try_get_item_block(&self, sequence: Value) -> Option<Block> {
         if sequence.has_tag(Kind::List) {
-            let [length, storage] = self.try_read_fields(sequence)?;
+            let [length, mut storage] = self.try_read_fields(sequence)?;
+            if storage.has_tag(Kind::List) {
+                std::hint::cold_path();
+                [_, storage] = self.try_read_fields(storage)?;
+            }
             let block = Block { offset: storage.to_block().offset, length: length.to_usize() };
             storage.has_tag(Kind::Storage).then_some(block)
         } else {
@@ -103,7 +110,7 @@ impl Heap {
         if range.start > range.end || range.end > items.length {
             return Err(new_corruption_error());
         }
-        let [_, storage] = self.read_fields(list)?;
+        let [_, storage] = self.read_fields(self.find_list_body(list).unwrap_or(list))?;
         let mut storage = Block { offset: items.offset, length: storage.to_block().length };
         let new_length = items.length - range.len() + replacement.len();
         let tail = Block { offset: items.offset + range.end, length: items.length - range.end };
@@ -128,7 +135,26 @@ impl Heap {
     }
 
     pub(crate) fn set_list_storage(&mut self, list: Value, length: usize, storage: Block) -> Result<()> {
-        self.store_field(list, STORAGE_FIELD, Value::from_block(Kind::Storage, storage))?;
+        let body = self.find_list_body(list).unwrap_or(list);
+        self.store_field(body, STORAGE_FIELD, Value::from_block(Kind::Storage, storage))?;
+        self.store_field(body, LENGTH_FIELD, Value::from_usize(length))?;
         self.store_field(list, LENGTH_FIELD, Value::from_usize(length))
+    }
+
+    /// Drops the storage, and any body, of the empty `list`.
+    pub(crate) fn release_list_storage(&mut self, list: Value) -> Result<()> {
+        self.store_field(list, STORAGE_FIELD, Value::from_block(Kind::Storage, Block::default()))
+    }
+
+    #[inline]
+    pub(super) fn find_list_body(&self, list: Value) -> Option<Value> {
+        self.try_read_fields(list).map(|[_, body]| body).filter(|body| body.has_tag(Kind::List))
+    }
+
+    pub(super) fn create_list_body(&mut self, list: Value) -> Result<Value> {
+        self.get_item_block(list)?;
+        let [length, storage] = self.read_fields(list)?;
+        let body = self.new_object(Kind::List, &[length, storage, Value::ZERO])?;
+        self.store_field(list, STORAGE_FIELD, body).map(|()| body)
     }
 }

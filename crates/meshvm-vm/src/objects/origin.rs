@@ -4,8 +4,9 @@
 //! anyway, and the collector replaces that with an `Origin` if the value survives. An `Origin` among the old objects
 //! therefore belongs to an earlier stop.
 //!
-//! The last field of a dict holds zero, its index, one origin, or a `Storage` of `[index or zero, origins..]`. The index
-//! is a hash index, or the tuple of the keys of a packed dict.
+//! The third field of a dict or list holds zero, its index, one origin, or a `Storage` of
+//! `[index or zero, first origin, tries of origins..]`, in which the first match for a location counts. The index is a hash
+//! index, or the tuple of the keys of a packed dict.
 
 use bytemuck::{Pod, Zeroable};
 use smallvec::SmallVec;
@@ -16,10 +17,18 @@ use crate::heap::{Heap, WORD_BYTES};
 use crate::value::{Kind, Value};
 
 const METADATA_FIELD: usize = 2;
-/// A dict that is merged from more records keeps the origins of the first ones and of the last.
-const ORIGIN_COUNT_MAX: usize = 4;
+/// This build stores at most two tries for a value, and earlier ones stored up to four.
+const TRIE_COUNT_MAX: usize = 4;
 
-type Origins = SmallVec<[Value; ORIGIN_COUNT_MAX + 1]>;
+/// Tries, of which the first is a single origin. See `origin_trie`.
+type Origins = SmallVec<[Value; TRIE_COUNT_MAX + 1]>;
+
+/// Whose origin remains if the source and the target of a copy have origins with the same location.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Precedence {
+    Source,
+    Target,
+}
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -58,6 +67,14 @@ impl Heap {
         Ok(self.compute_origin(key, document))
     }
 
+    pub(super) fn read_location_hash(&self, origin: Value) -> Result<u64> {
+        if !origin.has_tag(Kind::RecordSource) {
+            return Ok(self.read_origin(origin)?.location_hash);
+        }
+        let (key, _) = super::record::split_source(self.get_bytes(origin)?).ok_or_else(new_corruption_error)?;
+        self.charge_bytes(key.len()).map(|()| self.hash_location(key))
+    }
+
     /// The index, or zero, in the last field of a dict.
     #[inline(always)]
     pub(super) fn get_key_index(&self, metadata: Value) -> Result<Value> {
@@ -89,77 +106,111 @@ impl Heap {
     fn unpack_origins(&self, metadata: Value) -> Result<Origins> {
         Ok(match metadata.kind() {
             Kind::RecordSource | Kind::Origin => Origins::from_slice(&[metadata]),
-            Kind::Storage => self.read(metadata.to_block())?.iter().skip(1).take(ORIGIN_COUNT_MAX).copied().collect(),
+            Kind::Storage => self.read(metadata.to_block())?.iter().skip(1).take(TRIE_COUNT_MAX).copied().collect(),
             _ => Origins::new(),
         })
     }
 
-    fn get_origins(&self, value: Value) -> Result<Origins> {
+    /// The dict or list that has, or would get, the origins of `value`.
+    #[inline]
+    fn find_origin_holder(&self, value: Value) -> Option<Value> {
         let value = self.unwrap_instance(value);
-        if !matches!(value.kind(), Kind::Dict | Kind::List) || value.to_block().length <= METADATA_FIELD {
-            return Ok(Origins::new());
+        match value.kind() {
+            Kind::Dict | Kind::DictItems => Some(value),
+            Kind::List => Some(self.find_list_body(value).unwrap_or(value)),
+            Kind::Instance => self.try_read_fields(value).map(|[_, _, attributes]| attributes),
+            _ => None,
         }
-        self.unpack_origins(self.read_fields::<3>(value)?[METADATA_FIELD])
+    }
+
+    /// The origins that a list of the items of `iterable` has. The keys of a dict are no copy of it.
+    pub(crate) fn get_item_origins(&self, iterable: Value) -> Result<Origins> {
+        let container = self.unwrap_instance(self.find_iterated_container(iterable).unwrap_or(iterable));
+        if container.has_tag(Kind::Dict) { Ok(Origins::new()) } else { self.get_origins(container) }
+    }
+
+    /// The origins of a container, or of the container of an iterator that is not exhausted.
+    #[inline]
+    pub(crate) fn get_origins(&self, value: Value) -> Result<Origins> {
+        match self.find_origin_holder(self.find_iterated_container(value).unwrap_or(value)) {
+            Some(holder) if holder.to_block().length > METADATA_FIELD => {
+                self.unpack_origins(self.read_fields::<3>(holder)?[METADATA_FIELD])
+            }
+            _ => Ok(Origins::new()),
+        }
     }
 
     fn set_origins(&mut self, container: Value, origins: &[Value]) -> Result<()> {
-        let index = self.get_key_index(self.read_fields::<3>(container)?[METADATA_FIELD])?;
-        self.store_metadata(container, index, origins)
+        let Some(mut holder) = self.find_origin_holder(container) else { return Ok(()) };
+        if holder.to_block().length <= METADATA_FIELD {
+            holder = self.create_list_body(holder)?;
+        }
+        let index = self.get_key_index(self.read_fields::<3>(holder)?[METADATA_FIELD])?;
+        self.store_metadata(holder, index, origins)
     }
 
-    /// The index in `origins` of the one with `location_hash`, and its hashes.
-    fn find_origin(&self, origins: &[Value], location_hash: u64) -> Result<Option<(usize, Origin)>> {
-        for (index, origin) in origins.iter().enumerate() {
-            self.charge_bytes(origin.to_span().length)?;
-            let origin = self.read_origin(*origin)?;
-            if origin.location_hash == location_hash {
+    /// The index of the first trie with an origin for `location_hash`, and that origin.
+    fn find_origin(&self, origins: &[Value], location_hash: u64) -> Result<Option<(usize, Value)>> {
+        for (index, trie) in origins.iter().enumerate() {
+            if let Some(origin) = self.search_trie(*trie, location_hash)? {
                 return Ok(Some((index, origin)));
             }
         }
         Ok(None)
     }
 
-    /// Adds the origins of `source` to `dict`, which has received its entries. Of two origins with the same location,
-    /// that of `source` remains, as its entries do.
-    pub(crate) fn merge_origins(&mut self, dict: Value, source: Value) -> Result<()> {
-        let added_origins = self.get_origins(source)?;
-        if added_origins.is_empty() {
+    /// Adds `added`, a result of [`Self::get_origins`], to the origins of `target`.
+    pub(crate) fn add_origins(&mut self, target: Value, added: &[Value], precedence: Precedence) -> Result<()> {
+        if added.is_empty() {
             return Ok(());
         }
-        let mut origins = self.get_origins(dict)?;
-        if origins.is_empty() {
-            return self.set_origins(dict, &added_origins);
+        let origins = self.get_origins(target)?;
+        let Some((&first, others)) = origins.split_first() else { return self.set_origins(target, added) };
+        let duplicate = self.find_origin(added, self.read_location_hash(first)?)?.map(|(_, origin)| origin);
+        let (first, groups) = match precedence {
+            Precedence::Source => (duplicate.unwrap_or(first), [added, others]),
+            Precedence::Target => (first, [others, added]),
+        };
+        let mut tries = groups.into_iter().flatten().filter(|trie| Some(**trie) != duplicate);
+        match tries.try_fold(Value::ZERO, |merged, trie| self.merge_tries(merged, *trie))? {
+            Value::ZERO => self.set_origins(target, &[first]),
+            merged => self.set_origins(target, &[first, merged]),
         }
-        for added in added_origins {
-            self.charge_bytes(added.to_span().length)?;
-            if let Some((index, _)) = self.find_origin(&origins, self.read_origin(added)?.location_hash)? {
-                origins[index] = added;
-            } else {
-                origins.truncate(ORIGIN_COUNT_MAX - 1);
-                origins.push(added);
-            }
-        }
-        self.set_origins(dict, &origins)
     }
 
-    /// Returns the new sequence `copy`. If it is a list, it gets the origin of the first list in `sources` with one.
-    pub(crate) fn inherit_list_origin(&mut self, copy: Value, sources: &[Value]) -> Result<Value> {
-        let has_origin = |source: &&Value| source.has_tag(Kind::List) && source.to_block().length > METADATA_FIELD;
-        let Some(source) = sources.iter().find(has_origin).filter(|_| copy.has_tag(Kind::List)) else {
+    /// Adds the origins of `source` to `dict`, which receives its entries. Of two origins with the same location,
+    /// that of `source` remains, as its entries do.
+    pub(crate) fn merge_origins(&mut self, dict: Value, source: Value) -> Result<()> {
+        self.add_origins(dict, &self.get_origins(source)?, Precedence::Source)
+    }
+
+    /// Follows `clear()`, so that a reused buffer does not accumulate origins.
+    pub(crate) fn keep_first_origin(&mut self, container: Value) -> Result<()> {
+        match self.get_origins(container)?[..] {
+            [first, _, ..] => self.set_origins(container, &[first]),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the new sequence `copy`. If it is a list, it gets `origins`, a result of [`Self::get_origins`].
+    pub(crate) fn inherit_list_origin(&mut self, copy: Value, origins: &[Value]) -> Result<Value> {
+        if origins.is_empty() || !copy.has_tag(Kind::List) {
             return Ok(copy);
-        };
-        let ([length, storage], [_, _, origin]) = (self.read_fields(copy)?, self.read_fields(*source)?);
-        self.new_object(Kind::List, &[length, storage, origin])
+        }
+        let [length, storage] = self.read_fields(copy)?;
+        let copy = self.new_object(Kind::List, &[length, storage, Value::ZERO])?;
+        self.set_origins(copy, origins).map(|()| copy)
     }
 
     /// The origin of `value` if an earlier stop read it from, or wrote it to, `key` of the current partition.
     pub(crate) fn find_earlier_origin(&self, value: Value, key: &str) -> Result<Option<Origin>> {
-        let mut origins = self.get_origins(value)?;
-        origins.retain(|origin| origin.to_span().offset < self.nursery_start * WORD_BYTES);
-        if origins.is_empty() {
+        let origins = self.get_origins(value)?;
+        if origins.iter().all(|trie| trie.has_tag(Kind::RecordSource)) {
             return Ok(None);
         }
-        Ok(self.find_origin(&origins, self.hash_location(key.as_bytes()))?.map(|(_, origin)| origin))
+        let origin = self.find_origin(&origins, self.hash_location(key.as_bytes()))?.map(|(_, origin)| origin);
+        let origin = origin.filter(|origin| origin.to_span().offset < self.nursery_start * WORD_BYTES);
+        origin.map(|origin| self.read_origin(origin)).transpose()
     }
 
     /// Records that `value` has been written to `key` as `document`, if it came from that record.
@@ -170,7 +221,8 @@ impl Heap {
         }
         let origin = self.compute_origin(key.as_bytes(), document);
         let Some((index, _)) = self.find_origin(&origins, origin.location_hash)? else { return Ok(()) };
-        origins[index] = Value::from_span(Kind::Origin, self.new_span(bytemuck::bytes_of(&origin))?);
+        let origin = Value::from_span(Kind::Origin, self.new_span(bytemuck::bytes_of(&origin))?);
+        origins[index] = self.merge_tries(origin, origins[index])?;
         self.set_origins(value, &origins)
     }
 }

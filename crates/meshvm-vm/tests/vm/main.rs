@@ -3,6 +3,7 @@
 mod budgets;
 mod classes;
 mod conflicts;
+mod copies;
 mod images;
 mod limits;
 mod mutation;

@@ -50,7 +50,7 @@ pub(crate) const NATIVES: &[Native] = &[
 ];
 
 fn is_little_endian(heap: &Heap, byte_order: Value) -> Result<bool> {
-    match byte_order.to_option().map_or(Ok("big"), |byte_order| heap.get_str(byte_order))? {
+    match byte_order.to_option().map_or(Ok("big"), |byte_order| heap.get_str(heap.unwrap_instance(byte_order)))? {
         "big" => Ok(false),
         "little" => Ok(true),
         _ => Err(exception!(ValueError, "byteorder must be either 'little' or 'big'")),

@@ -89,6 +89,14 @@ impl Heap {
         }
     }
 
+    /// The list, tuple, dict, set or view whose items `value` yields, if it is such an iterator.
+    #[inline]
+    pub(super) fn find_iterated_container(&self, value: Value) -> Option<Value> {
+        use IteratorMode::{ReversedSequence, ReversedTable, Sequence, Table};
+        let [mode, source] = value.has_tag(Kind::Iterator).then(|| self.try_read_fields(value))??;
+        matches!(MODES.get(mode.to_usize())?, Sequence | ReversedSequence | Table | ReversedTable).then_some(source)
+    }
+
     /// The iterators from which `iterator` takes its items.
     pub(crate) fn list_inner_iterators(&self, iterator: Value) -> Result<Vec<Value>> {
         Ok(match self.read_fields(iterator)? {

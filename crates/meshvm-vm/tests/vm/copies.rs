@@ -1,0 +1,220 @@
+//! The origins that copies of a record inherit, and data functions with instances of subclasses.
+
+use crate::support::{Runner, format_result, measure_heap};
+
+const HEADER: &str = "
+import copy
+from collections import Counter, OrderedDict, defaultdict, deque
+from enum import IntEnum, StrEnum
+from typing import TypedDict
+from meshvm import ConflictError, add, get, get_many, hop, put, put_many, scan, update
+
+class Parcel(TypedDict):
+    weight: int
+class Account(dict):
+    fee = 0
+class Items(list):
+    pass
+class Field(StrEnum):
+    CENTS = 'cents'
+class Amount(IntEnum):
+    ONE = 1
+
+def conflicts(key, value):
+    try:
+        put(key, value)
+    except ConflictError:
+        return True
+    return False
+
+def main(request):
+    hop('a')";
+
+fn evaluate(body: &str) -> String {
+    format_result(&Runner::new(&format!("{HEADER}{body}")).run("null"))
+}
+
+/// Whether the `value` of `statement` conflicts, if the record was `initial` when read as `stale`, and is `current` now.
+fn has_conflict(initial: &str, current: &str, statement: &str) -> bool {
+    let result = evaluate(&format!(
+        "
+    put_many({{'key': {initial}, 'other': {initial}}})
+    stale = get('key')
+    put('key', {current})
+    hop('a')
+    {statement}
+    hop('a')
+    return conflicts('key', value)"
+    ));
+    result.parse().unwrap_or_else(|_| panic!("{statement}: {result}"))
+}
+
+fn check_copies(initial: &str, changed: &str, statements: &[&str]) {
+    let is_wrong =
+        |statement: &&&str| !has_conflict(initial, changed, statement) || has_conflict(initial, initial, statement);
+    assert_eq!(statements.iter().filter(is_wrong).collect::<Vec<_>>(), [&""; 0]);
+}
+
+#[test]
+fn every_copy_of_a_stale_list_conflicts() {
+    let statements = [
+        "value = stale[::-1]",
+        "value = stale[::2]",
+        "value = stale * 2",
+        "value = get('other') + stale",
+        "value = [*stale, 9]",
+        "value = [9]; value += stale",
+        "value = get('other'); value.extend(stale)",
+        "value = [9]; value[1:] = stale",
+        "value = [0, 0, 0]; value[::-1] = stale",
+        "value = get('key'); value[:] = stale",
+        "_, *value = stale",
+        "match stale:\n        case [_, *value]: pass",
+        "value = list(reversed(stale))",
+        "value = sorted(iter(stale), key=abs)",
+        "value = [*stale]; value.sort(key=abs)",
+        "value = stale + get('other'); value.clear()",
+        "value = Items(stale)",
+        "value = list(Items(stale))",
+        "value = Items([9]) + Items(stale)[1:]",
+        "value = [*Items(stale)]",
+        "value = copy.deepcopy(Items(stale))",
+        "value = list(deque(stale, maxlen=2))",
+    ];
+    check_copies("[1, 2, 3]", "[1, 2, 3, 4]", &statements);
+}
+
+#[test]
+fn every_copy_of_a_stale_dict_conflicts() {
+    let statements = [
+        "value = OrderedDict(stale)",
+        "value = OrderedDict(**stale).copy()",
+        "value = OrderedDict(stale); value.move_to_end('weight', last=False)",
+        "value = Parcel(**stale)",
+        "value = Account(**stale)",
+        "value = dict(**Account(stale))",
+        "value = dict({'count': 1}, **stale)",
+        "value = {}; value.update(**stale)",
+        "value = (lambda **fields: fields)(**stale)",
+        "value = stale | OrderedDict(count=1)",
+        "value = defaultdict(int) | stale",
+        "value = {} | Account(stale)",
+        "value = Account(); value |= stale",
+        "value = dict(stale.items())",
+        "value = OrderedDict(sorted(stale.items()))",
+        "value = Counter(stale) + Counter(count=1)",
+        "value = Counter(get('other')) | Counter(stale)",
+        "value = Counter(count=1); value.update(stale)",
+        "value = Counter(count=1); value += Counter(stale)",
+        "value = copy.copy(OrderedDict(stale))",
+        "value = stale; value.clear()",
+        "match stale:\n        case {**value}: pass",
+    ];
+    check_copies("{'weight': 1}", "{'weight': 2}", &statements);
+}
+
+#[test]
+fn current_record_and_computed_values_do_not_conflict() {
+    for statement in ["value = get('key'); value += stale", "value = get('key') + stale", "value = [x for x in stale]"]
+    {
+        assert!(!has_conflict("[1, 2]", "[]", statement), "{statement}");
+    }
+    for statement in
+        ["value = dict.fromkeys(stale, 0)", "value = list(stale)", "value = OrderedDict(stale) | get('key')"]
+    {
+        assert!(!has_conflict("{'weight': 1}", "{'weight': 2}", statement), "{statement}");
+    }
+}
+
+const MERGES: [(&str, &str, &str); 4] = [
+    ("{}", "{'count': 0}", "merged.update(record)"),
+    ("{}", "{'count': 0}", "merged = merged | record"),
+    ("{}", "{'count': 0}", "merged = {**record, **merged}"),
+    ("[]", "[0]", "merged += record; del merged[1:]"),
+];
+
+#[test]
+fn merged_value_is_checked_against_each_of_its_records() {
+    for (empty, record, merge) in MERGES {
+        let body = format!(
+            "
+    put_many({{str(index): {record} for index in range(100)}})
+    merged = {empty}
+    for _, record in scan():
+        {merge}
+    for index in range(0, 100, 3):
+        put(str(index), 1)
+    merged[0] = 5
+    results = []
+    for _ in range(2):
+        hop('a')
+        results.append([index for index in range(100) if conflicts(str(index), merged)] == list(range(0, 100, 3)))
+    return results"
+        );
+        assert_eq!(evaluate(&body), "[true,true]", "{merge}");
+    }
+}
+
+#[test]
+fn merging_records_takes_bounded_gas_and_state_for_each() {
+    const RECORD_COUNT: usize = 5000;
+    let sum = ("Counter()", "{'count': 1}", "merged.update(record)");
+    for (case @ (empty, record, merge), pass_count) in MERGES.into_iter().chain([sum]).zip([3, 3, 3, 3, 1]) {
+        let mut runner = Runner::new(&format!(
+            "{HEADER}
+    put_many({{str(index): {record} for index in range({RECORD_COUNT})}})
+    merged = {empty}
+    for _, record in scan() * {pass_count}:
+        {merge}
+    hop('a')
+    return merged"
+        ));
+        let outcome = runner.run("null");
+        assert!(outcome.error.is_none() && outcome.usage.gas_used < 1000 * RECORD_COUNT as u64, "{merge}: {outcome:?}");
+        let bytes_per_record = measure_heap(&runner.states[1]) / RECORD_COUNT;
+        assert!(bytes_per_record <= if case == sum { 0 } else { 40 }, "{merge}: {bytes_per_record}");
+    }
+}
+
+#[test]
+fn list_keeps_its_items_and_identity_when_it_gets_an_origin() {
+    let body = "
+    put('key', [3, 1, 2])
+    alias = items = [0]
+    hop('a')
+    items += get('key')
+    for index in range(70):
+        items.append(index); items.insert(0, -1); items.pop(); items.pop(0); items[0] += 1
+        hop('a')
+    items *= 2
+    items.sort()
+    return alias is items, len(alias), [item for item in alias], alias[-1]";
+    assert_eq!(evaluate(body), "[true,8,[1,1,2,2,3,3,70,70],70]");
+}
+
+#[test]
+fn put_many_keeps_the_attributes_of_an_instance_and_makes_it_current() {
+    let body = "
+    put_many({'account': {'cents': 100}, 'items': [1]})
+    account, items = Account(get('account')), Items(get('items'))
+    account.fee = items.step = 25
+    for _ in range(2):
+        put_many({'account': account, 'items': items})
+        account['cents'] -= account.fee
+        items.append(items.step)
+        put_many({'account': account, 'items': items})
+        hop('a')
+    return get_many(['account', 'items'])";
+    assert_eq!(evaluate(body), r#"[{"cents":50},[1,25,25]]"#);
+}
+
+#[test]
+fn data_functions_treat_an_instance_as_its_builtin_base() {
+    let body = "
+    put_many(OrderedDict({Field.CENTS: Counter(count=1)}))
+    add(Field.CENTS, Field.CENTS, Amount.ONE)
+    update(Field.CENTS, Account(count=Amount.ONE + 1))
+    return scan(Field.CENTS, limit=Amount.ONE)";
+    assert_eq!(evaluate(body), r#"[["cents",{"count":2,"cents":1}]]"#);
+    assert_eq!(evaluate("; get_many(Field.CENTS)"), "TypeError: keys must be an iterable of str, not a str");
+}
