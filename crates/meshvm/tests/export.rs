@@ -340,15 +340,39 @@ fn cut_is_unchanged_by_a_merge() {
 }
 
 #[test]
-fn export_at_the_limit_replaces_only_the_oldest_stalled_one() {
+fn cut_at_the_limit_replaces_only_the_oldest_stalled_one() {
+    let bank = Bank::start();
+    let shard = bank.client.map().data_shards().next().unwrap();
+    let open_cut =
+        |id: u128| bank.run_rounds_on(vec![shard], CutOpener::new(CutId(id << 64), CutScope::Records, CUT_TIMEOUT_MAX));
+    // The ids descend, so that their order is not that of the ages.
+    let mut ids = Vec::from_iter((1..=16).rev().map(open_cut));
+    for index in [10, 3, 7] {
+        bank.send_request(shard, ShardRequest::Cut(ids[index], CutRequest::RenewStalled)).unwrap();
+    }
+    ids.push(open_cut(17));
+    let is_closed = |&index: &usize| {
+        let request = CutRequest::Read { partition_prefix: String::new(), start_after: None, limit: Some(1) };
+        match bank.send_request(shard, ShardRequest::Cut(ids[index], request)) {
+            Ok(Response::CutPage { .. }) => false,
+            Err(ClientError::Refused(RequestError::CutClosed(_))) => true,
+            response => panic!("{response:?}"),
+        }
+    };
+    assert_eq!(Vec::from_iter((0..ids.len()).filter(is_closed)), [3]);
+}
+
+#[test]
+fn export_at_the_limit_replaces_only_the_stalled_one() {
     let bank = Bank::start();
     let create_record = |key: u32| json!({"partition": "large", "key": key.to_string(), "value": "x".repeat(100_000)});
     bank.import_records((0..50).map(create_record));
-    let options = ClientOptions { cut_timeout: Duration::from_secs(6), ..Default::default() };
     bank.runtime.block_on(async {
-        let client = Client::connect(&[bank.test.cluster.nodes()[0].address.clone()], options).await.unwrap();
         let mut exports = Vec::new();
-        for _ in 0..17 {
+        // With equal timeouts, the exports would report their stalls in any order.
+        for cut_timeout in [Duration::from_secs(6)].into_iter().chain([CUT_TIMEOUT_MAX; 16]) {
+            let options = ClientOptions { cut_timeout, ..Default::default() };
+            let client = Client::connect(&[bank.test.cluster.nodes()[0].address.clone()], options).await.unwrap();
             let mut blocks = client.limit_read_ahead(1).export_records("large");
             exports.push((blocks.next().await.unwrap().unwrap(), blocks));
         }
