@@ -1,6 +1,7 @@
 //! The output of a group of background tasks.
 
 use futures_util::{Stream, stream};
+use meshvm_protocol::panics::catch_conversion_panic;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
@@ -56,9 +57,14 @@ pub(crate) fn unwrap_task<T>(outcome: Result<Result<T>, JoinError>) -> Result<T>
     })?
 }
 
-/// Runs the blocking `function` outside the runtime's workers.
+/// Calls `convert`, which parses or encodes a user's data, and returns its panic as an error.
+pub(crate) fn run_conversion<T>(convert: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_conversion_panic(convert).map_err(ClientError::InvalidArgument)?
+}
+
+/// Runs the blocking conversion `function` outside the runtime's workers.
 pub(crate) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    unwrap_task(tokio::task::spawn_blocking(function).await)
+    unwrap_task(tokio::task::spawn_blocking(|| run_conversion(function)).await)
 }

@@ -5,6 +5,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use futures_util::TryStreamExt;
+use meshvm_protocol::panics::catch_conversion_panic;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::error::ApiError;
@@ -75,5 +76,6 @@ pub(crate) async fn run_parser<T: Send + 'static>(
     parse: fn(&[u8]) -> Result<T, ApiError>,
 ) -> Result<T, ApiError> {
     let _parser_permit = api.admit_parser().await;
-    tokio::task::spawn_blocking(move || parse(&body)).await.map_err(ApiError::internal)?
+    let task = tokio::task::spawn_blocking(move || catch_conversion_panic(|| parse(&body)));
+    task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)?
 }

@@ -14,6 +14,7 @@ mod history;
 mod ids;
 mod job;
 mod packing;
+pub mod panics;
 mod recovery;
 mod recovery_procedure;
 mod replica_set;

@@ -45,6 +45,17 @@ impl Output {
         self.send_event(Event::Summary(serde_json::to_string(&members)?)).await
     }
 
+    /// Returns a blocking function that lets Python run its pending signal handlers, and tells whether the call is
+    /// still open after them.
+    pub(crate) fn create_end_check(&self) -> impl FnOnce() -> bool + Send + 'static {
+        let (sender, runtime) = (self.0.downgrade(), tokio::runtime::Handle::current());
+        move || {
+            sender
+                .upgrade()
+                .is_some_and(|sender| runtime.block_on(Self(sender).send_event(Event::Rows(Vec::new()))).is_ok())
+        }
+    }
+
     /// Returns when Python has closed or dropped the call.
     pub(crate) async fn wait_until_closed(&self) {
         self.0.closed().await;
@@ -122,15 +133,18 @@ impl Call {
 
     /// Waits until the command has failed for its truncated input, and notes in `error` what it has done.
     pub(crate) fn end_after_input_error(&mut self, py: Python<'_>, error: &PyErr) -> PyResult<()> {
-        if error.is_instance_of::<PyException>(py)
-            && let Err(failure) = self.read_event(py)
-        {
-            if !failure.is_instance_of::<MeshvmError>(py) {
-                return Err(failure);
-            }
-            error.add_note(py, failure.value(py).to_string())?;
+        let Some(state) = self.0.get_mut() else { return Ok(()) };
+        let State::Running(Running { task, mut deliveries, .. }) = std::mem::replace(state, State::Closed) else {
+            return Ok(());
+        };
+        // After Ctrl-C, the command has only a few seconds.
+        if !error.is_instance_of::<PyException>(py) {
+            deliveries.close();
         }
-        self.close(py)
+        match wait_for(py, task)? {
+            Ok(Err(failure)) => error.add_note(py, format!("{failure:#}")),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -118,7 +118,7 @@ impl Command {
         match self {
             Self::Check { program } => Ok(tokio::task::block_in_place(|| compile_file(&program)).map(drop)?),
             Self::Import { file, arguments } => {
-                let source = rows.map_or_else(|| Source::open(&file), Ok)?;
+                let source = rows.map_or_else(|| Source::open(&file), Ok)?.with_end_check(output.create_end_check());
                 output
                     .send_summary(client.await?.import_records(source, &arguments.into_options(), progress).await?)
                     .await

@@ -1,55 +1,113 @@
 //! An iterable of Python rows as JSON Lines.
 
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
 use meshvm_client::{ClientError, Source};
 use meshvm_document::{NESTING_DEPTH_MAX, write_json_string};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 
 use crate::process::wait_for;
 
 const BLOCK_BYTES: usize = 512 << 10;
 const QUEUED_BLOCK_COUNT_MAX: usize = 16;
+/// How long a row waits for further rows to fill its block.
+const FLUSH_DELAY: Duration = Duration::from_millis(300);
 
-/// `None` is the end of the rows. A channel that closes without it is a read error.
-type Block = Option<Vec<u8>>;
+/// A row is queued as soon as it is encoded, so neither a slow iterable nor an exception can withhold it.
+#[derive(Default)]
+struct RowQueue {
+    state: Mutex<QueueState>,
+    has_block: Condvar,
+    has_capacity: Notify,
+}
+
+#[derive(Default)]
+struct QueueState {
+    full_blocks: VecDeque<Vec<u8>>,
+    last_block: Vec<u8>,
+    /// Whether the iterable was read to its end.
+    is_complete: bool,
+    /// Whether either end of the queue was dropped.
+    is_closed: bool,
+}
+
+struct QueueEnd(Arc<RowQueue>);
+
+impl QueueEnd {
+    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
+        self.0.state.lock().unwrap()
+    }
+
+    fn receive_block(&self) -> Option<Result<Vec<u8>, ClientError>> {
+        let is_waiting = |state: &mut QueueState| state.full_blocks.is_empty() && !state.is_closed;
+        let (mut state, _) = self.0.has_block.wait_timeout_while(self.lock_state(), FLUSH_DELAY, is_waiting).unwrap();
+        let block = state.full_blocks.pop_front().unwrap_or_else(|| std::mem::take(&mut state.last_block));
+        self.0.has_capacity.notify_one();
+        if !block.is_empty() || !state.is_closed {
+            return Some(Ok(block));
+        }
+        (!state.is_complete)
+            .then(|| Err(ClientError::InvalidArgument("the iterable was not read to its end".to_owned())))
+    }
+
+    /// Returns false if the command has stopped reading.
+    async fn wait_for_capacity(&self) -> bool {
+        let is_full = |state: &QueueState| state.full_blocks.len() >= QUEUED_BLOCK_COUNT_MAX && !state.is_closed;
+        while is_full(&self.lock_state()) {
+            self.0.has_capacity.notified().await;
+        }
+        !self.lock_state().is_closed
+    }
+}
+
+impl Drop for QueueEnd {
+    fn drop(&mut self) {
+        self.lock_state().is_closed = true;
+        self.0.has_block.notify_one();
+        self.0.has_capacity.notify_one();
+    }
+}
 
 /// Feeds a [`Source`] from the caller's thread, to which a database cursor may be bound.
-pub(crate) struct RowSender(mpsc::Sender<Block>);
+pub(crate) struct RowSender(QueueEnd);
 
 impl RowSender {
     pub(crate) fn new() -> (Self, Source) {
-        let (sender, mut receiver) = mpsc::channel(QUEUED_BLOCK_COUNT_MAX);
-        let create_error = || ClientError::InvalidArgument("the iterable was not read to its end".to_owned());
-        let blocks = std::iter::from_fn(move || receiver.blocking_recv().ok_or_else(create_error).transpose());
-        (Self(sender), Source::from_json_blocks("the iterable", blocks))
+        let queue = Arc::<RowQueue>::default();
+        let receiver = QueueEnd(queue.clone());
+        let blocks = std::iter::from_fn(move || receiver.receive_block());
+        (Self(QueueEnd(queue)), Source::from_json_blocks("the iterable", blocks))
     }
 
     /// Returns early if the command stops reading, and leaves the error to the command. If `rows` raises an exception,
     /// the rows before it are sent.
     pub(crate) fn send_rows(self, rows: &Bound<'_, PyAny>) -> PyResult<()> {
-        let py = rows.py();
-        let send_block = |block| wait_for(py, self.0.send(block)).map(|outcome| outcome.is_ok());
+        let (py, sender) = (rows.py(), &self.0);
         let mut encoder = Encoder { output: Vec::new(), fallback: py.import("meshvm._rows")? };
         for row in rows.try_iter()? {
-            let row_start = encoder.output.len();
-            if let Err(error) = row.and_then(|row| encoder.write_value(&row, 0)) {
-                encoder.output.truncate(row_start);
-                return send_block(Some(encoder.output)).and(Err(error));
-            }
+            encoder.write_value(&row?, 0)?;
             encoder.output.push(b'\n');
-            if encoder.output.len() >= BLOCK_BYTES {
+            let mut state = sender.lock_state();
+            state.last_block.append(&mut encoder.output);
+            if state.last_block.len() >= BLOCK_BYTES || state.is_closed {
+                let block = std::mem::replace(&mut state.last_block, Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 4));
+                state.full_blocks.push_back(block);
+                drop(state);
+                sender.0.has_block.notify_one();
                 py.check_signals()?;
-                let block = std::mem::replace(&mut encoder.output, Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 4));
-                if !send_block(Some(block))? {
+                if !wait_for(py, sender.wait_for_capacity())? {
                     return Ok(());
                 }
             }
         }
-        send_block(Some(encoder.output))?;
-        send_block(None).map(drop)
+        sender.lock_state().is_complete = true;
+        Ok(())
     }
 }
 

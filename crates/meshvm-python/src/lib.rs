@@ -89,6 +89,10 @@ impl ConnectionCache {
 #[pymodule(name = "_native", gil_used = true)]
 fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     process::install_subscriber();
+    module
+        .py()
+        .import("atexit")?
+        .call_method1("register", (wrap_pyfunction!(tables::close_table_readers, module)?,))?;
     module.add_class::<ConnectionCache>()?;
     module.add_class::<tables::TableBuilder>()?;
     module.add_class::<Call>()

@@ -24,19 +24,29 @@ pub(crate) struct Process {
     pub(crate) runtime: ManuallyDrop<Runtime>,
     /// Queued, because a Rust thread that took the GIL could outlive the interpreter.
     warnings: Mutex<Vec<String>>,
+    /// Becomes true when the interpreter exits. Each table that is being read has a receiver.
+    pub(crate) exit_signal: tokio::sync::watch::Sender<bool>,
 }
 
 impl Process {
+    pub(crate) fn find_current() -> Option<Arc<Self>> {
+        CURRENT.load_full().filter(|process| process.id == std::process::id())
+    }
+
     /// The GIL serializes the initialization.
     pub(crate) fn get_current(_: Python<'_>) -> io::Result<Arc<Self>> {
-        if let Some(process) = CURRENT.load_full().filter(|process| process.id == std::process::id()) {
+        if let Some(process) = Self::find_current() {
             return Ok(process);
         }
         let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX);
         let runtime =
             Builder::new_multi_thread().worker_threads(worker_count).thread_name("meshvm").enable_all().build()?;
-        let process =
-            Arc::new(Self { id: std::process::id(), runtime: ManuallyDrop::new(runtime), warnings: Mutex::default() });
+        let process = Arc::new(Self {
+            id: std::process::id(),
+            runtime: ManuallyDrop::new(runtime),
+            warnings: Mutex::default(),
+            exit_signal: Default::default(),
+        });
         CURRENT.store(Some(process.clone()));
         Ok(process)
     }

@@ -3,24 +3,61 @@
 use std::ffi::CStr;
 
 use arrow_array::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
+use arrow_array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
+use arrow_schema::ArrowError;
 use meshvm_client::{Source, TableKind};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
+use tokio::sync::watch;
 
 use crate::call::convert_error;
+use crate::process::{Process, wait_for};
 
 pub(crate) const STREAM_METHOD: &str = "__arrow_c_stream__";
 const CAPSULE_NAME: &CStr = c"arrow_array_stream";
 
 #[allow(unsafe_code)]
 pub(crate) fn open_table(table: &Bound<'_, PyAny>) -> PyResult<Source> {
+    let py = table.py();
+    let table = py.import("meshvm._rows")?.call_method1("prepare_table", (table,))?;
     let capsule = table.call_method0(STREAM_METHOD)?.cast_into::<PyCapsule>()?;
     let pointer = capsule.pointer_checked(Some(CAPSULE_NAME))?;
     // SAFETY: By the interface, a capsule with this name holds a valid `ArrowArrayStream`. `capsule` keeps it alive, and
     // `from_raw` leaves a released stream in its place, which the capsule's destructor skips.
     let batches = unsafe { RecordBatchStreamReader::from_raw(pointer.as_ptr().cast()) };
-    Ok(Source::from_arrow("the table", Box::new(batches.map_err(convert_error)?)))
+    let batches = batches.map_err(convert_error)?;
+    let (schema, exit_signal) = (batches.schema(), Process::get_current(py)?.exit_signal.subscribe());
+    Ok(Source::from_arrow(
+        "the table",
+        Box::new(RecordBatchIterator::new(TableReader { batches, exit_signal }, schema)),
+    ))
+}
+
+/// Reading or dropping `batches` may take the GIL, which aborts the process while the interpreter is finalized.
+struct TableReader {
+    batches: RecordBatchStreamReader,
+    /// Dropped after `batches`.
+    exit_signal: watch::Receiver<bool>,
+}
+
+impl Iterator for TableReader {
+    type Item = Result<RecordBatch, ArrowError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.exit_signal.has_changed().unwrap_or(true) {
+            return Some(Err(ArrowError::CDataInterface("the interpreter is exiting".to_owned())));
+        }
+        self.batches.next()
+    }
+}
+
+/// An `atexit` handler that waits for the threads that still read a table, whose call has failed or was interrupted.
+#[pyfunction]
+pub(crate) fn close_table_readers(py: Python<'_>) -> PyResult<()> {
+    let Some(process) = Process::find_current() else { return Ok(()) };
+    process.exit_signal.send_replace(true);
+    wait_for(py, process.exit_signal.closed())
 }
 
 /// Collects JSON Lines, and exports them once as a table.

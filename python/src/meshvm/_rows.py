@@ -2,8 +2,11 @@
 
 import json
 import os
+import sys
 from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
+
+from meshvm._error import MeshvmError
 
 
 class Table(Protocol):
@@ -14,6 +17,27 @@ class Table(Protocol):
 
 FilePath = str | os.PathLike[str]
 Rows = FilePath | Table | Iterable[Mapping[str, Any]]
+
+
+def prepare_table(table: Any) -> Any:
+    """Return `table` without the Polars types that its Arrow stream would misrepresent."""
+    polars = sys.modules.get("polars")
+    if polars is None or not isinstance(table, polars.DataFrame):
+        return table
+
+    def convert_type(name: str, dtype: Any) -> Any:
+        # The stream has the memory address of each object.
+        if dtype == polars.Object:
+            raise MeshvmError(f"the table: the column {json.dumps(name)} has the type Object; convert it to strings")
+        if isinstance(dtype, polars.List | polars.Array):
+            return polars.List(convert_type(name, dtype.inner))
+        if isinstance(dtype, polars.Struct):
+            return polars.Struct({field.name: convert_type(name, field.dtype) for field in dtype.fields})
+        # Polars gives a Null array a buffer, which the Arrow format does not have.
+        return polars.Boolean if dtype == polars.Null else dtype
+
+    dtypes = {name: convert_type(name, dtype) for name, dtype in table.schema.items()}
+    return polars.DataFrame([column.cast(dtypes[column.name]) for column in table.get_columns()])
 
 
 def encode_value(value: object) -> str:

@@ -1,26 +1,23 @@
-//! Converts Parquet and Arrow record batches to JSON Lines, one line for each row.
+//! Converts Arrow record batches to JSON Lines, one line for each row.
 
 use std::collections::HashSet;
-use std::fs::File;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow_array::{RecordBatch, RecordBatchReader, new_empty_array};
-use arrow_schema::{FieldRef, Schema};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use parquet::errors::ParquetError;
+use arrow_array::cast::AsArray;
+use arrow_array::{Array, OffsetSizeTrait, RecordBatch, RecordBatchReader, new_empty_array};
+use arrow_schema::{DataType, FieldRef, Schema};
 
 use super::arrow_values::{ObjectEncoder, create_encoder};
 use super::chunks::{Block, CHUNK_BYTES, JsonLines};
+use super::pandas_index::{append_range_index, is_redundant_index};
 use super::rows::RowLayout;
 use super::template::find_column;
 use crate::{ClientError, Result};
 
 pub type RecordBatches = Box<dyn RecordBatchReader + Send>;
 
-/// Bounds a block whose size dictionary encoding hides.
-const BLOCK_ROW_COUNT_MAX: usize = 2048;
-/// The column in which pandas saves an index that has no name.
-const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
+pub(super) const BLOCK_ROW_COUNT_MAX: usize = 2048;
 
 struct Column {
     index: usize,
@@ -28,55 +25,79 @@ struct Column {
     has_declared_type: bool,
 }
 
-fn choose_block_length(row_count: usize, byte_count: usize) -> usize {
-    (CHUNK_BYTES / (byte_count / row_count.max(1)).max(1)).clamp(1, BLOCK_ROW_COUNT_MAX)
+fn choose_block_length(batch: &RecordBatch) -> usize {
+    let mut length = batch.num_rows().min(BLOCK_ROW_COUNT_MAX);
+    loop {
+        let byte_count: usize = batch.columns().iter().map(|array| measure_array(&array.slice(0, length))).sum();
+        if length == 1 || byte_count < 2 * CHUNK_BYTES {
+            return length;
+        }
+        length = (length * CHUNK_BYTES / byte_count).max(1);
+    }
 }
 
-pub(super) fn open_parquet(file: File) -> Result<RecordBatches, ParquetError> {
-    let builder = ParquetRecordBatchReaderBuilder::try_new(file)?;
-    let groups = builder.metadata().row_groups().iter();
-    let lengths = groups.map(|group| choose_block_length(group.num_rows() as usize, group.total_byte_size() as usize));
-    let batch_length = lengths.min().unwrap_or(1);
-    Ok(Box::new(builder.with_batch_size(batch_length).build()?))
+/// Returns the size of the values of `array`. A value that several elements share counts for each.
+fn measure_array(array: &dyn Array) -> usize {
+    fn get_range<Offset: OffsetSizeTrait>(offsets: &[Offset]) -> Range<usize> {
+        offsets[0].as_usize()..offsets[offsets.len() - 1].as_usize()
+    }
+    let measure_range =
+        |values: &dyn Array, range: Range<usize>| measure_array(&values.slice(range.start, range.len()));
+    let value_bytes = match array.data_type() {
+        DataType::Utf8View => array.as_string_view().lengths().map(|length| length as usize).sum(),
+        DataType::BinaryView => array.as_binary_view().lengths().map(|length| length as usize).sum(),
+        DataType::Struct(_) => array.as_struct().columns().iter().map(|column| measure_array(column)).sum(),
+        DataType::List(_) => {
+            measure_range(array.as_list::<i32>().values(), get_range(array.as_list::<i32>().offsets()))
+        }
+        DataType::LargeList(_) => {
+            measure_range(array.as_list::<i64>().values(), get_range(array.as_list::<i64>().offsets()))
+        }
+        DataType::Map(..) => measure_range(array.as_map().entries(), get_range(array.as_map().offsets())),
+        DataType::Dictionary(..) => {
+            let values = array.as_any_dictionary().values();
+            values.get_buffer_memory_size() / values.len().max(1) * array.len()
+        }
+        _ => array.to_data().get_slice_memory_size().unwrap_or(0),
+    };
+    array.len() + value_bytes
 }
 
-pub(super) fn convert_batches(file_name: String, mut batches: RecordBatches, layout: RowLayout) -> Result<JsonLines> {
+/// `row_count` is that of all `batches`, if it is known.
+pub(super) fn convert_batches(
+    file_name: String,
+    batches: RecordBatches,
+    row_count: Option<usize>,
+    mut layout: RowLayout,
+) -> Result<JsonLines> {
     let name = file_name.clone();
     let refuse = move |message| ClientError::InvalidFile { file_name: name.clone(), message };
+    let mut batches = append_range_index(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
-    // What `export` writes: the names, and one column that is the whole payload.
-    let is_nested = !layout.is_explicit
-        && !layout.converts_values()
-        && columns.len() == layout.names.len() + 1
-        && columns.iter().all(|column| {
-            let title = column.field.name();
-            title == layout.payload_field || layout.names.iter().any(|(field, _)| title == field)
-        });
+    layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));
+    let has_options = layout.is_explicit || layout.converts_values();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
-    let mut block_length = 0;
-    let blocks = std::iter::from_fn(move || -> Option<Block> {
-        let mut batch = rest.take()?;
-        while batch.num_rows() == 0 {
-            batch = match batches.next()?.map_err(|error| refuse(error.to_string())) {
-                Ok(batch) => batch,
-                Err(error) => return Some(Box::new(|_| Err(error))),
-            };
-            let byte_counts = batch.columns().iter().map(|array| array.to_data().get_slice_memory_size().unwrap_or(0));
-            block_length = choose_block_length(batch.num_rows(), byte_counts.sum());
-        }
-        let length = block_length.min(batch.num_rows());
-        rest = Some(batch.slice(length, batch.num_rows() - length));
-        let (file_name, columns, first_line_number) = (name.clone(), columns.clone(), line_number);
-        line_number += length as u64;
-        Some(Box::new(move |output| {
-            write_rows(&batch.slice(0, length), &columns, output).map_err(|(index, message)| ClientError::InvalidLine {
-                file_name,
-                line_number: first_line_number + index as u64,
-                message,
-            })
-        }))
-    });
-    Ok(JsonLines::from_blocks(file_name, blocks).with_flat_layout((!is_nested).then_some(layout)))
+    let blocks =
+        std::iter::from_fn(move || -> Option<Block> {
+            let mut batch = rest.take()?;
+            while batch.num_rows() == 0 {
+                batch = match batches.next()?.map_err(|error| refuse(error.to_string())) {
+                    Ok(batch) => batch,
+                    Err(error) => return Some(Box::new(|_| Err(error))),
+                };
+            }
+            let length = choose_block_length(&batch);
+            rest = Some(batch.slice(length, batch.num_rows() - length));
+            let (file_name, columns, first_line_number) = (name.clone(), columns.clone(), line_number);
+            line_number += length as u64;
+            Some(Box::new(move |output| {
+                write_rows(&batch.slice(0, length), &columns, output).map_err(|(index, message)| {
+                    ClientError::InvalidLine { file_name, line_number: first_line_number + index as u64, message }
+                })
+            }))
+        });
+    Ok(JsonLines::from_blocks(file_name, blocks)
+        .with_flat_layout((!layout.has_payload_column || has_options).then_some(layout)))
 }
 
 /// Refuses a schema that no row could be converted from.
@@ -95,7 +116,7 @@ fn select_columns(schema: &Schema, layout: &RowLayout) -> Result<Vec<Column>, St
         if !used_titles.insert(field.name()) {
             return Err(format!("the table has the column {:?} more than once", field.name()));
         }
-        if field.name() != PANDAS_INDEX_COLUMN || name_indexes.contains(&index) {
+        if !is_redundant_index(schema, field) || name_indexes.contains(&index) {
             columns.push(Column { index, field: field.clone(), has_declared_type });
         }
     }

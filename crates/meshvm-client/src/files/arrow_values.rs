@@ -1,12 +1,13 @@
 //! Writes the elements of Arrow arrays as JSON. `arrow-json` would turn NaN into null and decimals into floats.
 
+use std::fmt::Display;
 use std::io::Write;
 use std::ops::Range;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
 use arrow_array::{Array, ArrayAccessor, ArrayRef, OffsetSizeTrait};
-use arrow_schema::extension::{ExtensionType, Json, Uuid};
+use arrow_schema::extension::{Bool8, ExtensionType, Json, Uuid};
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
 use chrono::{NaiveTime, Timelike};
 
@@ -51,7 +52,16 @@ pub(super) fn create_encoder<'a>(
     prefers_text: bool,
 ) -> Result<Encoder<'a>, String> {
     use TimeUnit::{Microsecond, Millisecond, Nanosecond, Second};
+    let refuse =
+        |name: &dyn Display| Err(format!("the column {:?} has the type {name}; cast it to a string", field.name()));
+    let extension = field.extension_type_name();
+    if let Some(name) = extension.filter(|name| ![Bool8::NAME, Json::NAME, Uuid::NAME].contains(name)) {
+        return refuse(&name);
+    }
     let encode: Encoder = match array.data_type() {
+        DataType::Int8 if extension == Some(Bool8::NAME) => encode_with(|index, output| {
+            write_member(b"", &(array.as_primitive::<Int8Type>().value(index) != 0), output)
+        }),
         DataType::Null => encode_with(|_, output| output.extend_from_slice(b"null")),
         DataType::Boolean => encode_with(|index, output| write_member(b"", &array.as_boolean().value(index), output)),
         DataType::Int8 => encode_integers::<Int8Type>(array, prefers_text),
@@ -108,7 +118,7 @@ pub(super) fn create_encoder<'a>(
             let encode = create_encoder(field, dictionary.values(), prefers_text)?;
             Box::new(move |index, output| encode(keys[index], output))
         }
-        other => return Err(format!("the column {:?} has the type {other}; cast it to a string", field.name())),
+        other => return refuse(other),
     };
     let Some(nulls) = array.nulls() else { return Ok(encode) };
     Ok(Box::new(move |index, output| {

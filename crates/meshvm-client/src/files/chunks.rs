@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -13,8 +12,11 @@ use twox_hash::XxHash3_128;
 
 use super::rows::RowLayout;
 use super::text::TextReader;
-use super::{BYTE_ORDER_MARK, LINE_BYTES_MAX, RowShape, convert_read_error, convert_spool_error};
-use crate::task_stream::run_blocking;
+use super::{
+    BYTE_ORDER_MARK, LINE_BYTES_MAX, PARSER_STACK_BYTES, RowShape, convert_read_error, convert_spool_error,
+    run_on_parser_stack,
+};
+use crate::task_stream::{run_blocking, run_conversion};
 use crate::{ClientError, Result};
 
 /// Small enough that a chunk stays in a core's cache from reading to compression.
@@ -107,7 +109,13 @@ impl Cursor {
                 *offset += CHUNK_BYTES as u64;
                 claim
             }
-            Self::Blocks(blocks) => blocks.next().map(Claim::Block),
+            Self::Blocks(blocks) => match run_conversion(|| Ok(blocks.next())) {
+                Ok(block) => block.map(Claim::Block),
+                Err(error) => {
+                    *blocks = Box::new(std::iter::empty());
+                    Some(Claim::Block(Box::new(|_| Err(error))))
+                }
+            },
         }
     }
 }
@@ -141,7 +149,7 @@ impl JsonLines {
             Cursor::File { file, .. } => return Ok(JsonLinesFile { flat_layout, ..file }),
             Cursor::Blocks(blocks) => blocks,
         };
-        run_blocking(move || {
+        let spool = move || {
             let convert_error = |error| convert_spool_error(&name, error);
             let (mut file, mut buffer, mut length) = (tempfile::tempfile().map_err(convert_error)?, Vec::new(), 0);
             for write_block in blocks {
@@ -151,8 +159,8 @@ impl JsonLines {
                 length += buffer.len() as u64;
             }
             Ok(JsonLinesFile { type_causes, flat_layout, ..JsonLinesFile::new(name, file, length) })
-        })
-        .await
+        };
+        run_blocking(|| run_on_parser_stack(spool)).await
     }
 
     /// Starts threads that call `convert_row` with the names and the payload of each row, and `convert_chunk` with
@@ -172,13 +180,13 @@ impl JsonLines {
             thread_count = file.length.div_ceil(CHUNK_BYTES as u64).clamp(1, thread_count as u64) as usize;
         }
         let (order_sender, order_receiver) = mpsc::channel(thread_count * READ_AHEAD_PER_THREAD);
-        let (cursor, is_exhausted) = (Arc::new(Mutex::new(self.cursor)), Arc::<AtomicBool>::default());
+        let cursor = Arc::new(Mutex::new(self.cursor));
         for _ in 0..thread_count {
             let (cursor, order_sender, convert_row) = (cursor.clone(), order_sender.clone(), convert_row.clone());
-            let (flat_layout, is_exhausted) = (self.flat_layout.clone(), is_exhausted.clone());
-            thread::spawn(move || {
+            let flat_layout = self.flat_layout.clone();
+            let parse_chunks = move || {
                 let (mut buffer, mut document) = (Vec::new(), Vec::new());
-                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender, &is_exhausted) {
+                let mut parse_chunk = |claim| {
                     let (text, read_outcome) = match claim {
                         Claim::Range(file, offset) => match file.read_chunk(offset, &mut buffer) {
                             Ok(text) => (text, Ok(())),
@@ -200,26 +208,26 @@ impl JsonLines {
                         Ok(())
                     });
                     let (hash, output) = (XxHash3_128::oneshot(text), convert_chunk(rows));
-                    let _ = sender.send(ParsedChunk { output, hash, line_count, line_outcome, read_outcome });
+                    Ok(ParsedChunk { output, hash, line_count, line_outcome, read_outcome })
+                };
+                while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender) {
+                    let _ = sender.send(run_conversion(|| parse_chunk(claim)));
                 }
-            });
+            };
+            let thread = thread::Builder::new().stack_size(PARSER_STACK_BYTES).spawn(parse_chunks);
+            thread.expect("the process can start a thread");
         }
-        ChunkStream { name: self.name, order_receiver, is_exhausted, next_line_number: 1, error: None }
+        ChunkStream { name: self.name, order_receiver, next_line_number: 1, error: None }
     }
 }
 
-/// Takes the next chunk and its position in the output; `None` at the end, after a panic of another thread, or when the
-/// consumer is gone.
+/// Takes the next chunk and its position in the output; `None` at the end, or when the consumer is gone.
 fn claim_in_order<T>(
     cursor: &Mutex<Cursor>,
     order_sender: &mpsc::Sender<oneshot::Receiver<T>>,
-    is_exhausted: &AtomicBool,
 ) -> Option<(Claim, oneshot::Sender<T>)> {
-    let mut cursor = cursor.lock().ok()?;
-    let Some(claim) = cursor.claim_chunk() else {
-        is_exhausted.store(true, Ordering::Release);
-        return None;
-    };
+    let mut cursor = cursor.lock().expect("`claim_chunk` catches the panics of the source");
+    let claim = if order_sender.is_closed() { None } else { cursor.claim_chunk() }?;
     let (sender, receiver) = oneshot::channel();
     order_sender.blocking_send(receiver).ok()?;
     Some((claim, sender))
@@ -264,9 +272,7 @@ pub(crate) struct Chunk<Output> {
 /// Dropping it ends the threads.
 pub(crate) struct ChunkStream<Output> {
     name: String,
-    order_receiver: mpsc::Receiver<oneshot::Receiver<ParsedChunk<Output>>>,
-    /// Whether the source has ended. A panic of the source also closes `order_receiver`.
-    is_exhausted: Arc<AtomicBool>,
+    order_receiver: mpsc::Receiver<oneshot::Receiver<Result<ParsedChunk<Output>>>>,
     next_line_number: u64,
     error: Option<ClientError>,
 }
@@ -278,10 +284,9 @@ impl<Output> ChunkStream<Output> {
             return Err(error);
         }
         let Some(receiver) = self.order_receiver.recv().await else {
-            assert!(self.is_exhausted.load(Ordering::Acquire), "a parser thread panicked");
             return Ok(None);
         };
-        let parsed = receiver.await.expect("a parser thread panicked");
+        let parsed = receiver.await.expect("a parser thread catches its panics")?;
         let first_line_number = self.next_line_number;
         self.next_line_number += parsed.line_count;
         self.error = match parsed.line_outcome {

@@ -2,10 +2,12 @@
 
 use std::collections::HashSet;
 use std::fmt;
+use std::net::Ipv4Addr;
 use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
 
-use super::CsvOptions;
 use super::csv_numbers::{Notation, Number, is_digits, is_negative, normalize_number, parse_number, split_amount};
+use super::csv_rows::truncate_text;
 use crate::json::write_member;
 
 /// A column with numbers and up to this many other texts is taken for numbers with missing values.
@@ -81,34 +83,35 @@ impl FromStr for DecimalSeparator {
     }
 }
 
-/// How the cells of one column become JSON.
-#[derive(Clone, Debug)]
-pub(super) struct CellFormat {
-    pub(super) column_type: ColumnType,
-    decimal_separator: DecimalSeparator,
-    notation: Notation,
-    /// The number drops the currency, so a column may have only one.
-    currency: Option<String>,
-}
+/// The first currency that any thread has read in a column. A number drops it, so the column may have no other.
+#[derive(Clone, Default)]
+pub(super) struct Currency(Arc<OnceLock<String>>);
 
-impl fmt::Display for CellFormat {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.column_type.fmt(formatter)?;
-        self.currency.iter().try_for_each(|currency| write!(formatter, " and the currency {currency}"))
+impl Currency {
+    pub(super) fn check_cell(&self, cell: &str) -> Result<(), String> {
+        let Some(found) = find_currency(cell) else { return Ok(()) };
+        match self.0.get_or_init(|| found.to_owned()) {
+            expected if expected == found => Ok(()),
+            expected => Err(format!("{:?} does not have the currency {expected} of other cells", truncate_text(cell))),
+        }
     }
 }
 
+/// How the cells of one column become JSON.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CellFormat {
+    pub(super) column_type: ColumnType,
+    /// `None` if neither an option nor a sampled cell has decided it.
+    pub(super) decimal_separator: Option<DecimalSeparator>,
+    notation: Notation,
+}
+
 impl CellFormat {
-    pub(super) const STR: &Self = &Self {
-        column_type: ColumnType::Str,
-        decimal_separator: DecimalSeparator::Point,
-        notation: Notation::Plain,
-        currency: None,
-    };
+    pub(super) const STR: Self =
+        Self { column_type: ColumnType::Str, decimal_separator: None, notation: Notation::Plain };
 
     pub(super) fn declare(column_type: ColumnType, decimal_separator: Option<DecimalSeparator>) -> Self {
-        let decimal_separator = decimal_separator.unwrap_or(DecimalSeparator::Point);
-        Self { column_type, decimal_separator, notation: Notation::Declared, currency: None }
+        Self { column_type, decimal_separator, notation: Notation::Declared }
     }
 
     /// Chooses the format of a column from `cells`, its non-empty sampled cells. Returns the index of a cell as the
@@ -116,10 +119,10 @@ impl CellFormat {
     pub(super) fn infer(
         cells: &[&str],
         declared_type: Option<ColumnType>,
-        options: &CsvOptions,
+        declared_separator: Option<DecimalSeparator>,
         delimiter: u8,
     ) -> Result<Self, usize> {
-        let (is_declared, declared_separator) = (declared_type.is_some(), options.decimal_separator);
+        let is_declared = declared_type.is_some();
         let notation = match declared_type {
             Some(column_type) if column_type.is_numeric() => Notation::Declared,
             Some(column_type) => return Ok(Self::declare(column_type, declared_separator)),
@@ -136,7 +139,7 @@ impl CellFormat {
         // A declared column is read up to its first invalid cell, so the cells before that decide the separator.
         let number_count = with_point.iter().chain(&with_comma).map(Vec::len).max().unwrap_or(0);
         if number_count < cells.len() && !is_declared {
-            return Ok(Self::STR.clone());
+            return Ok(Self::STR);
         }
         let find_comma = || cells.iter().position(|cell| cell.contains(','));
         let is_comma_delimited = delimiter == b',';
@@ -144,16 +147,20 @@ impl CellFormat {
             [with_point, with_comma].map(|numbers| numbers.filter(|numbers| numbers.len() == number_count));
         let (numbers, decimal_separator) = match candidates {
             [None, None] => unreachable!("one separator is a candidate"),
-            [Some(numbers), None] => (numbers, DecimalSeparator::Point),
-            // Where commas delimit cells, "1,2" is as likely a list as a number.
-            [None, Some(numbers)] => match find_comma() {
-                Some(index) if is_comma_delimited && declared_separator.is_none() && !is_declared => return Err(index),
-                _ => (numbers, DecimalSeparator::Comma),
-            },
+            [Some(numbers), None] => (numbers, Some(DecimalSeparator::Point)),
+            // Where commas delimit cells, "1,2" is as likely a list as a number, and `123.456.789` a code.
+            [None, Some(_)]
+                if declared_separator.is_none()
+                    && !is_declared
+                    && (is_comma_delimited || cells.iter().all(|cell| cell.parse::<Ipv4Addr>().is_ok())) =>
+            {
+                return Err(find_comma().or(cells.iter().position(|cell| cell.contains('.'))).unwrap_or(0));
+            }
+            [None, Some(numbers)] => (numbers, Some(DecimalSeparator::Comma)),
             [Some(numbers), Some(others)] => {
                 match numbers.iter().zip(&others).position(|(left, right)| left != right) {
                     Some(index) if !is_comma_delimited || find_comma().is_some() => return Err(index),
-                    _ => (numbers, DecimalSeparator::Point),
+                    index => (numbers, index.map(|_| DecimalSeparator::Point)),
                 }
             }
         };
@@ -163,16 +170,24 @@ impl CellFormat {
             None if numbers.iter().all(|number| number.to_float(notation).is_some()) => ColumnType::Float,
             None => ColumnType::Str,
         };
-        let currency = is_declared.then(|| cells.iter().find_map(|cell| find_currency(cell))).flatten();
-        Ok(Self { column_type, decimal_separator, notation, currency: currency.map(str::to_owned) })
+        Ok(Self { column_type, decimal_separator, notation })
+    }
+
+    /// Returns the format for `cell`, which decides the separator by itself if the sample has not. `None` if it cannot.
+    pub(super) fn decide_separator(self, cell: &str, delimiter: u8) -> Option<Self> {
+        if self.decimal_separator.is_some() || !self.column_type.is_numeric() || !cell.contains(['.', ',']) {
+            return Some(self);
+        }
+        let declared_type = (self.notation != Notation::Plain).then_some(self.column_type);
+        Some(Self {
+            decimal_separator: Self::infer(&[cell], declared_type, None, delimiter).ok()?.decimal_separator,
+            ..self
+        })
     }
 
     /// Appends `cell` as JSON on one line; `None` if it does not have this format.
     pub(super) fn write_cell(&self, cell: &str, output: &mut Vec<u8>) -> Option<()> {
-        let Self { decimal_separator, notation, .. } = *self;
-        if self.currency.as_ref().is_some_and(|expected| find_currency(cell).is_some_and(|found| found != expected)) {
-            return None;
-        }
+        let (decimal_separator, notation) = (self.decimal_separator.unwrap_or(DecimalSeparator::Point), self.notation);
         match self.column_type {
             ColumnType::Str => write_member(b"", cell, output),
             _ if cell.is_empty() => output.extend_from_slice(b"null"),

@@ -1,16 +1,19 @@
 //! Finds the header and the delimiter of CSV, and tells data rows from others.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::CsvOptions;
+use super::csv_delimiter::{DELIMITERS, choose_delimiter};
 use super::csv_rows::{Row, RowBlock, RowParser, truncate_text};
 use super::rows::RowLayout;
 use super::template::{find_column, is_same_title};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must end within this many bytes.
 pub(super) const HEADER_SEARCH_BYTES: usize = 256 << 10;
+/// The lines after a single title within which a wider header is sought.
+const SUBTITLE_LINE_COUNT_MAX: usize = 100;
 
 #[derive(Clone)]
 pub(super) struct Header {
@@ -20,28 +23,50 @@ pub(super) struct Header {
     pub(super) name_indexes: Vec<Vec<usize>>,
     /// The offset of the first data row in the text.
     pub(super) end_offset: usize,
+    /// The number of `titles` that are not empty.
+    title_count: usize,
 }
 
 impl Header {
     /// Returns the first row of `text` that has the columns of `layout` under any delimiter, or `options.columns`.
-    pub(super) fn find(text: &str, layout: &RowLayout, options: &CsvOptions) -> Option<Self> {
-        let line_offsets = text.match_indices(['\r', '\n']).map(|(index, _)| index + 1);
-        [0].into_iter().chain(line_offsets).take_while(|&offset| offset < HEADER_SEARCH_BYTES).find_map(|offset| {
+    pub(super) fn find(text: &str, layout: &RowLayout, options: &CsvOptions) -> Result<Option<Self>, String> {
+        let line_offsets = [0].into_iter().chain(text.match_indices(['\r', '\n']).map(|(index, _)| index + 1));
+        if !options.columns.is_empty() {
+            let sample =
+                &text[..line_offsets.clone().find(|&offset| offset >= HEADER_SEARCH_BYTES).unwrap_or(text.len())];
+            let titles = options.columns.iter().map(|title| title.trim().to_owned()).collect();
+            let Some(header) = Self::new(b',', titles, 0, layout).filter(|_| !sample.trim().is_empty()) else {
+                return Ok(None);
+            };
+            return Ok(Some(Self {
+                delimiter: choose_delimiter(sample, &header.name_indexes.concat(), options)?,
+                ..header
+            }));
+        }
+        let parse_row =
+            |delimiter, offset| RowParser::new(delimiter, options.quote_style).parse_first_row(&text[offset..]);
+        let parse_header = |offset| {
             let candidates = DELIMITERS.into_iter().filter_map(|delimiter| {
-                let (cells, rest) = RowParser::new(delimiter, options.quote_style).parse_first_row(&text[offset..])?;
-                let (rank, titles, end_offset) = match options.columns.len() {
-                    0 => (usize::MAX - cells.len(), cells, text.len() - rest.len()),
-                    count => {
-                        let titles = options.columns.iter().map(|title| title.trim().to_owned()).collect();
-                        // In `a;1,5;2,5` the commas are decimal separators.
-                        (2 * count.abs_diff(cells.len()) + usize::from(delimiter == b',' && count > 1), titles, 0)
-                    }
-                };
-                let name_indexes = layout.locate_columns(&titles).ok().filter(|_| end_offset <= HEADER_SEARCH_BYTES)?;
-                Some((rank, Self { delimiter, titles, name_indexes, end_offset }))
+                let (cells, rest) = parse_row(delimiter, offset)?;
+                Self::new(delimiter, cells, text.len() - rest.len(), layout)
             });
-            candidates.min_by_key(|(rank, _)| *rank).map(|(_, header)| header)
-        })
+            candidates.min_by_key(|header| Reverse(header.titles.len()))
+        };
+        let mut line_offsets = line_offsets.take_while(|&offset| offset < HEADER_SEARCH_BYTES);
+        let Some(first) = line_offsets.find_map(parse_header) else { return Ok(None) };
+        // The title of a sheet may equal the name of its only key column.
+        let later_offsets = line_offsets.take(if first.title_count == 1 { SUBTITLE_LINE_COUNT_MAX } else { 0 });
+        let wider_header = later_offsets.filter_map(parse_header).find(|header| {
+            header.title_count > 1
+                && parse_row(header.delimiter, header.end_offset).is_some_and(|(cells, _)| cells.len() > 1)
+        });
+        Ok(Some(wider_header.unwrap_or(first)))
+    }
+
+    fn new(delimiter: u8, titles: Vec<String>, end_offset: usize, layout: &RowLayout) -> Option<Self> {
+        let name_indexes = layout.locate_columns(&titles).ok().filter(|_| end_offset <= HEADER_SEARCH_BYTES)?;
+        let title_count = titles.iter().filter(|title| !title.is_empty()).count();
+        Some(Self { delimiter, titles, name_indexes, end_offset, title_count })
     }
 
     pub(super) fn is_name_column(&self, index: usize) -> bool {
@@ -52,25 +77,35 @@ impl Header {
     /// file, whereas one row of another length has lost or gained a delimiter.
     pub(super) fn infer_row_lengths(&self, sample: &RowBlock, options: &CsvOptions) -> Option<RangeInclusive<usize>> {
         let mut row_counts = BTreeMap::new();
-        for row in sample.iter_rows().filter(|&row| !self.is_repeated_by(row)) {
+        for row in sample.iter_rows().filter(|&row| self.title_count == 1 || !self.is_repeated_by(row)) {
             *row_counts.entry(row.len()).or_insert(0_u64) += 1;
         }
         let (&usual_length, _) = row_counts.iter().max_by_key(|(_, row_count)| **row_count)?;
-        let titled_length = self.titles.iter().rposition(|title| !title.is_empty()).map_or(0, |index| index + 1);
-        let length_min = if options.allows_short_rows { 0 } else { usual_length.min(titled_length) };
+        let length_min = if options.allows_short_rows { 0 } else { usual_length.min(self.get_titled_length()) };
         Some(length_min..=self.titles.len().max(*row_counts.keys().next()?))
     }
 
     /// Returns whether `row` has data, and is not the header again, as in concatenated files.
     pub(super) fn check_row(&self, row: Row, lengths: &RangeInclusive<usize>) -> Result<bool, String> {
+        let has_header_row = self.end_offset > 0;
         if self.is_repeated_by(row) {
-            return Ok(false);
+            if self.title_count > 1 {
+                return Ok(false);
+            } else if has_header_row && row.iter_cells().zip(&self.titles).all(|(cell, title)| cell == title) {
+                return Err(
+                    "the row could be data or a repeated header; delete it, or replace the header with --columns"
+                        .to_owned(),
+                );
+            }
         }
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
         if self.name_indexes.iter().flatten().all(has_title) {
             let is_title = |cell: &&str| !cell.is_empty() && find_column(&self.titles, cell).is_some();
             if 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2) {
                 return Err("the row is a second header with other columns; import each file by itself".to_owned());
+            }
+            if has_header_row && row.iter_cells().skip(self.get_titled_length()).any(|cell| !cell.is_empty()) {
+                return Err("the row is a second header with more columns; delete the title rows above it".to_owned());
             }
         }
         let hint = if row.len() < *lengths.start() {
@@ -81,6 +116,10 @@ impl Header {
             return Ok(true);
         };
         Err(format!("the row has {} cells, but the header has {}; {hint}", row.len(), self.titles.len()))
+    }
+
+    fn get_titled_length(&self) -> usize {
+        self.titles.iter().rposition(|title| !title.is_empty()).map_or(0, |index| index + 1)
     }
 
     fn is_repeated_by(&self, row: Row) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::CsvOptions;
 use super::chunks::{Block, CHUNK_BYTES};
-use super::csv_columns::{CellFormat, ColumnType, find_non_numeric_outlier};
+use super::csv_columns::{CellFormat, ColumnType, Currency, find_non_numeric_outlier};
 use super::csv_header::{HEADER_SEARCH_BYTES, Header, describe_missing_header};
 use super::csv_numbers::is_rounded_number;
 use super::csv_rows::{Row, RowBlock, RowError, RowParser, count_line_breaks, get_valid_lines, truncate_text};
@@ -18,7 +18,7 @@ use crate::{ClientError, Result};
 
 /// Column types are inferred from this many bytes of rows.
 const SAMPLE_BYTES: usize = 8 << 20;
-/// A slow feed delivers its sample in parts. A column's format is final once it rests on this many cells.
+/// A slow feed delivers its sample in parts. A column's decimal separator is final once it rests on this many cells.
 const PROVISIONAL_CELL_COUNT_MAX: usize = 1000;
 /// A slow feed is refused once it has delivered this many lines without a header.
 const TITLE_LINE_COUNT_MAX: u64 = 100;
@@ -31,6 +31,11 @@ struct Column {
     json_prefix: Vec<u8>,
     /// `None` until a cell has content.
     format: Option<CellFormat>,
+    currency: Currency,
+    /// Whether an empty cell was stored as text while `format` was `None`.
+    has_stored_text: bool,
+    /// The type that the cells of a feed have turned out to need, after some were stored with another.
+    required_type: Option<ColumnType>,
     /// The cells on which `format` rests and their line numbers; `None` once it is final.
     sample: Option<Vec<(u64, String)>>,
 }
@@ -78,8 +83,10 @@ impl CsvBlocks {
             let (lines, outcome) = reader.read_block(SAMPLE_BYTES);
             sample.extend(lines);
             let text = get_valid_lines(&sample);
-            if let Some(header) = Header::find(text, &layout, &options) {
-                break (header, outcome);
+            match Header::find(text, &layout, &options) {
+                Ok(Some(header)) => break (header, outcome),
+                Ok(None) => {}
+                Err(message) => return Err(ClientError::InvalidFile { file_name, message }),
             }
             let line_number = count_line_breaks(text.as_bytes()) + 1;
             if text.len() < sample.len().min(HEADER_SEARCH_BYTES) {
@@ -174,14 +181,23 @@ impl Schema {
                 let sample = (!is_name_column || declared_types[index].is_some()).then(Vec::new);
                 let format =
                     declared_types[index].map(|declared| CellFormat::declare(declared, options.decimal_separator));
-                payload_columns.push(Column { index, name, json_prefix, format, sample });
+                payload_columns.push(Column {
+                    index,
+                    name,
+                    json_prefix,
+                    format,
+                    currency: Currency::default(),
+                    has_stored_text: false,
+                    required_type: None,
+                    sample,
+                });
             }
         }
         Ok(Self { file_name, layout, options, header, declared_types, payload_columns, row_lengths: None })
     }
 
-    /// Adds `block` to the sample, and returns the `type_causes`. Earlier rows are already stored, so a later block can
-    /// only give an empty column its type, or widen `int` to `float`.
+    /// Adds `block` to the sample, and returns the `type_causes`. Earlier rows are already stored, so a later block
+    /// cannot change the type of their cells.
     fn infer_formats(&mut self, block: &RowBlock) -> Result<Vec<String>> {
         let is_first_sample = self.row_lengths.is_none();
         self.row_lengths = self.row_lengths.take().or_else(|| self.header.infer_row_lengths(block, &self.options));
@@ -200,6 +216,11 @@ impl Schema {
                 let has_empty_cell = cells.len() < rows.len();
                 type_causes.extend(self.infer_format(column, &cells, &line_numbers, has_empty_cell)?);
             }
+            let is_stored_as_text =
+                |row: &Row| row.get_cell(column.index).is_empty() && !self.layout.is_null_marker("");
+            column.has_stored_text |= column.format.is_none()
+                && !self.header.titles[column.index].is_empty()
+                && rows.iter().any(is_stored_as_text);
             column.sample = (cells.len() < PROVISIONAL_CELL_COUNT_MAX)
                 .then(|| line_numbers.into_iter().zip(cells.into_iter().map(str::to_owned)).collect());
         }
@@ -219,18 +240,13 @@ impl Schema {
         has_empty_cell: bool,
     ) -> Result<Option<String>> {
         let (name, declared_type) = (&column.name, self.declared_types[column.index]);
-        let infer = |cells| CellFormat::infer(cells, declared_type, &self.options, self.header.delimiter);
-        let format = infer(cells).map_err(|index| {
-            let message = format!(
-                "{:?} in the column {name:?} is ambiguous; pass --decimal-separator . or --decimal-separator , for \
-                 numbers, or --column-type '{name}=str' for text",
-                truncate_text(cells[index])
-            );
-            self.create_error(line_numbers[index], message)
-        })?;
+        let separator = column.get_format().decimal_separator.or(self.options.decimal_separator);
+        let infer = |cells| CellFormat::infer(cells, declared_type, separator, self.header.delimiter);
+        let format = infer(cells)
+            .map_err(|index| self.create_error(line_numbers[index], describe_ambiguity(cells[index], name)))?;
         let column_type = format.column_type;
-        match column.format.as_ref().map(|previous| (previous.column_type, column_type)) {
-            None if column_type == ColumnType::Str => {
+        match column.format.map(|stored| stored.column_type).or(column.has_stored_text.then_some(ColumnType::Str)) {
+            _ if column.format.is_none() && column_type == ColumnType::Str => {
                 if let Some((index, is_amount)) = find_non_numeric_outlier(cells) {
                     let cell = truncate_text(cells[index]);
                     let hint = match is_amount {
@@ -245,10 +261,12 @@ impl Schema {
                     );
                 }
             }
-            None | Some((ColumnType::Int, ColumnType::Float)) => {}
             // `convert_row` reports the cell that does not fit.
-            Some((previous, _)) if previous != column_type => return Ok(None),
-            Some(_) => {}
+            Some(stored_type) if stored_type != column_type => {
+                column.required_type = Some(column_type);
+                return Ok(None);
+            }
+            _ => {}
         }
         column.format = Some(format);
         let has_column_type =
@@ -286,7 +304,7 @@ impl Schema {
         write_member(b"", self.layout.payload_field, output);
         output.extend_from_slice(b":{");
         let mut separator: &[u8] = b"";
-        for column @ Column { index, name, .. } in &self.payload_columns {
+        for column @ Column { index, .. } in &self.payload_columns {
             let cell = row.get_cell(*index);
             // A column without a title appears only in the rows that fill it.
             if cell.is_empty() && self.header.titles[*index].is_empty() {
@@ -296,17 +314,33 @@ impl Schema {
             output.extend_from_slice(&column.json_prefix);
             if self.layout.is_null_marker(cell) {
                 output.extend_from_slice(b"null");
-            } else if column.get_format().write_cell(cell, output).is_none() {
-                return Err(format!(
-                    "{:?} does not have the type {} of the column {name:?}; correct it, or pass another type, such as \
-                     --column-type '{name}=str'",
-                    truncate_text(cell),
-                    column.get_format()
-                ));
+            } else {
+                self.convert_cell(column, cell, output)?;
             }
         }
         output.extend_from_slice(b"}}");
         Ok(())
+    }
+
+    fn convert_cell(&self, column: &Column, cell: &str, output: &mut Vec<u8>) -> Result<(), String> {
+        let name = &column.name;
+        let format = column.get_format().decide_separator(cell, self.header.delimiter);
+        let format = format.ok_or_else(|| describe_ambiguity(cell, name))?;
+        let changes_type = column.format.is_none() && column.required_type.is_some() && !cell.is_empty();
+        if changes_type || format.write_cell(cell, output).is_none() {
+            return Err(format!(
+                "{:?} does not have the type {} of the column {name:?}{}; correct it, or pass another type, such as \
+                 --column-type '{name}={}'",
+                truncate_text(cell),
+                format.column_type,
+                if changes_type { ", whose earlier cells were empty" } else { "" },
+                column.required_type.unwrap_or(ColumnType::Str)
+            ));
+        }
+        match self.declared_types[column.index].is_some_and(ColumnType::is_numeric) {
+            true => column.currency.check_cell(cell).map_err(|problem| format!("{problem} of the column {name:?}")),
+            false => Ok(()),
+        }
     }
 
     fn get_name_cell<'a>(&self, row: Row<'a>, index: usize, field: &str) -> Result<&'a str, String> {
@@ -329,7 +363,15 @@ impl Schema {
 }
 
 impl Column {
-    fn get_format(&self) -> &CellFormat {
-        self.format.as_ref().unwrap_or(CellFormat::STR)
+    fn get_format(&self) -> CellFormat {
+        self.format.unwrap_or(CellFormat::STR)
     }
+}
+
+fn describe_ambiguity(cell: &str, column_name: &str) -> String {
+    format!(
+        "{:?} in the column {column_name:?} is ambiguous; pass --decimal-separator . or --decimal-separator , for \
+         numbers, or --column-type '{column_name}=str' for text",
+        truncate_text(cell)
+    )
 }

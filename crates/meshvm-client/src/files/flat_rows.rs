@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use meshvm_document::{DocumentError, Item, NIL, encode_json, read_item, read_map, read_str, write_json};
 
-use super::csv_columns::{CellFormat, ColumnType, DecimalSeparator};
+use super::csv_columns::{CellFormat, ColumnType, Currency, DecimalSeparator};
 use super::csv_rows::truncate_text;
 use super::rows::RowLayout;
 use super::template::find_column;
@@ -25,11 +25,15 @@ impl RowLayout {
         }
         let mut values: Vec<_> =
             values.into_iter().map(|value| Cow::from(if self.is_null(value) { NIL } else { value })).collect();
-        for (name, column_type) in &self.column_types {
+        for ((name, column_type), currency) in self.column_types.iter().zip(&self.currencies) {
             if let Some(index) = find_column(&titles, name) {
-                let value = self.convert_value(&values[index], *column_type);
+                let value = self.convert_value(&values[index], *column_type, currency);
                 values[index] = value.map_err(|problem| format!("in the column {name:?}, {problem}"))?.into();
             }
+        }
+        if let Some(index) = titles.iter().position(|&title| self.has_payload_column && title == self.payload_field) {
+            *document = values.swap_remove(index).into_owned();
+            return Ok(());
         }
         let is_kept =
             |index: &usize| self.keeps_name_columns || !name_indexes.iter().flatten().any(|name| name == index);
@@ -59,7 +63,7 @@ impl RowLayout {
     }
 
     /// Reads a string as a CSV cell of `column_type`, and any other value as the cell that is its JSON text.
-    fn convert_value(&self, value: &[u8], column_type: ColumnType) -> Result<Vec<u8>, String> {
+    fn convert_value(&self, value: &[u8], column_type: ColumnType, currency: &Currency) -> Result<Vec<u8>, String> {
         let (mut text, mut json, mut document) = (Vec::new(), Vec::new(), Vec::new());
         let (cell, separator) = match read_str(value) {
             _ if value == NIL => return Ok(NIL.to_vec()),
@@ -74,6 +78,9 @@ impl RowLayout {
         }
         let outcome = CellFormat::declare(column_type, separator).write_cell(cell, &mut json);
         outcome.ok_or_else(|| format!("{:?} does not have the type {column_type}", truncate_text(cell)))?;
+        if column_type.is_numeric() {
+            currency.check_cell(cell)?;
+        }
         encode_json(&json, &mut document).map_err(|error| error.to_string())?;
         Ok(document)
     }

@@ -6,12 +6,16 @@ mod arrow_to_json;
 mod arrow_values;
 mod chunks;
 mod csv_columns;
+mod csv_delimiter;
 mod csv_header;
 mod csv_numbers;
 mod csv_rows;
 mod csv_to_json;
 mod flat_rows;
 mod options;
+mod pandas_index;
+mod parquet_footer;
+mod parquet_reader;
 mod rows;
 mod template;
 mod text;
@@ -19,22 +23,24 @@ mod text;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
+use std::thread;
 
 use encoding_rs::{Encoding, UTF_8};
 
 pub use self::arguments::{FileArguments, ImportArguments};
 pub use self::arrow_to_json::RecordBatches;
-use self::arrow_to_json::{convert_batches, open_parquet};
+use self::arrow_to_json::convert_batches;
 pub(crate) use self::chunks::{ChunkStream, JsonLinesFile, THREAD_COUNT_MAX};
 use self::chunks::{JsonLines, split_text};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::CsvBlocks;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
+use self::parquet_reader::open_parquet;
 use self::rows::RowLayout;
 pub(crate) use self::rows::{RowShape, check_length};
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
-use crate::task_stream::run_blocking;
+use crate::task_stream::{run_blocking, run_conversion};
 use crate::{ClientError, Result};
 
 /// The maximum length of a line of JSON or a row of CSV.
@@ -46,8 +52,22 @@ const ZSTD_SIGNATURE: &[u8] = b"\x28\xb5\x2f\xfd";
 /// `pzstd` starts its files with a skippable frame.
 const ZSTD_SKIPPABLE_SIGNATURE: &[u8] = b"\x50\x2a\x4d\x18";
 const BYTE_ORDER_MARK: &str = "\u{feff}";
+/// The Parquet reader takes several kilobytes for each level of a schema.
+const PARSER_STACK_BYTES: usize = 16 << 20;
 
 type Stream = Box<dyn Read + Send>;
+
+/// An empty stream that fails if its function returns false.
+struct EndCheck<F>(Option<F>);
+
+impl<F: FnOnce() -> bool> Read for EndCheck<F> {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        match self.0.take().is_none_or(|is_complete| is_complete()) {
+            true => Ok(0),
+            false => Err(io::Error::other(ClientError::ImportInterrupted)),
+        }
+    }
+}
 
 /// An open file or stream, with the name that error messages use.
 pub struct Source {
@@ -93,15 +113,24 @@ impl Source {
         Self { name: name.to_owned(), content: Content::Batches(batches), stop_signal: None }
     }
 
-    /// Takes blocks of whole UTF-8 JSON lines, which go to the parsers without decoding or copying.
+    /// Takes blocks of whole UTF-8 JSON lines, which go to the parsers without decoding or copying. An import
+    /// stores all of them, so their producer must end them when it requests a stop.
     pub fn from_json_blocks(name: &str, blocks: impl Iterator<Item = Result<Vec<u8>>> + Send + 'static) -> Self {
         Self { name: name.to_owned(), content: Content::JsonBlocks(Box::new(blocks)), stop_signal: None }
     }
 
-    /// Makes a stream pass its lines on as they arrive, until `stop_signal` ends it. Returns whether it is a stream.
+    /// Calls `is_complete` at the end of a stream. If it returns false, the import is interrupted after the last whole
+    /// row. A signal to a whole pipeline also ends its writer, possibly within a row and before `request_stop`.
+    pub fn with_end_check(self, is_complete: impl FnOnce() -> bool + Send + 'static) -> Self {
+        let Content::Stream(stream) = self.content else { return self };
+        Self { content: Content::Stream(Box::new(stream.chain(EndCheck(Some(is_complete))))), ..self }
+    }
+
+    /// Makes a stream pass its lines on as they arrive, until `stop_signal` ends it. Returns whether the source ends by
+    /// itself after that signal.
     pub(crate) fn enable_feed(&mut self, stop_signal: StopSignal) -> bool {
         self.stop_signal = matches!(self.content, Content::Stream(_)).then_some(stop_signal);
-        self.stop_signal.is_some()
+        matches!(self.content, Content::Stream(_) | Content::JsonBlocks(_))
     }
 
     pub(crate) async fn into_json_lines<const N: usize>(
@@ -119,7 +148,7 @@ impl Source {
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| ClientError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
-            Content::Batches(batches) => return convert_batches(name, batches, layout),
+            Content::Batches(batches) => return run_on_parser_stack(|| convert_batches(name, batches, None, layout)),
             Content::JsonBlocks(blocks) => {
                 let blocks =
                     blocks.map(|lines| -> chunks::Block { Box::new(|output| lines.map(|lines| *output = lines)) });
@@ -151,8 +180,11 @@ impl Source {
                 // The index of a Parquet file is at its end.
                 let spool = || tempfile::tempfile().and_then(|mut file| io::copy(&mut stream, &mut file).map(|_| file));
                 let file = file.map_or_else(spool, |(file, _)| Ok(file));
-                let batches = open_parquet(file.map_err(|error| convert_spool_error(&name, error))?);
-                return convert_batches(name.clone(), batches.map_err(|error| refuse(error.to_string()))?, layout);
+                let file = file.map_err(|error| convert_spool_error(&name, error))?;
+                return run_on_parser_stack(|| {
+                    let (batches, row_count) = open_parquet(file).map_err(|error| refuse(error.to_string()))?;
+                    convert_batches(name.clone(), batches, Some(row_count), layout)
+                });
             }
             (Some(FileFormat::JsonLines), Some((file, length))) if encoding.is_none() => {
                 return Ok(JsonLinesFile::new(name, file, length)
@@ -173,6 +205,14 @@ impl Source {
         lines.type_causes = type_causes;
         Ok(lines)
     }
+}
+
+fn run_on_parser_stack<T: Send>(convert: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    thread::scope(|scope| {
+        let thread =
+            thread::Builder::new().stack_size(PARSER_STACK_BYTES).spawn_scoped(scope, || run_conversion(convert));
+        thread.expect("the process can start a thread").join().expect("the thread catches its panics")
+    })
 }
 
 /// Reads only as far as `stream` could start with one of `signatures`. Returns those bytes and the whole stream.

@@ -2,6 +2,7 @@
 
 use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scalar_fields, read_item, read_map};
 
+use super::csv_columns::Currency;
 use super::template::Template;
 use super::{ColumnType, CsvOptions, DecimalSeparator};
 
@@ -35,8 +36,14 @@ pub(super) struct RowLayout {
     pub(super) keeps_name_columns: bool,
     /// Whether an option gives one of `names`, which says that the fields of JSON Lines are columns.
     pub(super) is_explicit: bool,
+    /// Whether the column `payload_field` is the whole payload.
+    pub(super) has_payload_column: bool,
+    /// Whether options name the key columns and ask for them in the payload.
+    requires_dict_payload: bool,
     pub(super) null_markers: Vec<String>,
     pub(super) column_types: Vec<(String, ColumnType)>,
+    /// One for each of `column_types`.
+    pub(super) currencies: Vec<Currency>,
     pub(super) decimal_separator: Option<DecimalSeparator>,
 }
 
@@ -56,6 +63,9 @@ impl RowLayout {
             payload_field: shape.payload.0,
             keeps_name_columns: shape.payload_repeats_names || options.keeps_key_columns,
             is_explicit,
+            has_payload_column: false,
+            requires_dict_payload: is_explicit && options.keeps_key_columns,
+            currencies: options.column_types.iter().map(|_| Currency::default()).collect(),
             null_markers: options.null_markers.clone(),
             column_types: options.column_types.clone(),
             decimal_separator: options.decimal_separator,
@@ -69,6 +79,20 @@ impl RowLayout {
             let titles: Vec<_> = titles.iter().map(AsRef::as_ref).take(100).collect();
             format!("the column {column:?} is not among {titles:?}; {}", self.format_hint())
         })
+    }
+
+    /// Recognizes what `export` writes: the names, and one column that is the whole payload.
+    pub(super) fn detect_payload_column(&mut self, titles: &[&str]) {
+        let name_indexes = self.locate_columns(titles).unwrap_or_default().concat();
+        self.has_payload_column = !self.requires_dict_payload
+            && titles.len() == self.names.len() + 1
+            && self
+                .names
+                .iter()
+                .map(|(field, _)| field)
+                .chain([&self.payload_field])
+                .all(|field| titles.contains(field))
+            && (0..titles.len()).all(|index| name_indexes.contains(&index) != (titles[index] == self.payload_field));
     }
 
     pub(super) fn converts_values(&self) -> bool {
@@ -119,17 +143,14 @@ impl<const N: usize> RowShape<N> {
             let mut names = [const { String::new() }; N];
             layout.split_flat_row(document, &mut names)?;
             self.names.iter().zip(&names).try_for_each(|(&field, name)| check_length(field, name.len()))?;
-            return check_length(self.payload, document.len()).map(|()| (names, &document[..]));
+            return self.check_payload(document).map(|()| (names, &document[..]));
         }
         let mut names = [const { None }; N];
         let mut payload = None;
         for entry in read_map(document).map_err(|error| error.to_string())?.assume_valid() {
             let (key, value) = entry.map_err(|error| error.to_string())?;
             if key == self.payload.0 {
-                check_length(self.payload, value.len())?;
-                if self.requires_object && read_map(value).is_err() {
-                    return Err(format!("{key:?} must be an object with the fields to set"));
-                }
+                self.check_payload(value)?;
                 payload = Some(value);
             } else if let Some(index) = self.names.iter().position(|&(name, _)| name == key) {
                 names[index] = Some(read_name(self.names[index], value)?);
@@ -143,6 +164,14 @@ impl<const N: usize> RowShape<N> {
             return Err(describe_missing(self.names[index].0));
         }
         Ok((names.map(Option::unwrap_or_default), payload.ok_or_else(|| describe_missing(self.payload.0))?))
+    }
+
+    fn check_payload(&self, payload: &[u8]) -> Result<(), String> {
+        check_length(self.payload, payload.len())?;
+        if self.requires_object && read_map(payload).is_err() {
+            return Err(format!("{:?} must be an object with the fields to set", self.payload.0));
+        }
+        Ok(())
     }
 
     fn describe(&self) -> String {

@@ -9,6 +9,7 @@ use memchr::{memchr, memchr_iter, memrchr, memrchr2};
 use tokio::sync::watch;
 
 use super::{LINE_BYTES_MAX, Stream, convert_read_error, peek_prefix};
+use crate::task_stream::run_conversion;
 use crate::{ClientError, Result};
 
 const READ_BYTES: usize = 128 << 10;
@@ -41,7 +42,7 @@ impl TextReader {
         let (sender, receiver) = sync_channel(QUEUED_READ_COUNT_MAX);
         let producer = LineProducer { file_name, sender, stop_signal: stop_signal.clone() };
         std::thread::spawn(move || {
-            let outcome = producer.send_lines(stream, encoding);
+            let outcome = run_conversion(|| producer.send_lines(stream, encoding));
             let _ = producer.sender.send(outcome.map(|()| None));
         });
         Self { receiver, pending_text: Vec::new(), outcome: None, stop_signal }

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use flate2::write::GzEncoder;
+use meshvm_protocol::panics::catch_conversion_panic;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -66,7 +67,15 @@ impl OutputEncoder {
     }
 
     /// Takes whole `json_lines`, and writes to `output` what is ready.
-    pub fn write_lines(&mut self, json_lines: &[u8], mut output: impl Write) -> io::Result<()> {
+    pub fn write_lines(&mut self, json_lines: &[u8], output: impl Write) -> io::Result<()> {
+        catch_conversion_panic(|| self.encode_lines(json_lines, output)).map_err(io::Error::other)?
+    }
+
+    pub fn finish(self, output: &mut (dyn Write + Send)) -> io::Result<()> {
+        catch_conversion_panic(|| self.encode_end(output)).map_err(io::Error::other)?
+    }
+
+    fn encode_lines(&mut self, json_lines: &[u8], mut output: impl Write) -> io::Result<()> {
         match &mut self.0 {
             State::JsonLines => output.write_all(json_lines),
             State::Parquet(table) => table.write_lines(json_lines),
@@ -83,7 +92,7 @@ impl OutputEncoder {
         }
     }
 
-    pub fn finish(self, output: &mut (dyn Write + Send)) -> io::Result<()> {
+    fn encode_end(self, output: &mut (dyn Write + Send)) -> io::Result<()> {
         match self.0 {
             State::JsonLines => Ok(()),
             State::Gzip(pending_lines, mut compressors) => {

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::thread::{self, JoinHandle};
 
+use meshvm_protocol::panics::catch_conversion_panic;
+
 const THREAD_COUNT_MAX: usize = 6;
 
-pub(super) struct Pipeline<T>(VecDeque<JoinHandle<T>>);
+pub(super) struct Pipeline<T>(VecDeque<JoinHandle<Result<T, String>>>);
 
 impl<T: Send + 'static> Pipeline<T> {
     pub(super) fn new() -> Self {
@@ -14,11 +16,12 @@ impl<T: Send + 'static> Pipeline<T> {
 
     /// Starts `step`, which should take milliseconds. If all threads are busy, waits for the oldest output.
     pub(super) fn push_step(&mut self, step: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        self.0.push_back(thread::spawn(step));
+        self.0.push_back(thread::spawn(|| catch_conversion_panic(step)));
         if self.0.len() < THREAD_COUNT_MAX { None } else { self.pop_output() }
     }
 
     pub(super) fn pop_output(&mut self) -> Option<T> {
-        Some(self.0.pop_front()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        let outcome = self.0.pop_front()?.join().expect("the thread catches its panics");
+        Some(outcome.unwrap_or_else(|message| std::panic::resume_unwind(Box::new(message))))
     }
 }

@@ -90,6 +90,9 @@ impl TableBuilder {
     fn spool_batch(&mut self, documents: Result<Vec<u8>, DocumentError>) -> io::Result<()> {
         let documents = documents.map_err(io::Error::other)?;
         self.include_rows(&documents).map_err(io::Error::other)?;
+        for (_, value_type) in &mut self.columns {
+            value_type.limit_columns();
+        }
         self.batch_byte_counts.push(documents.len());
         self.spool.write_all(&documents)
     }

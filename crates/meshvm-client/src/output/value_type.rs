@@ -8,9 +8,11 @@ use arrow_schema::extension::Json;
 use arrow_schema::{DataType, Field, Fields};
 use meshvm_document::{DocumentError, Item, NIL, Reader, read_item, read_map, read_str, write_json};
 
-/// Deeper values, and dicts with more keys, are JSON text.
+/// Deeper values, and dicts with more fields at all their levels together, are JSON text.
 const DEPTH_MAX: usize = 16;
 const FIELD_COUNT_MAX: usize = 1000;
+/// A null in a column of dicts takes a cell in each of their fields. Dicts with more of those in a batch are JSON text.
+const NULL_CELL_COUNT_MAX: usize = 1 << 20;
 
 pub(super) enum ValueType {
     Null,
@@ -19,8 +21,9 @@ pub(super) enum ValueType {
     Float,
     Str,
     List(Box<Self>),
-    /// Dicts with the same keys in the same order. A struct could not tell a missing key from a null.
-    Struct(Vec<(String, Self)>),
+    /// Dicts with the same keys in the same order, and the nulls among them in the current batch. A struct could not
+    /// tell a missing key from a null.
+    Struct(Vec<(String, Self)>, usize),
     /// Values of several types, as JSON text.
     Json,
 }
@@ -40,12 +43,13 @@ impl ValueType {
                 Item::Array(_) if depth < DEPTH_MAX => Self::List(Box::new(Self::Null)),
                 Item::Map(1..=FIELD_COUNT_MAX) if depth < DEPTH_MAX => {
                     let fields = read_map(document)?.map(|entry| Ok((entry?.0.to_owned(), Self::Null)));
-                    Self::Struct(fields.collect::<Result<_, DocumentError>>()?)
+                    Self::Struct(fields.collect::<Result<_, DocumentError>>()?, 0)
                 }
                 _ => Self::Json,
             };
         }
         match (&mut *self, item) {
+            (Self::Struct(_, null_count), Item::Nil) => *null_count += 1,
             (Self::Json, _)
             | (_, Item::Nil)
             | (Self::Bool, Item::Bool(_))
@@ -55,7 +59,7 @@ impl ValueType {
             (Self::List(element_type), Item::Array(count)) => {
                 (0..count).try_for_each(|_| element_type.include_value(reader.read_value()?, depth + 1))?;
             }
-            (Self::Struct(fields), Item::Map(count)) if count == fields.len() => {
+            (Self::Struct(fields, _), Item::Map(count)) if count == fields.len() => {
                 for (name, field_type) in fields {
                     if reader.read_item()? != Item::Str(name.as_bytes()) {
                         *self = Self::Json;
@@ -69,6 +73,25 @@ impl ValueType {
         Ok(())
     }
 
+    /// Ends a batch, and widens the structs whose columns would take far more memory than their values. Returns the
+    /// number of leaf columns, and of the cells that null dicts have in them.
+    pub(super) fn limit_columns(&mut self) -> (usize, usize) {
+        match self {
+            Self::List(element_type) => return element_type.limit_columns(),
+            Self::Struct(fields, null_count) => {
+                let counts = fields.iter_mut().map(|(_, field_type)| field_type.limit_columns());
+                let (leaf_count, cell_count) = counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1));
+                let cell_count = cell_count + std::mem::take(null_count) * leaf_count;
+                if leaf_count <= FIELD_COUNT_MAX && cell_count <= NULL_CELL_COUNT_MAX {
+                    return (leaf_count, cell_count);
+                }
+                *self = Self::Json;
+            }
+            _ => {}
+        }
+        (1, 0)
+    }
+
     pub(super) fn create_field(&self, name: &str) -> Field {
         let data_type = match self {
             Self::Null => DataType::Null,
@@ -77,7 +100,7 @@ impl ValueType {
             Self::Float => DataType::Float64,
             Self::Str => DataType::Utf8,
             Self::List(element_type) => DataType::List(element_type.create_field("element").into()),
-            Self::Struct(fields) => DataType::Struct(create_fields(fields)),
+            Self::Struct(fields, _) => DataType::Struct(create_fields(fields)),
             Self::Json => return Field::new(name, DataType::Utf8, true).with_extension_type(Json::default()),
         };
         Field::new(name, data_type, true)
@@ -124,7 +147,7 @@ impl ValueType {
                 let (field, values) = (element_type.create_field("element"), element_type.build_array(&elements)?);
                 Arc::new(ListArray::new(field.into(), offsets.finish(), values, build_nulls()))
             }
-            Self::Struct(fields) => {
+            Self::Struct(fields, _) => {
                 Arc::new(StructArray::new(create_fields(fields), build_columns(fields, documents)?, build_nulls()))
             }
         })

@@ -4,13 +4,13 @@ use meshvm_client::{ColumnType, CsvOptions, DecimalSeparator, FileFormat, FileOp
 
 use crate::mock_cluster::import_bytes;
 
-async fn import_csv(text: &str, csv: &CsvOptions) -> (String, Option<String>) {
+pub(crate) async fn import_csv(text: &str, csv: &CsvOptions) -> (String, Option<String>) {
     let options = FileOptions { format: Some(FileFormat::Csv), csv: csv.clone(), ..Default::default() };
     import_bytes(text.as_bytes(), &options).await
 }
 
 /// Returns the JSON values of a column `x` with `cells`, or the error.
-async fn convert_column(delimiter: char, cells: &[&str], options: &CsvOptions) -> Result<String, String> {
+pub(crate) async fn convert_column(delimiter: char, cells: &[&str], options: &CsvOptions) -> Result<String, String> {
     let rows = cells.iter().enumerate().map(|(key, cell)| format!("p{delimiter}{key}{delimiter}\"{cell}\"\n"));
     let text = format!("partition{delimiter}key{delimiter}x\n{}", rows.collect::<String>());
     let (records, error) = import_csv(&text, options).await;
@@ -150,7 +150,7 @@ async fn invalid_header_names_its_cause() {
 }
 
 /// Returns the values of the records, or the error.
-async fn import_values(text: &str, options: &CsvOptions) -> Result<String, String> {
+pub(crate) async fn import_values(text: &str, options: &CsvOptions) -> Result<String, String> {
     let (records, error) = import_csv(text, options).await;
     let values = records.lines().map(|line| line.split_once("\"value\":").unwrap().1.strip_suffix('}').unwrap());
     error.map_or(Ok(values.collect()), Err)

@@ -89,12 +89,12 @@ async fn invalid_lines_name_their_cause() {
     }
 }
 
-/// The Python client has no panic hook that would end the process.
 #[tokio::test]
-#[should_panic(expected = "a parser thread panicked")]
 async fn panic_of_a_source_is_not_the_end_of_its_rows() {
     let row = b"{\"partition\": \"p\", \"key\": \"k\", \"value\": 1}\n".to_vec();
     let blocks = std::iter::once(Ok(row)).chain(std::iter::from_fn(|| panic!("the decoder has a bug")));
     let (cluster, source) = (MockCluster::start().await, Source::from_json_blocks("the table", blocks));
-    let _ = cluster.connect().await.import_records(source, &FileOptions::default(), &ImportProgress::default()).await;
+    let outcome =
+        cluster.connect().await.import_records(source, &FileOptions::default(), &ImportProgress::default()).await;
+    assert!(outcome.unwrap_err().to_string().contains("the decoder has a bug\nThe rows before this error (1)"));
 }

@@ -6,11 +6,11 @@ use arrow_array::builder::{Int64Builder, MapBuilder, StringBuilder};
 use arrow_array::types::{Int8Type, Int32Type};
 use arrow_array::*;
 use meshvm_client::{
-    ColumnType, CsvOptions, FileOptions, OutputEncoder, OutputFormat, TableBuilder, TableKind, Template,
+    ColumnType, CsvOptions, FileOptions, OutputEncoder, OutputFormat, Source, TableBuilder, TableKind, Template,
 };
 use parquet::arrow::ArrowWriter;
 
-use crate::mock_cluster::import_bytes;
+use crate::mock_cluster::{MockCluster, import_bytes};
 
 fn encode_lines(format: OutputFormat, text: &str) -> Vec<u8> {
     let mut encoder = OutputEncoder::new(format, TableKind::Records, &std::env::temp_dir()).unwrap();
@@ -154,4 +154,37 @@ async fn output_of_many_batches_keeps_every_row_in_order() {
         let (records, error) = import_bytes(&encode_lines(format, &text), &FileOptions::default()).await;
         assert!(records == expected, "{format:?}: {error:?}");
     }
+}
+
+#[test]
+fn value_with_too_many_leaves_or_too_many_null_cells_is_a_json_column() {
+    let format_dict = |length: usize, value: &str| {
+        format!("{{{}}}", Vec::from_iter((0..length).map(|key| format!("\"{key}\":{value}"))).join(","))
+    };
+    let sparse_list = format!("[{}{}]", format_dict(1000, "1"), ",null".repeat(10_000));
+    for value in [format_dict(40, &format_dict(40, "1")), sparse_list] {
+        let mut table = TableBuilder::new(TableKind::Records).unwrap();
+        table.write_lines(format!("{{\"partition\":\"p\",\"key\":\"k\",\"value\":{value}}}\n").as_bytes()).unwrap();
+        assert!(table.finish().unwrap().schema().flattened_fields().len() <= 4, "{value:.50}");
+    }
+}
+
+#[tokio::test]
+async fn panic_of_a_reader_fails_the_import() {
+    let names: ArrayRef = Arc::new(StringArray::from(vec!["a"]));
+    let schema = RecordBatch::try_from_iter([("partition", names.clone()), ("key", names)]).unwrap().schema();
+    let batches = RecordBatchIterator::new(std::iter::from_fn(|| panic!("unsupported page")), schema);
+    let cluster = MockCluster::start().await;
+    let (source, client) = (Source::from_arrow("the table", Box::new(batches)), cluster.connect().await);
+    let error = client.import_records(source, &Default::default(), &Default::default()).await.unwrap_err();
+    assert!(error.to_string().contains("unsupported page"), "{error}");
+}
+
+#[tokio::test]
+async fn flat_rows_cannot_mix_currencies() {
+    let mut options = create_options();
+    options.csv.column_types.push(("fee".into(), ColumnType::Decimal));
+    let text = ["$1", "€1"].map(|fee| format!("{{\"manifest\":1,\"tracking\":1,\"fee\":\"{fee}\"}}\n")).concat();
+    let error = import_bytes(text.as_bytes(), &options).await.1.unwrap();
+    assert!(error.contains("line 2: ") && error.contains("the currency $"), "{error}");
 }

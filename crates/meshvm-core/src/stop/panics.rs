@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 
+use meshvm_protocol::panics::{get_panic_message, is_in_conversion};
 use meshvm_vm::{Host, RecordVisitor};
 
 thread_local! {
@@ -10,12 +11,12 @@ thread_local! {
     static IS_IN_VM: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Makes every panic outside the VM abort the process, on any thread.
+/// Makes every panic abort the process, on any thread, unless it is in the VM or in the conversion of a request's data.
 pub fn install_panic_hook() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         print_panic(information);
-        if !IS_IN_VM.get() {
+        if !IS_IN_VM.get() && !is_in_conversion() {
             std::process::abort();
         }
     }));
@@ -28,8 +29,7 @@ pub(super) fn catch_vm_panic<T>(run_vm: impl FnOnce() -> T) -> std::result::Resu
         if !IS_IN_VM.replace(false) {
             panic::resume_unwind(payload);
         }
-        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-        format!("the VM has a bug, which this program has met: {}", message.unwrap_or_default())
+        format!("the VM has a bug, which this program has met: {}", get_panic_message(&*payload))
     })
 }
 

@@ -1,15 +1,19 @@
 //! `meshvm import`.
 
 use std::fmt;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use meshvm_client::{ImportArguments, ImportProgress, ImportSummary, Source};
+use meshvm_client::{ClientError, ImportArguments, ImportProgress, ImportSummary, Source};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::signal::Signal;
+use nix::sys::signalfd::SignalFd;
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::block_on;
 use crate::data_output::{PROGRESS_INTERVAL, create_progress_bar};
@@ -41,21 +45,38 @@ impl fmt::Display for Report {
     }
 }
 
+/// Blocks SIGINT and SIGTERM, and returns a function that tells whether one has been sent. Unlike a handler, it knows
+/// that as soon as the sender's `kill` does. Call it before the first thread starts.
+fn block_stop_signals() -> Result<impl Fn() -> bool + Clone + Send + 'static> {
+    let signals = Signal::SIGINT | Signal::SIGTERM;
+    signals.thread_block()?;
+    let descriptor = Arc::new(SignalFd::new(&signals)?);
+    Ok(move || poll(&mut [PollFd::new(descriptor.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1))
+}
+
 pub(crate) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     let file_options = arguments.import.into_options();
     let source = Source::open(&arguments.file)?;
+    let has_stop_signal = block_stop_signals()?;
+    let is_interrupted = has_stop_signal.clone();
+    let source = source.with_end_check(move || !is_interrupted());
     let summary = block_on(async {
-        let client = options.connect().await?;
+        let (mut connection, mut ticks) = (pin!(options.connect()), tokio::time::interval(PROGRESS_INTERVAL));
+        let client = loop {
+            tokio::select! {
+                client = &mut connection => break client?,
+                _ = ticks.tick() => anyhow::ensure!(!has_stop_signal(), ClientError::ImportInterrupted),
+            }
+        };
         let (progress, progress_bar) = (ImportProgress::default(), create_progress_bar(None, "records"));
         let mut import = pin!(client.import_records(source, &file_options, &progress));
-        let (mut terminations, mut interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         loop {
+            if has_stop_signal() {
+                progress.request_stop();
+            }
             tokio::select! {
-                biased;
-                _ = terminations.recv() => progress.request_stop(),
-                _ = interrupts.recv() => progress.request_stop(),
                 outcome = &mut import => return Ok(outcome?),
-                () = tokio::time::sleep(PROGRESS_INTERVAL) => progress_bar.set_position(progress.record_count()),
+                _ = ticks.tick() => progress_bar.set_position(progress.record_count()),
             }
         }
     })?;

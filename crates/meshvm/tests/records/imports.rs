@@ -45,10 +45,10 @@ pub(crate) fn lock_record(cluster: &TestCluster) {
 #[test]
 fn feed_is_stored_as_it_arrives_and_sigterm_discards_only_an_incomplete_line() {
     let cluster = TestCluster::start(ClusterOptions::new(3));
-    let mut feed = spawn_feed(&cluster, &["--format", "csv"]);
+    let mut feed = spawn_feed(&cluster, &["--format=csv", "--column-type=kg=float", "--column-type=cents=int"]);
     let mut input = feed.stdin.take().unwrap();
     input.write_all(b"partition,key,kg,cents,note\np,a,1,,\np,b,1.5,20,\"two\n").unwrap();
-    assert_eq!(wait_for_record(&cluster, "a")["kg"], 1);
+    assert_eq!(wait_for_record(&cluster, "a")["kg"], 1.0);
     input.write_all(b"lines\"\np,c,2,30,cut sh").unwrap();
     assert_eq!(wait_for_record(&cluster, "b"), json!({"kg": 1.5, "cents": 20, "note": "two\nlines"}));
     kill_process(Pid::from_child(&feed), Signal::TERM).unwrap();
@@ -59,6 +59,36 @@ fn feed_is_stored_as_it_arrives_and_sigterm_discards_only_an_incomplete_line() {
     feed.stdin.as_mut().unwrap().write_all(format_record("json", json!(1)).as_bytes()).unwrap();
     assert_eq!(wait_for_record(&cluster, "json"), 1);
     wait_for_exit(feed).assert_success();
+}
+
+#[test]
+fn feed_cannot_change_the_type_of_a_column_whose_cells_are_stored() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    for (key, cells, expected) in [("a", ["", "12"], "'x=int'"), ("b", ["1", "1.5"], "'x=float'")] {
+        let mut feed = spawn_feed(&cluster, &["--format=csv"]);
+        writeln!(feed.stdin.as_mut().unwrap(), "partition,key,x\np,{key},{}", cells[0]).unwrap();
+        wait_for_record(&cluster, key);
+        writeln!(feed.stdin.as_mut().unwrap(), "p,late,{}", cells[1]).unwrap();
+        wait_for_exit(feed).assert_error(&format!("--column-type {expected}"));
+    }
+}
+
+#[test]
+fn signal_that_precedes_the_end_of_a_feed_discards_its_incomplete_line() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    for (index, signal) in [Signal::TERM, Signal::INT].repeat(3).into_iter().enumerate() {
+        let mut feed = spawn_feed(&cluster, &["--format=csv"]);
+        write!(feed.stdin.as_mut().unwrap(), "partition,key,cents\np,{index},12345\np,truncated,12").unwrap();
+        wait_for_record(&cluster, &index.to_string());
+        // The suspended process finds the signal and the end of its input at the same time.
+        let pid = Pid::from_child(&feed);
+        kill_process(pid, Signal::STOP).unwrap();
+        rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::UNTRACED).unwrap();
+        kill_process(pid, signal).unwrap();
+        drop(feed.stdin.take());
+        kill_process(pid, Signal::CONT).unwrap();
+        wait_for_exit(feed).assert_error("interrupted\nThe rows before this error (1) were imported");
+    }
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! CSV whose first rows do not decide how the others are read.
+
+use meshvm_client::{ColumnType, CsvOptions};
+
+use crate::csv_files::{convert_column, import_csv, import_values};
+
+fn create_options(columns: &[&str]) -> CsvOptions {
+    let columns = columns.iter().map(|&column| column.to_owned()).collect();
+    CsvOptions { partition_template: "p".parse().ok(), columns, ..Default::default() }
+}
+
+/// Returns the last value of a column `x` that has `sampled_cell` throughout the sample, and `late_cells` after it.
+async fn convert_late_cells(
+    sampled_cell: &str,
+    late_cells: &[&str],
+    column_type: Option<ColumnType>,
+) -> Result<String, String> {
+    let sample = format!("a;{sampled_cell};{}\n", "y".repeat(100_000)).repeat(98);
+    let rows: String = late_cells.iter().map(|cell| format!("a;{cell};\n")).collect();
+    let column_types = Vec::from_iter(column_type.map(|column_type| ("x".to_owned(), column_type)));
+    import_values(&format!("key;x;\n{sample}{rows}"), &CsvOptions { column_types, ..create_options(&[]) }).await
+}
+
+#[tokio::test]
+async fn late_cell_is_refused_if_the_sample_left_its_decimal_separator_undecided() {
+    let decimal = Some(ColumnType::Decimal);
+    for (sampled_cell, cell, column_type) in
+        [("2", "1,250", None), ("2", "1.250", Some(ColumnType::Float)), ("", "1,250", decimal), ("2", "1.000", None)]
+    {
+        let error = convert_late_cells(sampled_cell, &[cell], column_type).await.unwrap_err();
+        assert!(error.contains(&format!("line 100: {cell:?}")) && error.contains("--decimal-separator"), "{error}");
+    }
+    assert_eq!(convert_late_cells("2,5", &["1,250"], None).await.as_deref(), Ok(r#"{"x":1.25}"#));
+    assert_eq!(convert_late_cells("2", &["1,25"], decimal).await.as_deref(), Ok(r#"{"x":"1.25"}"#));
+}
+
+#[tokio::test]
+async fn late_cells_cannot_mix_currencies() {
+    let error = convert_late_cells("2", &["$1", "€1"], Some(ColumnType::Decimal)).await.unwrap_err();
+    assert!(error.contains(r#"line 101: "€1""#) && error.contains("the currency $"), "{error}");
+}
+
+#[tokio::test]
+async fn dotted_code_is_not_read_as_an_integer() {
+    let options = CsvOptions::default();
+    for (delimiter, cell) in [(',', "10.120.130.140"), (',', "123.456.789"), (';', "10.120.130.140")] {
+        let error = convert_column(delimiter, &[cell], &options).await.unwrap_err();
+        assert!(error.contains("--column-type 'x=str'"), "{error}");
+    }
+    assert_eq!(convert_column(';', &["1.234.567"], &options).await.as_deref(), Ok("1234567"));
+}
+
+#[tokio::test]
+async fn delimiter_of_a_file_without_a_header_follows_from_all_rows() {
+    let options = create_options(&["key", "x"]);
+    for (text, expected) in [
+        ("a,fragile; keep dry\nb,ok\n", r#"{"x":"fragile; keep dry"}{"x":"ok"}"#),
+        ("a,HAM|RTM\nb,ok\n", r#"{"x":"HAM|RTM"}{"x":"ok"}"#),
+        ("a,fragile; keep dry\n", r#"{"x":"fragile; keep dry"}"#),
+        ("a;1,5\nb;2,5\n", r#"{"x":1.5}{"x":2.5}"#),
+        ("Smith, J.;42\n", r#"{"x":42}"#),
+        ("a\tb,c\n", r#"{"x":"b,c"}"#),
+        ("a;\"b,c\"\n", r#"{"x":"b,c"}"#),
+    ] {
+        assert_eq!(import_values(text, &options).await.as_deref(), Ok(expected), "{text:?}");
+    }
+    for (text, expected) in [
+        ("a,HAM|RTM\nb,RTM|HAM\n", "the delimiter could be"),
+        ("1,25;30\n", "the delimiter could be"),
+        ("a,b,c\nd,e,f\n", "the row has 3 cells"),
+    ] {
+        let error = import_values(text, &options).await.unwrap_err();
+        assert!(error.contains(expected), "{text:?}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn cell_that_resembles_the_only_title_is_not_dropped() {
+    for (text, columns) in [("key\nDE\nKEY\n", &[][..]), ("DE\nkey\n", &["key"])] {
+        assert_eq!(import_values(text, &create_options(columns)).await.as_deref(), Ok("{}{}"), "{text:?}");
+    }
+    let error = import_csv("key\nDE\nkey\n", &create_options(&[])).await.1.unwrap();
+    assert!(error.contains("line 3: ") && error.contains("--columns"), "{error}");
+}
+
+#[tokio::test]
+async fn title_that_equals_the_key_column_is_not_the_header() {
+    for title in ["Key;;\n;;\n", "Key\nMarch\n\n"] {
+        let values = import_values(&format!("{title}x;Key;y\n1;a;2\n"), &create_options(&[])).await;
+        assert_eq!(values.as_deref(), Ok(r#"{"x":1,"y":2}"#), "{title:?}");
+    }
+    let error = import_values("Key;March;\nx;Key;y\n1;a;2\n", &create_options(&[])).await.unwrap_err();
+    assert!(error.contains("line 2: the row is a second header"), "{error}");
+}

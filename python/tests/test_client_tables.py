@@ -1,0 +1,169 @@
+"""Parquet files and DataFrames, compared with what the libraries that wrote them mean."""
+
+import datetime
+import decimal
+import io
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+import uuid
+
+import pandas
+import polars
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from meshvm import MeshvmError
+
+
+def encode_parquet(table, **options):
+    file = io.BytesIO()
+    pyarrow.parquet.write_table(pyarrow.table(table), file, **options)
+    return file.getvalue()
+
+
+@pytest.fixture
+def import_values(client, tmp_path):
+    """Return a function that imports a table or a Parquet file with a column `key`, and returns the stored values."""
+
+    def import_source(source):
+        if isinstance(source, bytes):
+            (tmp_path / "table.parquet").write_bytes(source)
+            source = tmp_path / "table.parquet"
+        partition = uuid.uuid4().hex
+        client.import_records(source, partition_template=partition)
+        return [value for _, value in client.scan(partition)]
+
+    return import_source
+
+
+def upload_column(address, column):
+    is_categorical = pyarrow.types.is_dictionary(column.type)
+    body = encode_parquet({"partition": ["upload"], "key": ["a"], "value": column}, store_schema=is_categorical)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{address}/v1/records", body) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def test_valid_parquet_upload_does_not_end_the_node(start_cluster):
+    address = start_cluster()[0]["address"]
+    assert upload_column(address, pyarrow.array([True]).dictionary_encode())[0] == 200
+    column = pyarrow.array([1])
+    for depth in range(1, 1001):
+        column = pyarrow.StructArray.from_arrays([column], ["child"])
+        if depth == 128:
+            assert upload_column(address, column)[0] == 200
+        elif depth in (129, 255, 1000):
+            status, message = upload_column(address, column)
+            assert (status, "128 levels" in message) == (400, True), message
+
+
+def test_categories_of_any_type_and_of_each_row_group_are_imported(import_values):
+    amounts = pyarrow.array([decimal.Decimal("1.50")]).dictionary_encode()
+    times = pyarrow.array([datetime.datetime(2026, 3, 4)]).dictionary_encode()
+    file = encode_parquet({"key": ["a"], "amount": amounts, "time": times}, use_deprecated_int96_timestamps=True)
+    assert import_values(file) == [{"amount": "1.50", "time": "2026-03-04T00:00:00"}]
+    names = [f"{index:03}" for index in range(200)]
+    small_dictionary = pyarrow.dictionary(pyarrow.int8(), pyarrow.string())
+    column = pyarrow.chunked_array([pyarrow.array(part, small_dictionary) for part in (names[:100], names[100:])])
+    file = encode_parquet({"key": names, "name": column}, row_group_size=100)
+    assert import_values(file) == [{"name": name} for name in names]
+
+
+def test_int96_timestamps_keep_their_range_and_their_nanoseconds(import_values):
+    table = {
+        "key": ["a"],
+        "periods": [[{"count": 1, "start": datetime.datetime(1, 1, 1)}]],
+        "exact": pyarrow.array([1], pyarrow.timestamp("ns")),
+        "end": [datetime.datetime(9999, 12, 31, 23, 59, 59, 999_999)],
+    }
+    assert import_values(encode_parquet(table, use_deprecated_int96_timestamps=True, store_schema=False)) == [
+        {
+            "periods": [{"count": 1, "start": "0001-01-01T00:00:00"}],
+            "exact": "1970-01-01T00:00:00.000000001",
+            "end": "9999-12-31T23:59:59.999999",
+        }
+    ]
+
+
+def test_concatenated_parquet_files_are_refused(import_values):
+    parts = [encode_parquet({"key": [key], "x": [1]}, write_page_index=True) for key in "ab"]
+    assert import_values(parts[0]) == [{"x": 1}]
+    with pytest.raises(MeshvmError, match="several Parquet files"):
+        import_values(b"".join(parts))
+
+
+@pytest.mark.parametrize("convert", [pandas.DataFrame, pandas.DataFrame.to_parquet], ids=["frame", "file"])
+def test_pandas_index_is_stored_unless_it_only_numbers_the_rows(import_values, convert):
+    def import_index(index):
+        return import_values(convert(pandas.DataFrame({"key": ["a", "b"]}, index=index)))
+
+    assert import_index(pandas.RangeIndex(1003, 999, -2, name="invoice")) == [{"invoice": 1003}, {"invoice": 1001}]
+    assert import_index(["JD1", "JD2"]) == [{"__index_level_0__": "JD1"}, {"__index_level_0__": "JD2"}]
+    for index in (None, [7, 3], pandas.Index(["a", "b"], name="key")):
+        assert import_index(index) == [{}, {}]
+
+
+def test_range_index_of_a_filtered_table_is_ignored_as_by_pyarrow(import_values):
+    table = pyarrow.table(pandas.DataFrame({"key": ["a", "b"]}, index=pandas.RangeIndex(5, 7, name="invoice")))[1:]
+    assert import_values(table) == import_values(encode_parquet(table)) == [{}]
+
+
+def test_type_with_an_unknown_meaning_is_refused(import_values):
+    periods = pandas.DataFrame({"key": ["a"], "field": pandas.to_datetime(["2026-03-04"]).to_period("M")})
+    for source in (periods, periods.to_parquet(), polars.DataFrame({"key": ["a"], "field": [uuid.uuid4()]})):
+        with pytest.raises(MeshvmError, match='column "field" has the type (pandas.period|Object)'):
+            import_values(source)
+    flags = pyarrow.table({"key": ["a", "b"], "flag": pyarrow.array([2, 0], pyarrow.int8()).cast(pyarrow.bool8())})
+    assert import_values(flags) == [{"flag": True}, {"flag": False}]
+
+
+def test_polars_columns_without_a_value_are_imported(import_values):
+    frame = polars.DataFrame({"key": ["a"], "time": [None], "scans": [[]], "address": [{"city": None}]})
+    assert import_values(frame) == [{"time": None, "scans": [], "address": {"city": None}}]
+
+
+def test_column_options_do_not_wrap_the_values_of_an_export(client):
+    table = pyarrow.table({"partition": ["whole"], "key": ["a"], "value": ['{"grams": 5}']})
+    for options, expected in [
+        ({"key_column": "key"}, '{"grams": 5}'),
+        ({"column_types": {"value": "json"}}, {"grams": 5}),
+        ({"null": ['{"grams": 5}']}, None),
+    ]:
+        client.import_records(table, **options)
+        assert list(client.scan("whole")) == [("a", expected)]
+    with pytest.raises(MeshvmError, match="must be an object"):
+        client.import_records(table, key_column="key", merge=True)
+
+
+READER_SCRIPT = """
+import atexit, sys, threading, time, pyarrow, meshvm
+
+is_reading, is_exiting = threading.Event(), threading.Event()
+batch = pyarrow.record_batch({"partition": ["p"], "key": pyarrow.array([None], pyarrow.string()), "value": [1]})
+
+def generate_batches():
+    yield batch
+    is_reading.set()
+    is_exiting.wait()
+    time.sleep(0.5)
+    print("the reader has returned", flush=True)
+    yield batch
+
+try:
+    meshvm.Client(sys.argv[1]).import_records(pyarrow.RecordBatchReader.from_batches(batch.schema, generate_batches()))
+except meshvm.MeshvmError:
+    atexit.register(is_exiting.set)
+    if not is_reading.wait(2):
+        print("the reader has returned")
+"""
+
+
+def test_interpreter_outlives_a_batch_reader_that_is_still_running(address):
+    command = [sys.executable, "-c", f"import sys; sys.path = {sys.path}\n{READER_SCRIPT}", address]
+    assert b"the reader has returned" in subprocess.check_output(command)
