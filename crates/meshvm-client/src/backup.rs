@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::sync::OnceLock;
 
-use futures_util::{TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meshvm_protocol::{
-    CutRequest, CutScope, Incarnation, JobCursor, JobEntry, JobNumber, JobRecord, Response, ShardId,
+    CutRequest, CutScope, HistoryPosition, Incarnation, JobCursor, JobEntry, JobNumber, JobRecord, Response, ShardId,
 };
 use tokio::sync::{Mutex, mpsc};
 
@@ -30,11 +30,17 @@ impl Client {
             let reader =
                 JobReader { cut: &cut, output: &output, incarnation: OnceLock::new(), defined_jobs: Mutex::default() };
             cut.renew_during(async {
-                reader.send_shard_jobs(ShardId::METADATA).await?;
+                // Now, because the history of a shard grows while it waits for its turn.
+                let statuses = cut.collect_statuses(client.map().data_shards().collect(), CutRequest::Start).await?;
+                reader.send_shard_jobs(ShardId::METADATA, None).await?;
                 cut.close_shard(ShardId::METADATA).await;
                 reader.send_home_definitions(&client, &earlier_jobs).await?;
-                let shards = stream::iter(client.map().data_shards().map(Ok));
-                shards.try_for_each_concurrent(EXPORT_CONCURRENCY, |shard| reader.send_shard_jobs(shard)).await?;
+                stream::iter(statuses)
+                    .map(Ok)
+                    .try_for_each_concurrent(EXPORT_CONCURRENCY, |(shard, status)| {
+                        reader.send_shard_jobs(shard, Some(status.history_end))
+                    })
+                    .await?;
                 cut.send_records("", &output, BackupBlock::Records).await
             })
             .await
@@ -68,8 +74,8 @@ impl JobReader<'_> {
         Ok(())
     }
 
-    async fn send_shard_jobs(&self, shard: ShardId) -> Result<()> {
-        let mut next_cursor = Some(JobCursor::default());
+    async fn send_shard_jobs(&self, shard: ShardId, history_end: Option<HistoryPosition>) -> Result<()> {
+        let mut next_cursor = Some(JobCursor { history_end, ..JobCursor::default() });
         while let Some(cursor) = next_cursor {
             let Response::JobPage(mut page) = self.cut.send_request(shard, CutRequest::ReadJobs(cursor)).await? else {
                 return Err(ClientError::unexpected_response("a page of jobs"));

@@ -13,13 +13,28 @@ use crate::json::{write_document, write_member};
 use crate::records::EXPORT_CONCURRENCY;
 use crate::{Client, ClientError, Result, TaskStream};
 
+struct ProgramIds {
+    /// Sorted by `first_program`.
+    blocks: Vec<ProgramIdBlock>,
+    /// The homes of these jobs may have lost ids.
+    abandoned_jobs: Vec<JobNumber>,
+}
+
 /// Appends a line of JSON if `write` has changed its record. It skips a program that was launched after `ids` were read.
-fn write_change_line(write: &RecordWrite, ids: &[ProgramIdBlock], output: &mut Vec<u8>) -> Result<()> {
+fn write_change_line(
+    write: &RecordWrite,
+    job: Option<JobNumber>,
+    ids: &ProgramIds,
+    output: &mut Vec<u8>,
+) -> Result<()> {
     let (Author::Program(program), WriteEffect::Changed { before, after }) = (write.author, &write.effect) else {
         return Ok(());
     };
-    let Some(id) = ProgramIdBlock::find_id(ids, program) else { return Ok(()) };
-    write_member(br#"{"id":"#, id, output);
+    let id = ProgramIdBlock::find_id(&ids.blocks, program);
+    if id.is_none() && !job.is_some_and(|job| ids.abandoned_jobs.contains(&job)) {
+        return Ok(());
+    }
+    write_member(br#"{"id":"#, &id, output);
     write_member(br#","partition":"#, &write.record.partition, output);
     write_member(br#","key":"#, &write.record.key, output);
     for (prefix, document) in [(r#","before":"#, before), (r#","after":"#, after)] {
@@ -41,6 +56,11 @@ impl Client {
         let reads = stream::iter(homes).map(|home| self.read_program_ids(home, &jobs));
         let mut ids: Vec<_> = reads.buffer_unordered(EXPORT_CONCURRENCY).try_concat().await?;
         ids.sort_by_key(|block| block.first_program);
+        let mut ids = ProgramIds { blocks: ids, abandoned_jobs: Vec::new() };
+        for &job in &jobs {
+            let is_abandoned = self.get_progress_by_shard(job).await?.iter().any(|(_, home)| home.is_abandoned);
+            ids.abandoned_jobs.extend(is_abandoned.then_some(job));
+        }
 
         let (output, mut blocks) = self.create_page_stream();
         let (client, job_id) = (self.clone(), job_id.to_owned());
@@ -113,7 +133,7 @@ impl Client {
         shard: ShardId,
         jobs: &[JobNumber],
         is_finished: bool,
-        ids: &[ProgramIdBlock],
+        ids: &ProgramIds,
         output: &mpsc::Sender<Vec<u8>>,
     ) -> Result<u64> {
         let (mut cursor, mut omitted_count) = (Bytes::new(), 0);
@@ -124,9 +144,11 @@ impl Client {
                 return Err(ClientError::unexpected_response("the writes of a job"));
             };
             let mut lines = Vec::new();
-            for write in blocks.iter().flat_map(|block| &block.writes) {
-                omitted_count += u64::from(write.effect == WriteEffect::TooLarge);
-                write_change_line(write, ids, &mut lines)?;
+            for block in &blocks {
+                for write in &block.writes {
+                    omitted_count += u64::from(write.effect == WriteEffect::TooLarge);
+                    write_change_line(write, block.job, ids, &mut lines)?;
+                }
             }
             if !lines.is_empty() {
                 slot.send(lines);

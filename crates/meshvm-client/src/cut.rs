@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{TryStreamExt, stream};
-use meshvm_protocol::{CutId, CutOpener, CutRequest, CutScope, Response, ShardId, ShardRequest};
+use meshvm_protocol::{CutId, CutOpener, CutRequest, CutScope, CutStatus, Response, ShardId, ShardRequest};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -57,14 +57,8 @@ impl Cut {
         let deadline = Instant::now() + client.options().request_timeout;
         loop {
             cut.id = opener.id;
-            let (was_start, request) = (opener.request == CutRequest::Start, opener.request.clone());
-            let responses =
-                client.broadcast_request(cut.list_open_shards(), ShardRequest::Cut(cut.id, request)).await?;
-            let extract_status = |(_, response)| match response {
-                Response::CutStatus(status) => Ok(status),
-                _ => Err(ClientError::unexpected_response("the status of a cut")),
-            };
-            if opener.finish_round(&responses.into_iter().map(extract_status).collect::<Result<Vec<_>>>()?) {
+            let was_start = opener.request == CutRequest::Start;
+            if cut.run_round(&mut opener).await? {
                 cut.activity.get_mut().unwrap().last_response_time = Instant::now();
                 return Ok(cut);
             }
@@ -76,6 +70,38 @@ impl Cut {
                 delay = RETRY_DELAY_MAX.min(2 * delay + RETRY_DELAY_STEP);
             }
         }
+    }
+
+    /// Returns whether the cut can be read.
+    async fn run_round(&self, opener: &mut CutOpener) -> Result<bool> {
+        // Simultaneous cuts compete on this shard first. Otherwise each could get the last slot of another shard.
+        let first_shard = self.client.map().data_shards().take(1).collect();
+        if opener.is_opening() && !self.collect_statuses(first_shard, opener.request.clone()).await?[0].1.is_open {
+            opener.restart_attempt();
+            return Ok(false);
+        }
+        let statuses = self.collect_statuses(self.list_open_shards(), opener.request.clone()).await?;
+        let is_readable = opener.finish_round(&Vec::from_iter(statuses.iter().map(|&(_, status)| status)));
+        if opener.is_opening()
+            && let Some(shard) = statuses.iter().filter(|(_, status)| status.is_full).map(|&(shard, _)| shard).max()
+        {
+            self.send_request(shard, CutRequest::AwaitCapacity).await?;
+            opener.restart_attempt();
+        }
+        Ok(is_readable)
+    }
+
+    pub(crate) async fn collect_statuses(
+        &self,
+        shards: Vec<ShardId>,
+        request: CutRequest,
+    ) -> Result<Vec<(ShardId, CutStatus)>> {
+        let extract_status = |(shard, response)| match response {
+            Response::CutStatus(status) => Ok((shard, status)),
+            _ => Err(ClientError::unexpected_response("the status of a cut")),
+        };
+        let responses = self.client.broadcast_request(shards, ShardRequest::Cut(self.id, request)).await?;
+        responses.into_iter().map(extract_status).collect()
     }
 
     fn list_open_shards(&self) -> Vec<ShardId> {

@@ -1,8 +1,8 @@
 //! Reading the current records.
 
-use futures_util::{TryStreamExt, stream};
-use meshvm_protocol::{Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
-use tokio::sync::mpsc;
+use futures_util::future::join_all;
+use meshvm_protocol::{CutId, CutRequest, Record, RecordCursor, RecordQuery, Response, ShardId, ShardRequest};
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::json::{write_document, write_member};
 use crate::task_stream::run_blocking;
@@ -73,12 +73,24 @@ impl Client {
         TaskStream::with_capacity(self.page_count_max.or(Some(EXPORT_CONCURRENCY)))
     }
 
+    /// Fails only after it has read all other `shards`.
     fn stream_records(&self, shards: Vec<ShardId>, query: RecordQuery) -> TaskStream<Vec<u8>> {
         let (sender, mut blocks) = self.create_page_stream();
         let client = self.clone();
         blocks.spawn(async move {
-            let read_shard = |shard| client.send_shard_records(shard, query.clone(), &sender);
-            stream::iter(shards.into_iter().map(Ok)).try_for_each_concurrent(EXPORT_CONCURRENCY, read_shard).await
+            let (permits, has_other_shards) = (Semaphore::new(EXPORT_CONCURRENCY), shards.len() > 1);
+            let outcomes = join_all(shards.into_iter().map(async |shard| {
+                // Has no effect. An unavailable shard waits here, where it holds neither a permit nor an item.
+                if has_other_shards {
+                    client.send_request(shard, ShardRequest::Cut(CutId(0), CutRequest::Renew)).await?;
+                }
+                let _permit = permits.acquire().await;
+                client.send_shard_records(shard, query.clone(), &sender).await
+            }));
+            let mut errors = outcomes.await.into_iter().filter_map(Result::err);
+            let first_error = errors.next();
+            errors.for_each(|error| tracing::warn!("{error}"));
+            first_error.map_or(Ok(()), Err)
         });
         blocks
     }

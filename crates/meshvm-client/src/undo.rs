@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, ShardId, UndoMode, UndoRequest,
+    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobRecord, ShardId, UndoMode,
+    UndoRequest,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -52,25 +53,37 @@ impl Client {
         let job = self.get_job(job_id).await?;
         refuse_retry(&job)?;
         let mut jobs = self.list_recorded_jobs(&job).await?;
-        if !job.is_closed_by_undo()
-            && let unfinished_count @ 1.. = self.count_unfinished_programs(&jobs).await?
-        {
-            return Err(ClientError::InvalidArgument(format!(
-                "job {job_id:?} has {unfinished_count} unfinished programs; wait for them, or use `meshvm job cancel`"
-            )));
-        }
-        // If any shard lacks an old value, no shard reverts anything.
+        self.refuse_unfinished(&job, &jobs).await?;
+        // If any shard lacks an old value, no shard reverts anything, and the job stays open.
         self.spawn_undo(job_id, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
         if is_dry_run {
             return Ok(self.spawn_undo(job_id, jobs, UndoMode::DryRun));
         }
+        // The check above can take long, and closing the job would cancel the programs launched meanwhile.
+        let job = self.get_job(job_id).await?;
+        self.refuse_unfinished(&job, &self.list_recorded_jobs(&job).await?).await?;
         // After this, the list of retries is final.
         let job = self.update_job(job_id, JobEvent::AdvanceHistory(HistoryState::Undoing)).await?;
         jobs = self.list_recorded_jobs(&job).await?;
         for &job in &jobs {
             self.close_job(job).await?;
         }
+        // Only now are the writes of the jobs final.
+        self.spawn_undo(job_id, jobs.clone(), UndoMode::Prepare).next_conflicts().await?;
         Ok(self.spawn_undo(job_id, jobs, UndoMode::Revert))
+    }
+
+    /// `jobs` has the numbers of `job` and of its retries.
+    async fn refuse_unfinished(&self, job: &JobRecord, jobs: &[JobNumber]) -> Result<()> {
+        if !job.is_closed_by_undo()
+            && let unfinished_count @ 1.. = self.count_unfinished_programs(jobs).await?
+        {
+            return Err(ClientError::InvalidArgument(format!(
+                "job {:?} has {unfinished_count} unfinished programs; wait for them, or use `meshvm job cancel`",
+                job.name
+            )));
+        }
+        Ok(())
     }
 
     fn spawn_undo(&self, job_id: &str, jobs: Vec<JobNumber>, mode: UndoMode) -> JobUndo {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{HistoryBlock, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, Status};
+use crate::{HistoryBlock, HistoryPosition, Incarnation, JobDefinition, JobNumber, JobPhase, ProgramIdBlock, Status};
 
 /// Random for each backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,8 @@ pub enum ProgramState {
 pub struct JobCursor {
     pub section_index: usize,
     pub first_key: Bytes,
+    /// The `CutStatus::history_end` of a time at which the cut was readable. By default, that of the first page.
+    pub history_end: Option<HistoryPosition>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

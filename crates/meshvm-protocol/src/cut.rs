@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, JobCursor, RecordCursor, ShardId};
+use crate::{ClusterMap, HistoryPosition, JobCursor, RecordCursor, ShardId};
 
 /// The limit on `CutSettings::timeout`.
 pub const CUT_TIMEOUT_MAX: Duration = Duration::from_secs(60);
@@ -52,7 +52,7 @@ impl CutScope {
 pub enum CutRequest {
     /// Only restarts the timeout. The answer is not confirmed by a quorum.
     Renew,
-    /// Opens the cut, unless the shard's clock has reached it.
+    /// Opens the cut, unless the shard's clock has reached it or the shard is full.
     Open(CutSettings, CutScope),
     /// Advances the shard's clock to the cut, if that is open.
     Start,
@@ -70,14 +70,20 @@ pub enum CutRequest {
     Close,
     /// Like `Renew`, from a client whose consumer has stopped reading. At the limit of open cuts, a new one replaces it.
     RenewStalled,
+    /// Like `Renew`, but returns `Busy` while the shard is full. A client that waits must have its cut open on no shard.
+    AwaitCapacity,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutStatus {
     pub clock: u32,
     pub is_open: bool,
     /// Answers `Start`: every decision that this shard logged before the cut is committed at its participants.
     pub has_delivered_decisions: bool,
+    /// The shard opens no further cut until one is closed or stalled.
+    pub is_full: bool,
+    /// All writes so far precede this, and all later ones do not.
+    pub history_end: HistoryPosition,
 }
 
 /// The client's side of opening a cut, as rounds in which one request goes to every shard of its scope.
@@ -95,6 +101,16 @@ pub struct CutOpener {
 impl CutOpener {
     pub fn new(id: CutId, scope: CutScope, timeout: Duration) -> Self {
         Self { id, request: CutRequest::Renew, scope, start_timeout: INITIAL_START_TIMEOUT, timeout, has_opened: false }
+    }
+
+    /// Begins another attempt. The last one must not be open on any shard.
+    pub fn restart_attempt(&mut self) {
+        (self.id.0, self.request, self.has_opened) = (self.id.0.wrapping_add(1), CutRequest::Renew, false);
+    }
+
+    /// Whether the next round is the first that opens the cut.
+    pub fn is_opening(&self) -> bool {
+        matches!(self.request, CutRequest::Open(..)) && !self.has_opened
     }
 
     /// Takes the answers of all shards, and returns whether the cut can be read.
@@ -136,7 +152,7 @@ mod tests {
 
     #[test]
     fn cut_starts_only_if_no_shard_has_passed_it_after_all_have_opened_it() {
-        let create_status = |clock| CutStatus { clock, is_open: true, has_delivered_decisions: false };
+        let create_status = |clock| CutStatus { clock, is_open: true, ..CutStatus::default() };
         for (last_clock, expected) in [(4, CutRequest::Start), (5, CutRequest::Close)] {
             let mut opener = CutOpener::new(CutId(0), CutScope::Records, CUT_TIMEOUT_MAX);
             for clocks in [[4, 2], [4, 2], [last_clock, 2]] {

@@ -1,7 +1,13 @@
 //! Consistent cuts against a real cluster.
 
+#[path = "export/availability.rs"]
+mod availability;
 #[path = "export/backup.rs"]
 mod backup;
+#[path = "export/credits.rs"]
+mod credits;
+#[path = "export/history.rs"]
+mod history;
 mod support;
 
 use std::time::Duration;
@@ -26,11 +32,15 @@ struct Bank {
 }
 
 impl Bank {
-    fn start() -> Self {
-        let (test, runtime) = (TestCluster::start(ClusterOptions::new(3)), Runtime::new().unwrap());
+    fn start_empty(options: ClusterOptions) -> Self {
+        let (test, runtime) = (TestCluster::start(options), Runtime::new().unwrap());
         let addresses: Vec<_> = test.cluster.nodes().iter().map(|node| node.address.clone()).collect();
         let client = runtime.block_on(Client::connect(&addresses, ClientOptions::default())).unwrap();
-        let bank = Self { test, runtime, client };
+        Self { test, runtime, client }
+    }
+
+    fn start() -> Self {
+        let bank = Self::start_empty(ClusterOptions::new(3));
         bank.test.sandbox.write_file("transfer.py", include_str!("../../../examples/bank/transfer.py"));
         let create_account = |index| json!({"partition": format!("account/{index}"), "key": "balance", "value": {"cents": INITIAL_CENTS}});
         bank.import_records((0..ACCOUNT_COUNT).map(create_account));

@@ -62,7 +62,8 @@ impl Leader {
                 | ShardRequest::History(_)
         );
         let is_catalog_access = shard.id == ShardId::METADATA && !matches!(request, ShardRequest::Cut(..));
-        if (is_access || is_catalog_access) && self.tail.get_cuts().is_starting() {
+        let is_cancellation = matches!(request, ShardRequest::CancelJob { .. } | ShardRequest::CloseJob { .. });
+        if (is_access || is_catalog_access || is_cancellation) && self.tail.get_cuts().is_starting() {
             return Err(Failure::Immediate(create_busy_error("an export is starting")));
         }
         let is_bulk = is_access

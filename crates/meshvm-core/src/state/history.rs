@@ -15,6 +15,7 @@ use crate::store::{Key, Slice, WrittenValue, keys, unpack_commands};
 
 /// A smaller block compresses badly by itself, but the compression of its entry reduces its writes to back references.
 const COMPRESSED_BYTES_MIN: usize = 1536;
+const SKIPPED_BYTES_DIVISOR: usize = 8;
 
 type Jobs = SmallVec<[JobNumber; 4]>;
 
@@ -185,6 +186,11 @@ impl StoredWrite<'_> {
     pub(crate) fn estimate_bytes(&self) -> usize {
         let middle_bytes = if let OldValue::Delta { middle, .. } = self.old_value { middle.0.len() } else { 0 };
         size_of::<RecordWrite>() + self.key.len() + 2 * self.value.get_document().map_or(0, <[u8]>::len) + middle_bytes
+    }
+
+    /// The work of passing over the write, in the unit of `estimate_bytes`. Its values are only decompressed.
+    pub(crate) fn estimate_skip_bytes(&self) -> usize {
+        size_of::<Key>() + self.key.len() + self.estimate_bytes() / SKIPPED_BYTES_DIVISOR
     }
 
     pub(crate) fn get_effect(&self) -> Result<WriteEffect> {

@@ -16,6 +16,11 @@ impl Shard {
         Ok(self.ledger.jobs.contains_key(&job) || self.table.read().get(&keys::encode_finished_job(job))?.is_some())
     }
 
+    /// Whether the job is closed, and any of its keys may be deleted.
+    pub(crate) fn is_purged(&self, job: JobNumber) -> Result<bool> {
+        Ok(self.ledger.job_flags.is_closed(job) && !self.has_job(job)?)
+    }
+
     pub(crate) fn read_progress(&self, job: JobNumber) -> Result<JobProgress> {
         let progress = self.read_job(job)?.map(|job| job.progress.clone()).unwrap_or_default();
         Ok(JobProgress { is_abandoned: self.ledger.is_abandoned(job), ..progress })

@@ -24,10 +24,17 @@ pub(crate) fn handle_cut_request(
     context: &mut Context,
 ) -> Result<(), Failure> {
     let clock = tail.renew_cut(id, request == CutRequest::RenewStalled, context.now);
-    let mut status =
-        CutStatus { clock: tail.get_cuts().clock, is_open: clock.is_some(), has_delivered_decisions: false };
+    let capacity = tail.get_cuts().check_capacity();
+    let mut status = CutStatus {
+        clock: tail.get_cuts().clock,
+        is_open: clock.is_some(),
+        has_delivered_decisions: false,
+        is_full: capacity.is_err(),
+        history_end: tail.get_history_end(),
+    };
     match (request, clock) {
-        (CutRequest::Renew | CutRequest::RenewStalled, _) => {
+        (CutRequest::AwaitCapacity, _) if status.is_full => return capacity,
+        (CutRequest::Renew | CutRequest::RenewStalled | CutRequest::AwaitCapacity, _) => {
             context.respond(request_id, Response::CutStatus(status));
             return Ok(());
         }
@@ -39,13 +46,15 @@ pub(crate) fn handle_cut_request(
             return Ok(());
         }
         (CutRequest::ReadJobs(cursor), Some(clock)) if tail.get_cuts().has_readable_jobs(id) => {
-            let (page, bytes) = read_job_page(clock, cursor, shard, context)?;
+            let (page, bytes) = read_job_page(clock, cursor, status.history_end, shard, context)?;
             tail.respond_after_commit(request_id, Response::JobPage(page), bytes, context);
             return Ok(());
         }
         (CutRequest::Read { .. } | CutRequest::ReadJobs(_), _) => {
             return Err(Failure::Confirmed(RequestError::CutClosed(shard.id)));
         }
+        // Not `Busy`, because the client would wait with the cut open on other shards.
+        (CutRequest::Open(..), None) if status.is_full => {}
         (CutRequest::Open(settings, scope), None) if settings.clock > tail.get_cuts().clock => {
             if shard.id == ShardId::METADATA {
                 refuse_during_restore(&tail.read(shard))?;

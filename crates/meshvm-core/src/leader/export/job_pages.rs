@@ -1,13 +1,14 @@
 //! Reads the jobs of a cut, page by page.
 //!
 //! It reads only applied state. That includes all commands below the cut, and the images of all later commands in it.
+//! No section visits all that follows the cut, because writers can add to that faster than a client reads pages.
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BATCH_BYTES, CatalogEntry, HistoryBlock, JobCursor, JobEntry, JobNumber, JobPage, JobRecord, JobSummary,
-    ProgramIdBlock, ProgramState, ShardId,
+    BATCH_BYTES, CatalogEntry, HistoryBlock, HistoryPosition, JobCursor, JobEntry, JobNumber, JobPage, JobRecord,
+    JobSummary, ProgramIdBlock, ProgramReference, ProgramState, ShardId,
 };
 use rustc_hash::FxHashSet;
 
@@ -19,7 +20,7 @@ use crate::leader::history::read_backup_blocks;
 use crate::leader::jobs::{decode_job, read_retained_input};
 use crate::leader::tail::{CutValue, read_launch, read_unfinished_state, scan_cut};
 use crate::state::{Shard, split_trace};
-use crate::store::{Key, UnpackedCommands, keys};
+use crate::store::{Key, UnpackedCommands, ValueRef, keys};
 use crate::token::ProgramKey;
 
 /// A key of job data has some numbers and at most one name.
@@ -38,13 +39,48 @@ struct PageBuilder<'a> {
     shard: &'a Shard,
     context: &'a Context,
     clock: u32,
+    history_end: HistoryPosition,
     entries: Vec<JobEntry>,
     bytes: usize,
     /// Set once the page is full.
     next_key: Option<Key>,
 }
 
+/// The result of visiting a key.
+enum Visit {
+    Read {
+        value_bytes: usize,
+    },
+    /// The key follows the cut, and so do all before this one.
+    SkipTo(Key),
+}
+
 impl PageBuilder<'_> {
+    /// Visits the keys with `prefix` from `first_key` on, until the page is full.
+    fn scan_keys(
+        &mut self,
+        prefix: &[u8],
+        first_key: &[u8],
+        mut visit: impl FnMut(&mut Self, &[u8], ValueRef<'_>) -> Result<Visit>,
+    ) -> Result<(), Failure> {
+        let (reader, mut next_key) = (self.shard.table.read(), Some(Key::from_slice(first_key)));
+        while let Some(first_key) = next_key.take() {
+            reader.scan(prefix, &first_key, |key, value| match visit(self, key, value)? {
+                Visit::Read { value_bytes } => Ok(self.finish_key(key, value_bytes)),
+                Visit::SkipTo(later_key) => {
+                    next_key = self.finish_key(key, 0).is_continue().then_some(later_key);
+                    Ok(ControlFlow::Break(()))
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    fn is_launched_after_cut(&self, job: JobNumber, program_id: &str) -> Result<bool> {
+        let image_key = keys::encode_before_image(self.clock, &keys::encode_input_hash(job, program_id));
+        Ok(self.shard.table.read().get_inline(&image_key)?.is_some_and(<[u8]>::is_empty))
+    }
+
     /// Call for each visited key, also if it has no entry.
     fn finish_key(&mut self, key: &[u8], value_bytes: usize) -> ControlFlow<()> {
         self.bytes += KEY_OVERHEAD_BYTES + key.len() + value_bytes;
@@ -62,21 +98,27 @@ impl PageBuilder<'_> {
     }
 }
 
-/// Returns a page of the cut at `clock`, and its size.
+/// Returns a page of the cut at `clock`, and its size. `history_end` applies unless `cursor` has one.
 pub(crate) fn read_job_page(
     clock: u32,
     mut cursor: JobCursor,
+    history_end: HistoryPosition,
     shard: &Shard,
     context: &Context,
 ) -> Result<(JobPage, usize), Failure> {
     check_length("the cursor", cursor.first_key.len(), JOB_KEY_BYTES_MAX)?;
     let sections = if shard.id == ShardId::METADATA { METADATA_SECTIONS } else { HOME_SECTIONS };
-    let mut page = PageBuilder { shard, context, clock, entries: Vec::new(), bytes: 0, next_key: None };
+    let history_end = cursor.history_end.unwrap_or(history_end);
+    let mut page = PageBuilder { shard, context, clock, history_end, entries: Vec::new(), bytes: 0, next_key: None };
     let mut next = None;
     for (section_index, add_entries) in sections.iter().enumerate().skip(cursor.section_index) {
         add_entries(&mut page, &std::mem::take(&mut cursor.first_key))?;
         if let Some(key) = &page.next_key {
-            next = Some(JobCursor { section_index, first_key: Bytes::copy_from_slice(key) });
+            next = Some(JobCursor {
+                section_index,
+                first_key: Bytes::copy_from_slice(key),
+                history_end: Some(history_end),
+            });
             break;
         }
     }
@@ -119,7 +161,9 @@ fn add_unfinished_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Resu
                     return Ok(ControlFlow::Break(()));
                 };
                 if page.has_changed(job, program_id)? {
-                    return Ok(page.finish_key(key, 0));
+                    // Serials are in the order of the launches.
+                    let is_end = page.is_launched_after_cut(job, program_id)?;
+                    return Ok(if is_end { ControlFlow::Break(()) } else { page.finish_key(key, 0) });
                 }
                 let program = ProgramKey { job, home: shard.id, serial: keys::decode_first_number(key)? };
                 (read_launch(job, program_id, shard)?, read_unfinished_state(program, shard, page.context)?)
@@ -148,12 +192,13 @@ fn add_unfinished_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Resu
 
 fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
     let (shard, mut cache) = (page.shard, UnpackedCommands::default());
-    Ok(shard.table.read().scan(&keys::get_result_prefix(), first_key, |key, value| {
+    page.scan_keys(&keys::get_result_prefix(), first_key, |page, key, value| {
         let job = JobNumber(keys::decode_first_number(key)?);
         let program_id =
             keys::decode_result(key).ok_or_else(|| FatalError::ViolatedInvariant(format!("result key {key:?}")))?;
+        // The results of a job are in commit order.
         if !shard.has_job(job)? || page.has_changed(job, program_id)? {
-            return Ok(page.finish_key(key, 0));
+            return Ok(Visit::SkipTo(keys::encode_result(job, u64::MAX, &[])));
         }
         let stored = value.read_cached(&page.context.disk.log, &mut cache)?;
         let (outcome, trace) = split_trace(&stored);
@@ -165,8 +210,8 @@ fn add_results(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failu
             retained_input,
         };
         page.entries.push(JobEntry::Program(read_launch(job, program_id, shard)?, state));
-        Ok(page.finish_key(key, byte_count))
-    })?)
+        Ok(Visit::Read { value_bytes: byte_count })
+    })
 }
 
 fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
@@ -186,23 +231,22 @@ fn add_abandoned_programs(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Resul
 
 /// The block of a launch after the cut is omitted, because the cut may lack its job.
 fn add_program_ids(page: &mut PageBuilder<'_>, first_key: &[u8]) -> Result<(), Failure> {
-    let reader = page.shard.table.read();
-    Ok(reader.scan(&keys::get_program_id_block_prefix(), first_key, |key, value| {
+    page.scan_keys(&keys::get_program_id_block_prefix(), first_key, |page, key, value| {
         let (job, block) =
             (JobNumber(keys::decode_first_number(key)?), decode::<ProgramIdBlock>(value.expect_inline())?);
-        let launch_key = keys::encode_input_hash(job, block.ids.first().map_or("", String::as_str));
-        let is_after_cut = block.first_program.restore_count == 0
-            && reader.get_inline(&keys::encode_before_image(page.clock, &launch_key))?.is_some_and(<[u8]>::is_empty);
-        if !is_after_cut {
-            page.entries.push(JobEntry::ProgramIds(job, block));
+        let first_id = block.ids.first().map_or("", String::as_str);
+        if block.first_program.restore_count == 0 && page.is_launched_after_cut(job, first_id)? {
+            let last_program = ProgramReference { serial: u64::MAX, ..block.first_program };
+            return Ok(Visit::SkipTo(keys::encode_program_id_block(job, last_program)));
         }
-        Ok(page.finish_key(key, value.expect_inline().len()))
-    })?)
+        page.entries.push(JobEntry::ProgramIds(job, block));
+        Ok(Visit::Read { value_bytes: value.expect_inline().len() })
+    })
 }
 
 fn add_history(page: &mut PageBuilder<'_>, cursor: &[u8]) -> Result<(), Failure> {
     let (reader, bytes_max) = (page.shard.table.read(), BATCH_BYTES.saturating_sub(page.bytes));
-    let (blocks, next_cursor) = read_backup_blocks(page.clock, cursor, bytes_max, &reader)?;
+    let (blocks, next_cursor) = read_backup_blocks(page.clock, page.history_end, cursor, bytes_max, &reader)?;
     page.bytes += blocks.iter().map(HistoryBlock::estimate_bytes).sum::<usize>();
     page.entries.extend(blocks.into_iter().map(JobEntry::History));
     page.next_key = next_cursor.map(|cursor| Key::from_slice(&cursor));

@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Author, BATCH_BYTES, HistoryBlock, JobNumber, NAME_BYTES_MAX, ProgramIdBlock, ProgramReference, WriteEffect,
+    Author, BATCH_BYTES, HistoryBlock, HistoryPosition, JobNumber, NAME_BYTES_MAX, ProgramIdBlock, ProgramReference,
+    WriteEffect,
 };
 use rustc_hash::FxHashMap;
 
@@ -33,7 +34,7 @@ fn read_page(
     let mut existing_jobs = FxHashMap::default();
     let has_more = scan.visit_writes(&mut cursor, reader, |key, position, write| {
         if cut_clock.is_some_and(|clock| write.clock >= clock) {
-            return Ok(0);
+            return Ok(write.estimate_skip_bytes());
         }
         // A block keeps the values of a deleted job while it has those of another.
         let job = match write.job.map(|job| existing_jobs.entry(job)) {
@@ -55,7 +56,7 @@ fn read_page(
                 block_key = key.into();
             }
         }
-        Ok(0)
+        Ok(write.estimate_bytes())
     })?;
     Ok((blocks, has_more.then(|| encode(&cursor).into())))
 }
@@ -74,18 +75,22 @@ pub(crate) fn read_writes(
     }
     let Some(range) = range else { return Ok(HistoryPage::default()) };
     let first_cursor = encode(&HistoryCursor { key: range.start().clone(), write_index: 0 });
-    let scan = HistoryScan { selection: Some((jobs, range.end())), bytes_max: BATCH_BYTES };
+    let scan =
+        HistoryScan { selection: Some(jobs), end_key: Some(keys::get_successor(range.end())), bytes_max: BATCH_BYTES };
     read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, None, reader)
 }
 
-/// Returns about `bytes_max` of the writes that are in the cut at `clock`. The first `cursor` is empty.
+/// Returns about `bytes_max` of the writes that are in the cut at `clock`, all of which precede `end`. The first
+/// `cursor` is empty.
 pub(crate) fn read_backup_blocks(
     clock: u32,
+    end: HistoryPosition,
     cursor: &[u8],
     bytes_max: usize,
     reader: &TableReader<'_>,
 ) -> Result<HistoryPage, Failure> {
-    let (scan, first_cursor) = (HistoryScan { selection: None, bytes_max }, encode(&HistoryCursor::default()));
+    let scan = HistoryScan { selection: None, end_key: Some(keys::encode_history(end)), bytes_max };
+    let first_cursor = encode(&HistoryCursor::default());
     read_page(&scan, if cursor.is_empty() { &first_cursor } else { cursor }, Some(clock), reader)
 }
 

@@ -38,6 +38,12 @@ pub(super) enum RecordPlan {
     Subtract(Amounts),
     Conflict,
     Reverted,
+    /// Like `Restore` without `amounts`, but the last write was an `add`, so the record may differ from the history.
+    RestoreAfterSum {
+        original: Option<Bytes>,
+    },
+    /// Like `Subtract`, but only the jobs have written the record.
+    SubtractOwn(Amounts),
 }
 
 pub(super) enum Revert {
@@ -84,7 +90,11 @@ fn subtract_amounts(mut amounts: Amounts, document: &[u8]) -> Option<Bytes> {
 impl RecordPlan {
     fn add_foreign_write(self, is_sum: bool) -> Self {
         match self {
-            Self::Restore { amounts: Some(amounts), .. } | Self::Subtract(amounts) if is_sum => Self::Subtract(amounts),
+            Self::Restore { amounts: Some(amounts), .. } | Self::Subtract(amounts) | Self::SubtractOwn(amounts)
+                if is_sum =>
+            {
+                Self::Subtract(amounts)
+            }
             Self::Reverted => Self::Reverted,
             _ => Self::Conflict,
         }
@@ -94,9 +104,25 @@ impl RecordPlan {
     /// record then differs from the values in the history, but the amounts are right.
     fn compare_document(self, document: Option<&[u8]>) -> Self {
         match self {
-            Self::Restore { latest_hash, .. } if latest_hash != hash_document(document) => self.add_foreign_write(true),
+            Self::Restore { latest_hash, .. } if latest_hash == hash_document(document) => self,
+            Self::Restore { amounts: None, .. } => Self::Conflict,
+            // `original` may include such an `add`, unless the record was absent.
+            Self::Restore { original: Some(_), amounts: Some(amounts), .. } => Self::SubtractOwn(amounts),
             _ => self,
         }
+    }
+
+    /// Precedes a write of the jobs other than `add`. No `add` is concurrent with it, so `before` is exact.
+    fn resolve_original(self, before: Option<&[u8]>) -> Self {
+        let original = match self {
+            Self::RestoreAfterSum { original } => original,
+            Self::SubtractOwn(amounts) => match before.and_then(|document| subtract_amounts(amounts, document)) {
+                None => return Self::Conflict,
+                original => original,
+            },
+            _ => return self,
+        };
+        Self::Restore { original, latest_hash: hash_document(before), amounts: None }
     }
 
     fn add_own_write(plan: Option<Self>, effect: WriteEffect, is_sum: bool) -> Option<Self> {
@@ -104,12 +130,22 @@ impl RecordPlan {
             WriteEffect::Changed { before, after } => {
                 let mut plan = plan.map_or_else(
                     || Self::Restore { original: before.clone(), latest_hash: 0, amounts: Some(Amounts::new()) },
-                    |plan| plan.compare_document(before.as_deref()),
+                    |plan| match plan {
+                        Self::Restore { amounts: None, .. } if is_sum => plan,
+                        _ => plan.compare_document(before.as_deref()),
+                    },
                 );
+                if !is_sum {
+                    plan = plan.resolve_original(before.as_deref());
+                }
                 if let Self::Restore { latest_hash, .. } = &mut plan {
                     *latest_hash = hash_document(after.as_deref());
                 }
-                if is_sum && let Self::Restore { amounts: Some(amounts), .. } | Self::Subtract(amounts) = &mut plan {
+                if is_sum
+                    && let Self::Restore { amounts: Some(amounts), .. }
+                    | Self::Subtract(amounts)
+                    | Self::SubtractOwn(amounts) = &mut plan
+                {
                     add_differences(amounts, before.as_deref(), after.as_deref());
                 }
                 plan
@@ -118,6 +154,7 @@ impl RecordPlan {
         };
         match &mut plan {
             Self::Restore { amounts, .. } if !is_sum => *amounts = None,
+            Self::Restore { original, amounts: None, .. } => plan = Self::RestoreAfterSum { original: original.take() },
             Self::Subtract(_) if !is_sum => plan = Self::Conflict,
             _ => {}
         }
@@ -128,10 +165,13 @@ impl RecordPlan {
     pub(super) fn decide_revert(self, current: Option<&[u8]>) -> Revert {
         match self.compare_document(current) {
             Self::Restore { original, amounts, .. } => Revert::Write { document: original, is_sum: amounts.is_some() },
-            Self::Subtract(amounts) => match current.and_then(|document| subtract_amounts(amounts, document)) {
-                None => Revert::Conflict,
-                document => Revert::Write { document, is_sum: true },
-            },
+            Self::RestoreAfterSum { original } => Revert::Write { document: original, is_sum: false },
+            Self::Subtract(amounts) | Self::SubtractOwn(amounts) => {
+                match current.and_then(|document| subtract_amounts(amounts, document)) {
+                    None => Revert::Conflict,
+                    document => Revert::Write { document, is_sum: true },
+                }
+            }
             Self::Conflict => Revert::Conflict,
             Self::Reverted => Revert::Done,
         }
@@ -159,7 +199,8 @@ pub(super) fn advance_plan(
         cursor: HistoryCursor { key: first_key.clone(), write_index: 0 },
         incomplete_key: None,
     });
-    let (scan, mut plans) = (HistoryScan { selection: None, bytes_max }, BTreeMap::<Key, RecordPlan>::new());
+    let (scan, mut plans) =
+        (HistoryScan { selection: None, end_key: None, bytes_max }, BTreeMap::<Key, RecordPlan>::new());
     let has_more = scan.visit_writes(&mut header.cursor, reader, |_, _, write| {
         let key = keys::extend(&prefix, write.key);
         let (mut plan, mut loaded_bytes) = (plans.remove(&key), 0);
@@ -168,7 +209,8 @@ pub(super) fn advance_plan(
         {
             (plan, loaded_bytes) = (Some(decode(stored)?), stored.len());
         }
-        let plan = if write.job.is_some_and(|job| jobs.contains(&job)) {
+        let is_own = write.job.is_some_and(|job| jobs.contains(&job));
+        let plan = if is_own {
             let effect = write.get_effect()?;
             if effect == WriteEffect::TooLarge {
                 header.incomplete_key = Some(write.key.into());
@@ -180,7 +222,7 @@ pub(super) fn advance_plan(
             plan.map(|plan| plan.add_foreign_write(write.is_sum()))
         };
         plans.extend(plan.map(|plan| (key, plan)));
-        Ok(loaded_bytes)
+        Ok(loaded_bytes + if is_own { write.estimate_bytes() } else { write.estimate_skip_bytes() })
     })?;
     plans.into_iter().for_each(|(key, plan)| writes.put(key, encode(&plan)[..].into()));
     let encoded_header = encode(&header);
@@ -188,4 +230,42 @@ pub(super) fn advance_plan(
         writes.put(prefix, encoded_header[..].into());
     }
     Ok(PlanUpdate { writes, is_current: !has_more, incomplete_key: header.incomplete_key })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encode_counter(value: Option<i64>) -> Option<Bytes> {
+        let mut document = b"\x81\xa1n".to_vec();
+        write_int(value?, &mut document);
+        Some(document.into())
+    }
+
+    /// Each write has the old value, the new value, and whether it is an `add`. Returns `None` for a conflict.
+    fn revert_writes(writes: &[(Option<i64>, i64, bool)], current: i64) -> Option<Option<Bytes>> {
+        let plan = writes.iter().fold(None, |plan, &(before, after, is_sum)| {
+            let effect = WriteEffect::Changed { before: encode_counter(before), after: encode_counter(Some(after)) };
+            RecordPlan::add_own_write(plan, effect, is_sum)
+        });
+        match plan.unwrap().decide_revert(encode_counter(Some(current)).as_deref()) {
+            Revert::Write { document, .. } => Some(document),
+            Revert::Conflict | Revert::Done => None,
+        }
+    }
+
+    #[test]
+    fn add_that_a_backup_lacks_is_no_conflict() {
+        // The values in the history include an `add` of 100 that the restored record lacks.
+        for (writes, current, expected) in [
+            (&[(None, 0, false), (Some(100), 101, true)][..], 1, None),
+            (&[(Some(7), 0, false), (Some(100), 101, true), (Some(1), 2, true), (Some(2), 5, false)], 5, Some(7)),
+            (&[(None, 1, true), (Some(101), 102, true)], 2, None),
+            (&[(Some(107), 108, true)], 8, Some(7)),
+            (&[(Some(107), 108, true), (Some(8), 0, false)], 0, Some(7)),
+        ] {
+            assert_eq!(revert_writes(writes, current), Some(encode_counter(expected)), "{writes:?}");
+        }
+        assert_eq!(revert_writes(&[(None, 1, true), (Some(1), 2, false)], 3), None);
+    }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{Author, BATCH_BYTES, JobNumber};
+use meshvm_protocol::{Author, BATCH_BYTES, HistoryPosition, JobNumber};
 
 use super::scan::BLOCK_OVERHEAD_BYTES;
 use crate::codec::{decode, encode};
@@ -47,6 +47,7 @@ fn strip_values(commands: &[u8]) -> Result<Vec<u8>> {
 /// of blocks that it has visited.
 pub(crate) fn purge_history(
     job: JobNumber,
+    history_end: HistoryPosition,
     writes: &mut Memtable,
     bytes_max: usize,
     reader: &TableReader<'_>,
@@ -54,6 +55,8 @@ pub(crate) fn purge_history(
     /// With a tiny memory budget, each part waits for a checkpoint, and a job can have a block for each of its stops.
     const BLOCK_COUNT_MIN: usize = 256;
     let Some(mut span) = read_span(job, reader)? else { return Ok(None) };
+    // A span is extended in advance, but the job writes no more.
+    span.last_key = span.last_key.min(keys::encode_history(history_end));
     let other_jobs = list_other_jobs(job, reader)?;
     let first_needed_key = other_jobs.values().min();
     let is_needed = |key: &[u8]| first_needed_key.is_some_and(|first_key| key >= &first_key[..]);

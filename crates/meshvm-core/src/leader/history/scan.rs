@@ -23,14 +23,16 @@ pub(super) struct HistoryCursor {
 }
 
 pub(super) struct HistoryScan<'a> {
-    /// Selects the writes of these jobs, and gives their last key. `None` selects all writes.
-    pub selection: Option<(&'a [JobNumber], &'a Key)>,
+    /// Selects the writes of these jobs. `None` selects all writes.
+    pub selection: Option<&'a [JobNumber]>,
+    /// The scan ends before this key.
+    pub end_key: Option<Key>,
     pub bytes_max: usize,
 }
 
 impl HistoryScan<'_> {
-    /// Visits writes in commit order, advances `cursor` past them, and returns whether more follow. `visit` returns the
-    /// bytes that it has loaded besides the write.
+    /// Visits writes in commit order, advances `cursor` past them, and returns whether more follow. `visit` returns what
+    /// the write counts toward `bytes_max`.
     pub(super) fn visit_writes(
         &self,
         cursor: &mut HistoryCursor,
@@ -40,7 +42,7 @@ impl HistoryScan<'_> {
         let (mut byte_count, mut has_more) = (0, false);
         let start = cursor.clone();
         reader.scan(&keys::get_history_prefix(), &start.key, |key, value| {
-            if self.selection.is_some_and(|(_, last_key)| key > &last_key[..]) {
+            if self.end_key.as_ref().is_some_and(|end_key| key >= &end_key[..]) {
                 return Ok(ControlFlow::Break(()));
             }
             has_more = byte_count > self.bytes_max;
@@ -48,7 +50,7 @@ impl HistoryScan<'_> {
                 return Ok(ControlFlow::Break(()));
             }
             let (position, block) = (keys::decode_history(key)?, StoredBlock::parse(value.expect_inline())?);
-            if self.selection.is_none_or(|(jobs, _)| block.jobs.iter().any(|job| jobs.contains(job))) {
+            if self.selection.is_none_or(|jobs| block.jobs.iter().any(|job| jobs.contains(job))) {
                 let commands = block.unpack()?;
                 let first_index = if key == &start.key[..] { start.write_index } else { 0 };
                 for (write_index, write) in (0..).zip(decode_commands(&commands)?).skip(first_index as usize) {
@@ -56,10 +58,11 @@ impl HistoryScan<'_> {
                         (*cursor, has_more) = (HistoryCursor { key: key.into(), write_index }, true);
                         return Ok(ControlFlow::Break(()));
                     }
-                    byte_count += write.estimate_bytes();
-                    if self.selection.is_none_or(|(jobs, _)| write.job.is_some_and(|job| jobs.contains(&job))) {
+                    if self.selection.is_none_or(|jobs| write.job.is_some_and(|job| jobs.contains(&job))) {
                         let write_index = position.write_index.saturating_add(write_index);
                         byte_count += visit(key, HistoryPosition { write_index, ..position }, &write)?;
+                    } else {
+                        byte_count += write.estimate_skip_bytes();
                     }
                 }
             } else {

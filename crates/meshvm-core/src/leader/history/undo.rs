@@ -3,6 +3,9 @@
 //! A page is decided only when the plan includes the whole tail. Its writes and their history, which marks the records
 //! as reverted, are in one log entry. A page ends before a locked record. If that is its first, it waits with a claim like
 //! a plain stop, so a succession of atomic programs cannot starve it.
+//!
+//! A request whose plan is behind stays with the leader, which advances the plan in each step. With one part of the
+//! history per request, and so per commit, other writers could stay ahead for ever.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -17,18 +20,20 @@ use super::scan::{check_decisions_arrived, find_key_range};
 use crate::codec::decode;
 use crate::context::Context;
 use crate::error::{Result, create_busy_error};
-use crate::io::{RequestId, Timestamp};
+use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::atomic::Participant;
 use crate::leader::custody::Inbox;
 use crate::leader::failure::{Failure, check_length};
 use crate::leader::tail::{Completion, Proposal, REQUEST_OVERHEAD_BYTES, Tail, Writer};
 use crate::locks::{Access, LockTable, Owner};
 use crate::state::{Command, Shard};
-use crate::store::{Key, Memtable, TableReader, keys};
+use crate::store::{Memtable, TableReader, keys};
 use crate::token::{AttemptId, QueueKey};
 
 /// After this, a blocked request drops its claim and is refused with the reason, and its client tries again.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+/// After this, a request whose plan is still behind gets an empty page.
+const PLAN_TIMEOUT: Duration = Duration::from_millis(500);
 /// What a page counts for each record beyond its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 512;
 
@@ -40,8 +45,20 @@ struct BlockedUndo {
     deadline: Timestamp,
 }
 
+struct PendingUndo {
+    id: RequestId,
+    request: UndoRequest,
+    plan_deadline: Timestamp,
+}
+
+/// Why a request has no answer yet.
+enum Wait {
+    Lock(Lock),
+    Plan,
+}
+
 struct Lock {
-    key: Key,
+    access: Access,
     partition: QueueKey,
     holder: Owner,
 }
@@ -49,6 +66,7 @@ struct Lock {
 #[derive(Default)]
 pub(crate) struct Undos {
     blocked: Vec<BlockedUndo>,
+    planning: Vec<PendingUndo>,
     claim_count: u64,
 }
 
@@ -58,11 +76,11 @@ fn describe_record(key: &[u8]) -> Result<String> {
 
 impl Undos {
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        self.blocked.iter().map(|undo| undo.deadline).min()
+        self.blocked.iter().map(|undo| undo.deadline).chain(self.planning.first().map(|_| NEXT_TICK)).min()
     }
 
     pub(crate) fn into_requests(self) -> impl Iterator<Item = RequestId> {
-        self.blocked.into_iter().map(|undo| undo.id)
+        self.blocked.into_iter().map(|undo| undo.id).chain(self.planning.into_iter().map(|undo| undo.id))
     }
 
     pub(crate) fn handle_request(
@@ -74,17 +92,38 @@ impl Undos {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
-        let Some(lock) = propose_page(id, &request, locks, tail, shard, context)? else { return Ok(()) };
+        let undo = PendingUndo { id, request, plan_deadline: context.now + PLAN_TIMEOUT };
+        self.advance_request(undo, locks, tail, shard, context)
+    }
+
+    fn advance_request(
+        &mut self,
+        undo: PendingUndo,
+        locks: &mut LockTable,
+        tail: &mut Tail,
+        shard: &Shard,
+        context: &mut Context,
+    ) -> Result<(), Failure> {
+        match propose_page(&undo, locks, tail, shard, context)? {
+            None => {}
+            Some(Wait::Plan) => self.planning.push(undo),
+            Some(Wait::Lock(lock)) => self.block_request(undo, lock, locks, context),
+        }
+        Ok(())
+    }
+
+    fn block_request(&mut self, undo: PendingUndo, lock: Lock, locks: &mut LockTable, context: &Context) {
+        let PendingUndo { id, request, .. } = undo;
         self.claim_count += 1;
         // No program has the metadata shard as its home, and imports count their serials up.
         let claim_id = AttemptId { home: ShardId::METADATA, serial: u64::MAX - self.claim_count, number: 0 };
         let owner = Owner::follow(lock.holder, claim_id);
-        locks.add_claim(Access::Write(lock.key.clone()), owner, lock.partition);
+        locks.add_claim(lock.access.clone(), owner, lock.partition);
         self.blocked.push(BlockedUndo { id, request, lock, owner, deadline: context.now + LOCK_TIMEOUT });
-        Ok(())
     }
 
-    /// Continues the requests whose record is no longer locked, and refuses those that have timed out.
+    /// Advances the plans, continues the requests whose record is no longer locked, and refuses those that have timed
+    /// out.
     pub(crate) fn resume_requests(
         &mut self,
         participant: &mut Participant,
@@ -93,8 +132,17 @@ impl Undos {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<()> {
+        // One plan per step, in turn.
+        let has_memory =
+            context.memory.uncommitted_requests.is_below_limit() && !context.memory.must_await_checkpoint();
+        if let Some(index) = self.planning.iter().position(|undo| has_memory || context.now >= undo.plan_deadline) {
+            let undo @ PendingUndo { id, .. } = self.planning.remove(index);
+            if let Err(failure) = self.advance_request(undo, &mut participant.locks, tail, shard, context) {
+                tail.report_failure(id, failure, context)?;
+            }
+        }
         for undo in std::mem::take(&mut self.blocked) {
-            let (locks, access) = (&mut participant.locks, Access::Write(undo.lock.key.clone()));
+            let (locks, access) = (&mut participant.locks, undo.lock.access.clone());
             let is_locked = locks.find_youngest_holder(&access).is_some();
             if is_locked && context.now < undo.deadline {
                 self.blocked.push(undo);
@@ -103,7 +151,7 @@ impl Undos {
             let BlockedUndo { id, request, lock, owner, .. } = undo;
             locks.remove_claim(access, owner, lock.partition);
             if is_locked {
-                let reason = format!("an atomic program has locked {}", describe_record(&lock.key)?);
+                let reason = format!("an atomic program has locked {}", describe_record(lock.access.get_key())?);
                 context.refuse(id, create_busy_error(reason));
             } else if let Err(failure) = self.handle_request(id, request, locks, tail, shard, context) {
                 tail.report_failure(id, failure, context)?;
@@ -114,15 +162,14 @@ impl Undos {
     }
 }
 
-/// Answers `request`, unless it must wait for the returned lock.
+/// Answers the request, unless it must wait.
 fn propose_page(
-    id: RequestId,
-    request: &UndoRequest,
+    &PendingUndo { id, ref request, plan_deadline }: &PendingUndo,
     locks: &mut LockTable,
     tail: &mut Tail,
     shard: &Shard,
     context: &mut Context,
-) -> Result<Option<Lock>, Failure> {
+) -> Result<Option<Wait>, Failure> {
     let UndoRequest { jobs, mode, start_after, page_bytes } = request;
     let refuse = |message| Err(Failure::Confirmed(RequestError::Invalid(message)));
     if let Some(RecordCursor { partition, key }) = start_after {
@@ -136,7 +183,7 @@ fn propose_page(
     check_decisions_arrived(jobs, locks)?;
     let mut builder = PageBuilder::default();
     builder.page.last_record.clone_from(start_after);
-    let mut plan_writes = Memtable::default();
+    let (mut plan_writes, mut wait) = (Memtable::default(), None);
     if let Some(range) = range {
         let bytes_max = BATCH_BYTES.min(*page_bytes);
         // Reads more than a page, so that the plan catches up with other writers.
@@ -154,13 +201,14 @@ fn propose_page(
             builder.add_records(request, bytes_max, locks, &tail.read(shard).overlay([&writes]))?;
         }
         plan_writes = writes;
+        wait = (!is_current && context.now < plan_deadline).then_some(Wait::Plan);
     }
 
     let PageBuilder { page, mut writes, byte_count, lock } = builder;
-    if lock.is_some() && byte_count == 0 {
+    if let Some(wait) = wait.or(lock.filter(|_| byte_count == 0).map(Wait::Lock)) {
         let reservation = Some(context.memory.uncommitted_requests.reserve(2 * plan_writes.memory_bytes()));
         tail.propose_writes(Proposal { writes: plan_writes, reservation, ..Proposal::default() }, shard, context)?;
-        return Ok(lock);
+        return Ok(Some(wait));
     }
     if tail.watches.blocks_writes(&writes) {
         return Err(Failure::Immediate(create_busy_error("a long stop is using a record that the undo reverts")));
@@ -210,21 +258,25 @@ impl PageBuilder {
             let record = RecordCursor { partition: names.0.to_owned(), key: names.1.to_owned() };
             match decode::<RecordPlan>(plan)?.decide_revert(current) {
                 Revert::Conflict => self.page.conflicts.push(record.clone()),
-                Revert::Write { document, is_sum } if request.mode == UndoMode::Revert => {
-                    let partition = QueueKey::hash(record.partition.as_bytes());
+                Revert::Write { document, is_sum } => {
+                    let (partition, is_dry_run) =
+                        (QueueKey::hash(record.partition.as_bytes()), request.mode != UndoMode::Revert);
+                    // A dry run is a read, and a writer with a lock may have committed.
+                    let access = if is_dry_run { Access::Read(key.into()) } else { Access::Write(key.into()) };
                     if locks.index_partition(partition)?
-                        && let Some(holder) = locks.find_youngest_holder(&Access::Write(key.into()))
+                        && let Some(holder) = locks.find_youngest_holder(&access)
                     {
-                        self.lock = Some(Lock { key: key.into(), partition, holder });
+                        self.lock = Some(Lock { access, partition, holder });
                         return Ok(ControlFlow::Break(()));
                     }
                     match document {
+                        _ if is_dry_run => {}
                         Some(document) if is_sum => self.writes.put_sum(key.into(), document[..].into()),
                         document => self.writes.write(key, document.as_deref()),
                     }
                     self.page.reverted_count += 1;
                 }
-                Revert::Write { .. } | Revert::Done => self.page.reverted_count += 1,
+                Revert::Done => self.page.reverted_count += 1,
             }
             self.byte_count += RECORD_OVERHEAD_BYTES + key.len() + plan.len() + current.map_or(0, <[u8]>::len);
             (self.page.last_record, self.page.has_more) = (Some(record), false);

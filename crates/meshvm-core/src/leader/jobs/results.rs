@@ -65,7 +65,7 @@ impl Reader {
     }
 
     fn answer(self, shard: &Shard, context: &mut Context) -> Result<()> {
-        if shard.ledger.job_flags.is_closed(self.job) && !shard.has_job(self.job)? {
+        if shard.is_purged(self.job)? {
             context.refuse(self.request, RequestError::JobDeleted);
             return Ok(());
         }
@@ -97,7 +97,7 @@ pub(crate) fn find_result_end(
     pending_serials: Option<Range<u64>>,
     shard: &Shard,
 ) -> Result<Response> {
-    if shard.ledger.job_flags.is_closed(job) && !shard.has_job(job)? {
+    if shard.is_purged(job)? {
         return Ok(Response::Error(RequestError::JobDeleted));
     }
     let progress = shard.read_progress(job)?;

@@ -1,7 +1,7 @@
 //! Reads the inputs that a home keeps for retries.
 
 use bytes::Bytes;
-use meshvm_protocol::{BATCH_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, Launch, NAME_BYTES_MAX};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, LAUNCH_PAGE_LENGTH, Launch, NAME_BYTES_MAX, RequestError};
 
 use crate::codec::decode;
 use crate::context::Context;
@@ -34,6 +34,9 @@ pub(crate) fn read_retained_launches(
     shard: &Shard,
     context: &Context,
 ) -> Result<Vec<Option<Launch>>, Failure> {
+    if shard.is_purged(job)? {
+        return Err(Failure::Confirmed(RequestError::JobDeleted));
+    }
     let (mut launches, mut byte_count, mut cache) = (Vec::new(), 0, UnpackedCommands::default());
     for program_id in program_ids.into_iter().take(LAUNCH_PAGE_LENGTH) {
         check_length("a program id", program_id.len(), NAME_BYTES_MAX)?;

@@ -113,6 +113,15 @@ impl Cuts {
         self.open_cuts.iter().any(|cut| cut.scope == CutScope::RecordsAndJobs)
     }
 
+    /// Fails unless another cut has room, or can replace a stalled one.
+    pub(crate) fn check_capacity(&self) -> Result<(), Failure> {
+        if self.open_cuts.len() < OPEN_CUT_COUNT_MAX || self.open_cuts.iter().any(|cut| cut.is_stalled) {
+            return Ok(());
+        }
+        let reason = format!("{OPEN_CUT_COUNT_MAX} exports or backups are in progress, which is the limit");
+        Err(Failure::Immediate(create_busy_error(reason)))
+    }
+
     pub(crate) fn has_open_cuts(&self) -> bool {
         !self.open_cuts.is_empty()
     }
@@ -164,15 +173,12 @@ impl Tail {
                 CutSettings { clock: clock_max, start_timeout: CUT_START_TIMEOUT_MAX, timeout: CUT_TIMEOUT_MAX };
             return Err(create_invalid_failure(format!("{settings:?} exceed the limits {limits:?}")));
         }
+        self.cuts.check_capacity()?;
         if self.cuts.open_cuts.len() >= OPEN_CUT_COUNT_MAX {
             // This order is the same on all shards.
             let stalled_cuts = self.cuts.open_cuts.iter().filter(|cut| cut.is_stalled);
-            let Some(&OpenCut { id: stalled_id, .. }) = stalled_cuts.min_by_key(|cut| (cut.settings.clock, cut.id.0))
-            else {
-                let reason = format!("{OPEN_CUT_COUNT_MAX} exports or backups are in progress, which is the limit");
-                return Err(Failure::Immediate(create_busy_error(reason)));
-            };
-            self.close_cuts(|cut| cut.id == stalled_id, context);
+            let stalled_id = stalled_cuts.min_by_key(|cut| (cut.settings.clock, cut.id.0)).map(|cut| cut.id);
+            self.close_cuts(|cut| Some(cut.id) == stalled_id, context);
         }
         context.counters.cuts_opened += 1;
         self.cuts.open_cuts.push(OpenCut {

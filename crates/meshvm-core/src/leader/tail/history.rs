@@ -88,7 +88,11 @@ pub(crate) fn read_span(job: JobNumber, reader: &TableReader<'_>) -> Result<Opti
 /// Whether a write could be later than a change of a job. The records of a restore are not.
 fn has_earlier_changes(reader: &TableReader<'_>) -> Result<bool> {
     let mut has_span = false;
-    reader.scan(&keys::get_history_span_prefix(), &[], |_, _| {
+    reader.scan(&keys::get_history_span_prefix(), &[], |_, span| {
+        // Nobody can undo that job, and its purge would have to remove each new block.
+        if decode::<HistorySpan>(span.expect_inline())?.is_purging {
+            return Ok(ControlFlow::Continue(()));
+        }
         has_span = true;
         Ok(ControlFlow::Break(()))
     })?;
@@ -100,6 +104,11 @@ impl Tail {
     /// Makes the history of all commands so far visible to `read`.
     pub(crate) fn seal_history(&mut self) {
         self.proposals.seal_history();
+    }
+
+    /// Returns the position of the next writing command.
+    pub(crate) fn get_history_end(&self) -> HistoryPosition {
+        self.history.next_position
     }
 
     /// Must precede the command of `proposal`. Returns `None` if the history does not need it.
