@@ -88,11 +88,13 @@ impl Grid {
     }
 
     /// The other nodes of the lines that lead from `node` toward `destination`, from a position that `turn` selects.
+    /// Then all other members, since a line may have no third node.
     pub(super) fn iter_detours(&self, node: NodeId, destination: NodeId, turn: usize) -> impl Iterator<Item = NodeId> {
         let indexes = self.iter_differences(node, destination).flat_map(move |[stride, length, start, _]| {
             (0..length).map(move |offset| start + (turn + offset) % length * stride)
         });
-        let nodes = indexes.filter_map(|index| self.members.get(index).copied());
+        let all_indexes = (0..self.len()).map(move |offset| (turn + offset) % self.len());
+        let nodes = indexes.chain(all_indexes).filter_map(|index| self.members.get(index).copied());
         nodes.filter(move |&other| other != node && other != destination)
     }
 }
@@ -102,6 +104,19 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    impl Grid {
+        /// Returns the first two nodes of each line.
+        pub(crate) fn list_first_links(&self) -> Vec<[NodeId; 2]> {
+            let list_links = |&(stride, length): &(usize, usize)| {
+                let starts = (0..self.len()).step_by(stride * length).flat_map(move |base| base..base + stride);
+                starts.filter_map(move |start| {
+                    self.members.get(start + stride).map(|&second| [self.members[start], second])
+                })
+            };
+            self.dimensions.iter().flat_map(list_links).collect()
+        }
+    }
 
     #[test]
     fn every_pair_is_connected_in_one_leg_per_dimension_through_few_neighbours() {
@@ -138,8 +153,8 @@ mod tests {
     #[test]
     fn a_detour_stays_in_the_line_and_a_removed_node_has_no_path() {
         let grid = Grid::new((1..=16).map(NodeId).collect(), 2);
-        assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(10), 0)), [NodeId(6), NodeId(14)]);
-        assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(3), 1)), [NodeId(4), NodeId(1)]);
+        assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(10), 0).take(2)), [NodeId(6), NodeId(14)]);
+        assert_eq!(Vec::from_iter(grid.iter_detours(NodeId(2), NodeId(3), 1).take(2)), [NodeId(4), NodeId(1)]);
         assert_eq!(grid.iter_next_nodes(NodeId(1), NodeId(17)).count(), 0);
     }
 }

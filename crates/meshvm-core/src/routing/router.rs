@@ -142,14 +142,19 @@ impl Router {
     }
 
     /// Like `send`, for a message of any node.
-    pub(crate) fn forward(&mut self, header: RelayHeader, body: Body, detour_timeout: Duration, now: Timestamp) {
-        let next_node = self.choose_next_node(header, detour_timeout, now).unwrap_or(header.destination);
+    pub(crate) fn forward(&mut self, mut header: RelayHeader, body: Body, detour_timeout: Duration, now: Timestamp) {
+        let next_node = self.choose_next_node(&mut header, detour_timeout, now).unwrap_or(header.destination);
         let is_relayed = (header.source, header.destination) != (self.node, next_node);
         let relay = is_relayed.then(|| RelayHeader { relay_count: header.relay_count.saturating_add(1), ..header });
         self.enqueue(next_node, PeerMessage { body, relay }, now);
     }
 
-    fn choose_next_node(&mut self, header: RelayHeader, detour_timeout: Duration, now: Timestamp) -> Option<NodeId> {
+    fn choose_next_node(
+        &mut self,
+        header: &mut RelayHeader,
+        detour_timeout: Duration,
+        now: Timestamp,
+    ) -> Option<NodeId> {
         if header.relay_count >= RELAY_COUNT_MAX {
             return None;
         }
@@ -176,6 +181,12 @@ impl Router {
         let turn = (self.node.0 as usize + now.0.as_secs() as usize) % self.grid.len();
         let detour = (self.grid.iter_detours(self.node, next_node, turn))
             .find(|&node| node != header.source && self.get_silence(node, now) < PONG_TIMEOUT);
+        // The grid would lead from a node outside the line back to the silent link, so that node is the last relay.
+        if detour.is_some_and(|node| self.grid.find_dimension(node, next_node).is_none())
+            && self.grid.find_dimension(self.node, next_node).is_some()
+        {
+            header.relay_count = RELAY_COUNT_MAX;
+        }
         Some(detour.inspect(|&node| _ = self.probe_link(node, now)).unwrap_or(next_node))
     }
 
@@ -264,5 +275,59 @@ impl Router {
             return Some(self.schedule.get_phase_end(now));
         }
         self.deferred_links.front().map(|&(end, _)| end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Follows a message while the link between the nodes `cut` is silent, and returns whether it arrives.
+    fn is_delivered(router: &mut Router, source: NodeId, destination: NodeId, cut: [NodeId; 2]) -> bool {
+        let (mut header, now) =
+            (RelayHeader { source, destination, relay_count: 0 }, Timestamp(Duration::from_secs(9)));
+        router.node = source;
+        while router.node != destination {
+            let peer = cut.iter().position(|&node| node == router.node).map(|index| cut[1 - index]);
+            router.links.clear();
+            router.links.extend(
+                peer.map(|peer| (peer, Link { first_unanswered_ping: Some(Timestamp::default()), ..Link::default() })),
+            );
+            router.due_links.clear();
+            router.deferred_links.clear();
+            router.forward(header, Body::Pong, Duration::from_secs(1), now);
+            let mut messages =
+                router.links.iter().flat_map(|(node, link)| link.pending.iter().map(move |message| (*node, message)));
+            let (next_node, message) = messages.find(|(_, message)| matches!(message.body, Body::Pong)).unwrap();
+            if Some(next_node) == peer {
+                return false;
+            }
+            (header, router.node) = (message.relay.unwrap_or(header), next_node);
+        }
+        true
+    }
+
+    /// In larger grids it cuts one link of each line, whose other links are equivalent.
+    #[test]
+    fn every_cut_link_has_a_detour_in_every_grid() {
+        for (node_count, dimension_count) in
+            (3..=4000).flat_map(|count| (1..=4).map(move |dimensions| (count, dimensions)))
+        {
+            let members = Vec::from_iter((1..=node_count).map(NodeId));
+            let mut router = Router { grid: Grid::new(members.clone(), dimension_count), ..Router::default() };
+            let pairs = || members.iter().flat_map(|&left| members.iter().map(move |&right| [left, right]));
+            if node_count <= 23 {
+                for (cut, [source, destination]) in
+                    pairs().filter(|cut| cut[0] < cut[1]).flat_map(|cut| pairs().map(move |ends| (cut, ends)))
+                {
+                    assert!(is_delivered(&mut router, source, destination, cut), "{node_count} nodes, {cut:?}");
+                }
+            } else if dimension_count == (node_count - 1).ilog(SIDE_LENGTH_MAX as u32) + 1 {
+                for cut in router.grid.list_first_links() {
+                    assert!(is_delivered(&mut router, cut[0], cut[1], cut), "{node_count} nodes, {cut:?}");
+                    assert!(is_delivered(&mut router, cut[1], cut[0], cut), "{node_count} nodes, {cut:?}");
+                }
+            }
+        }
     }
 }

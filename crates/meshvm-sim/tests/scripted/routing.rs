@@ -56,3 +56,13 @@ fn a_node_whose_only_relay_is_dead_connects_directly() {
     scenario.jobs[0].batches[0].0 = get_time(3000);
     assert_eq!(check_scenarios([scenario], &["outage Crash"])["result Completed"], u64::from(PROGRAM_COUNT));
 }
+
+/// Nodes 3 and 7 are the only ones in their column.
+#[test]
+fn hops_leave_a_grid_line_of_two_nodes_whose_link_stays_cut() {
+    let mut scenario = build_large_scenario(7, []);
+    scenario.config.relay_threshold = 2;
+    scenario.outage = Some((NodeId(3), FaultKind::CutLinkTo(NodeId(7))));
+    scenario.jobs[0].batches[0].0 = get_time(3000);
+    assert_eq!(check_scenarios([scenario], &["messages_relayed"])["result Completed"], u64::from(PROGRAM_COUNT));
+}
