@@ -124,16 +124,8 @@ pub(crate) fn is_undo_dry_run(uri: &axum::http::Uri) -> bool {
 }
 
 /// Streams the conflicts, and then the summary.
-pub(crate) async fn undo_job(
-    State(api): ApiState,
-    id: JobId,
-    query: Parameters,
-    body: Result<Bytes, BytesRejection>,
-) -> Result<Response, ApiError> {
+pub(crate) async fn undo_job(State(api): ApiState, id: JobId, query: Parameters) -> Result<Response, ApiError> {
     let UndoQuery { dry_run } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
-    if !matches!(body?.trim_ascii(), b"" | b"{}") {
-        return Err(ApiError::invalid("an undo takes no body; for a dry run, add ?dry_run=true to the URL"));
-    }
     let download = api.begin_download().await?;
     // A limited read-ahead would also limit the shards that revert at a time.
     let client = if dry_run { &download.client } else { api.get_client().await? };

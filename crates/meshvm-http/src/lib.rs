@@ -10,6 +10,7 @@ mod launches;
 mod metrics;
 mod nodes;
 mod non_finite;
+mod operations;
 mod overview;
 mod probes;
 mod query;
@@ -130,6 +131,7 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .route("/v1/jobs/{id}/profile", get(jobs::profile_job))
         .route("/v1/jobs/{id}/results", get(jobs::read_results))
         .route("/v1/jobs/{id}/trace", get(jobs::trace_program))
+        .route_layer(middleware::from_fn(operations::check_request))
         .fallback(async || ApiError::new(StatusCode::NOT_FOUND, "not_found", "no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", "no such method; see /openapi.json")
@@ -138,8 +140,8 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
         .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
         .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .layer(middleware::from_fn_with_state(api.clone(), access::check_access))
-        .route("/healthz", get(probes::get_liveness))
-        .route("/readyz", get(probes::get_readiness))
+        .route("/healthz", get(probes::get_liveness).layer(middleware::from_fn(operations::check_request)))
+        .route("/readyz", get(probes::get_readiness).layer(middleware::from_fn(operations::check_request)))
         .with_state(api);
     dashboard::add_routes(router)
 }

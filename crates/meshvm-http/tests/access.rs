@@ -103,3 +103,23 @@ async fn every_described_operation_is_routed() {
     }
     assert_eq!(operation_count, 32);
 }
+
+#[tokio::test]
+async fn every_operation_refuses_parameters_and_bodies_that_it_does_not_read() {
+    let (_, description) = send_request(None, ("GET", "/openapi.json"), &[HOST], String::new()).await;
+    for (template, operations) in description["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap().iter().filter(|(name, _)| *name != "parameters") {
+            let (method, path) = (method.to_uppercase(), template.replace(['{', '}'], ""));
+            let mut requests = vec![(format!("{path}?simulate=true"), "", "simulate")];
+            if operation["requestBody"].is_null() {
+                requests.push((path, r#"{"dry_run": true}"#, "takes no body"));
+            } else if template != "/v1/records" {
+                requests.push((path, r#"{"simulate": true}"#, "simulate"));
+            }
+            for (target, body, expected) in requests {
+                let (status, response) = send_request(None, (&method, &target), &[HOST], body.to_owned()).await;
+                assert!(status == 400 && response.to_string().contains(expected), "{method} {target}: {response:.300}");
+            }
+        }
+    }
+}
