@@ -19,6 +19,8 @@ use crate::{ClientError, Result};
 const SEED_STAGGER: Duration = Duration::from_millis(50);
 /// The minimum time between two requests to one address.
 const ROUND_DURATION_MIN: Duration = Duration::from_millis(250);
+/// How long the other addresses may take to answer once most are known to belong to one cluster.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 const WARNING_SECONDS: u64 = 5;
 
 /// Returns the map of whichever address answers first, unless the addresses belong to different clusters, as they do
@@ -31,7 +33,7 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
     }
     let mut stopwatch = Stopwatch::start();
     let mut is_cut_off = false;
-    let (seed, map, mut queries) = 'discovery: loop {
+    let (seed, map) = 'discovery: loop {
         let round_start = stopwatch.read_elapsed();
         let timeout = options.connect_timeout.min(options.request_timeout.saturating_sub(round_start));
         let mut queries: FuturesUnordered<_> =
@@ -39,7 +41,7 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
         let mut causes = Vec::new();
         while let Some((address, answer)) = stopwatch.run_with_timeout(Duration::MAX, queries.next()).await.flatten() {
             match answer {
-                Ok(map) => break 'discovery (address, map, queries),
+                Ok(map) => break 'discovery (address, map),
                 Err(failure) => {
                     is_cut_off |= failure.is_cut_off;
                     causes.push(format!("{address}: {}", failure.cause));
@@ -58,29 +60,40 @@ pub(super) async fn discover_cluster(addresses: &[String], options: &ClientOptio
         stopwatch.sleep(next_round_start - elapsed).await;
     };
 
-    // A host name, or any address if the seed itself is not listed, may be another name for a member.
+    check_addresses(&addresses, seed, &map, options).await?;
+    Ok(map)
+}
+
+/// Fails if some of `addresses` do not belong to the cluster of `map`, which `seed` has sent.
+async fn check_addresses(addresses: &[&str], seed: &str, map: &ClusterMap, options: &ClientOptions) -> Result<()> {
     let is_member = |address: &str| map.members.values().any(|member| member.address == address);
-    let is_foreign = |address: &&str| address.parse::<SocketAddr>().is_ok() && !is_member(address);
-    let foreign_addresses: Vec<_> = addresses.iter().copied().filter(is_foreign).collect();
-    if foreign_addresses.is_empty() || !is_member(seed) {
-        return Ok(map);
-    }
-    let mut is_other_cluster = false;
-    let mut alias_count = 0;
-    while let Some((address, answer)) = queries.next().await {
-        let is_same_cluster = answer.ok().map(|other| other.cluster_id == map.cluster_id);
-        is_other_cluster |= is_same_cluster == Some(false);
-        alias_count += usize::from(is_same_cluster == Some(true) && is_foreign(&address));
-    }
-    // After a removal, an address that does not answer may be that of a former member.
-    let has_removed_nodes = map.last_node.0 as usize > map.members.len();
-    if is_other_cluster || (!has_removed_nodes && 2 * (foreign_addresses.len() - alias_count) > addresses.len()) {
-        return Err(ClientError::InvalidArgument(format!(
+    let refuse = |foreign_addresses: &[&str]| {
+        Err(ClientError::InvalidArgument(format!(
             "the addresses belong to different clusters: the cluster at {seed} has no node at {}",
             foreign_addresses.join(" or ")
-        )));
+        )))
+    };
+    // Any of these may be another name for a member.
+    let mut unconfirmed_addresses = addresses.to_vec();
+    unconfirmed_addresses.retain(|&address| address != seed && !is_member(address));
+    let mut queries: FuturesUnordered<_> =
+        unconfirmed_addresses.iter().map(|&address| query_map(address, 0, options.connect_timeout, options)).collect();
+    loop {
+        let timeout = if 2 * unconfirmed_addresses.len() < addresses.len() { MINORITY_TIMEOUT } else { Duration::MAX };
+        match Stopwatch::start().run_with_timeout(timeout, queries.next()).await.flatten() {
+            Some((address, Ok(other))) if other.cluster_id != map.cluster_id => return refuse(&[address]),
+            Some((address, Ok(_))) => unconfirmed_addresses.retain(|&other| other != address),
+            Some((_, Err(_))) => {}
+            None => break,
+        }
     }
-    Ok(map)
+    // An address that does not answer may be a member's host name or proxy, or after a removal a former member.
+    unconfirmed_addresses.retain(|address| address.parse::<SocketAddr>().is_ok());
+    let has_removed_nodes = map.last_node.0 as usize > map.members.len();
+    if is_member(seed) && !has_removed_nodes && 2 * unconfirmed_addresses.len() > addresses.len() {
+        return refuse(&unconfirmed_addresses);
+    }
+    Ok(())
 }
 
 struct QueryFailure {

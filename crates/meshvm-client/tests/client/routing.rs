@@ -141,3 +141,20 @@ async fn connect_retries_its_only_address_until_the_request_timeout() {
     let (client, ()) = tokio::join!(Client::connect(&addresses[..1], options), resume_node);
     assert_eq!(client.unwrap().map(), &cluster.map);
 }
+
+#[tokio::test]
+async fn host_names_of_different_clusters_are_refused() {
+    let (cluster, other_cluster) = (MockCluster::start().await, MockCluster::start().await);
+    let list_names = |cluster: &MockCluster| {
+        Vec::from_iter(
+            cluster.get_addresses().iter().map(|address| format!("localhost:{}", address.rsplit_once(':').unwrap().1)),
+        )
+    };
+    let mut addresses = list_names(&cluster);
+    assert_eq!(Client::connect(&addresses, Default::default()).await.unwrap().map().cluster_id, cluster.map.cluster_id);
+    for foreign_address in [&list_names(&other_cluster)[0], &other_cluster.get_addresses()[0]] {
+        addresses[0] = foreign_address.clone();
+        let error = Client::connect(&addresses, Default::default()).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("different clusters"), "{error}");
+    }
+}
