@@ -125,9 +125,11 @@ impl Command {
             }
             Self::Export(arguments) => {
                 let blocks = arguments.start_export(&client.await?);
-                send_records(blocks, output.open_sink(arguments.output.as_deref())?).await
+                send_records(blocks, output.open_sink(arguments.output.as_deref())?, arguments.allow_inconsistent).await
             }
-            Self::Scan(arguments) => send_records(arguments.start_scan(&client.await?), output.open_sink(None)?).await,
+            Self::Scan(arguments) => {
+                send_records(arguments.start_scan(&client.await?), output.open_sink(None)?, false).await
+            }
             Self::Run(arguments) => crate::run::execute(&arguments, connection, rows, output).await,
             Self::Call(arguments) => {
                 let mut sink = output.open_sink(None)?;
@@ -161,7 +163,7 @@ impl Command {
                 output.send_summary(client.await?.trace_program(&job_id, &program_id).await?).await
             }
             Self::ReadChanges { job_id } => {
-                send_records(client.await?.read_changes(&job_id).await?, output.open_sink(None)?).await
+                send_records(client.await?.read_changes(&job_id).await?, output.open_sink(None)?, false).await
             }
             Self::UndoJob { job_id, dry_run } => {
                 let (mut undo, mut sink) = (client.await?.start_undo(&job_id, dry_run).await?, output.open_sink(None)?);
@@ -177,14 +179,25 @@ impl Command {
     }
 }
 
-async fn send_records(mut blocks: TaskStream<Vec<u8>>, mut sink: RowSink<'_>) -> Result<()> {
+async fn send_records(
+    mut blocks: TaskStream<Vec<u8>>,
+    mut sink: RowSink<'_>,
+    keeps_partial_output: bool,
+) -> Result<()> {
     if let RowSink::File(file) = sink {
         sink = RowSink::File(Box::new(file.for_records()));
     }
-    while let Some(block) = blocks.next().await? {
-        sink.send_rows(block).await?;
+    let error = loop {
+        match blocks.next().await {
+            Ok(Some(block)) => sink.send_rows(block).await?,
+            Ok(None) => return sink.finish(),
+            Err(error) => break error,
+        }
+    };
+    if keeps_partial_output && let RowSink::File(file) = sink {
+        tokio::task::block_in_place(|| file.finish_partial())?;
     }
-    sink.finish()
+    Err(error.into())
 }
 
 pub(crate) async fn send_results(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use meshvm_client::{OutputFile, TaskStream};
+use meshvm_client::{ClientError, OutputFile, TaskStream};
 
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -38,18 +38,31 @@ impl DataOutput {
         Ok(if is_terminal { progress_bar.suspend(write) } else { write() }?)
     }
 
-    pub(crate) async fn write_records(self, blocks: TaskStream<Vec<u8>>) -> Result<()> {
-        Self(self.0.for_records()).write_lines(blocks, "records").await
+    /// With `keeps_partial_output`, the output has the blocks before a failure of `blocks`.
+    pub(crate) async fn write_records(self, blocks: TaskStream<Vec<u8>>, keeps_partial_output: bool) -> Result<()> {
+        let mut output = Self(self.0.for_records());
+        match output.copy_blocks(blocks, "records").await {
+            Ok(()) => output.finish(),
+            Err(error) if keeps_partial_output && error.is::<ClientError>() => {
+                output.0.finish_partial().map_err(Into::into).and(Err(error))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Writes every block of JSON lines in `blocks`. The progress bar calls the lines `unit`.
-    pub(crate) async fn write_lines(mut self, mut blocks: TaskStream<Vec<u8>>, unit: &str) -> Result<()> {
+    pub(crate) async fn write_lines(mut self, blocks: TaskStream<Vec<u8>>, unit: &str) -> Result<()> {
+        self.copy_blocks(blocks, unit).await?;
+        self.finish()
+    }
+
+    async fn copy_blocks(&mut self, mut blocks: TaskStream<Vec<u8>>, unit: &str) -> Result<()> {
         let progress_bar = create_progress_bar(None, unit);
         while let Some(block) = blocks.next().await? {
             self.write_block(&block, &progress_bar)?;
             progress_bar.inc(block.iter().filter(|&&byte| byte == b'\n').count() as u64);
         }
-        self.finish()
+        Ok(())
     }
 
     pub(crate) fn finish(self) -> Result<()> {

@@ -75,6 +75,11 @@ pub(super) fn convert_batches(
     let mut batches = append_range_index(batches, row_count).map_err(|error| refuse(error.to_string()))?;
     let columns: Arc<[Column]> = select_columns(&batches.schema(), &layout).map_err(&refuse)?.into();
     layout.detect_payload_column(&Vec::from_iter(columns.iter().map(|column| column.field.name().as_str())));
+    let is_decimal = |column: &&Column| match column.field.data_type() {
+        DataType::Dictionary(_, value_type) => value_type.is_decimal(),
+        data_type => data_type.is_decimal(),
+    };
+    layout.decimal_titles = columns.iter().filter(is_decimal).map(|column| column.field.name().clone()).collect();
     let has_options = layout.is_explicit || layout.converts_values();
     let (name, mut rest, mut line_number) = (file_name.clone(), Some(RecordBatch::new_empty(batches.schema())), 1);
     let blocks =

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::CsvOptions;
 use super::csv_delimiter::{DELIMITERS, choose_delimiter};
-use super::csv_rows::{Row, RowBlock, RowParser, truncate_text};
+use super::csv_rows::{Row, RowBlock, RowParser, count_line_breaks, truncate_text};
 use super::rows::RowLayout;
 use super::template::{find_column, is_same_title};
 
@@ -14,6 +14,8 @@ use super::template::{find_column, is_same_title};
 pub(super) const HEADER_SEARCH_BYTES: usize = 256 << 10;
 /// The lines after a single title within which a wider header is sought.
 const SUBTITLE_LINE_COUNT_MAX: usize = 100;
+/// Fewer cells above the header are a title, even if they have the shape of data.
+const DATA_CELL_COUNT_MIN: usize = 3;
 
 #[derive(Clone)]
 pub(super) struct Header {
@@ -60,7 +62,29 @@ impl Header {
             header.title_count > 1
                 && parse_row(header.delimiter, header.end_offset).is_some_and(|(cells, _)| cells.len() > 1)
         });
-        Ok(Some(wider_header.unwrap_or(first)))
+        let header = wider_header.unwrap_or(first);
+        header.check_title_rows(&text[..header.end_offset], options)?;
+        Ok(Some(header))
+    }
+
+    /// Fails if the rows directly above the header, with which `text` ends, look like data, as in a sorted file.
+    fn check_title_rows(&self, text: &str, options: &CsvOptions) -> Result<(), String> {
+        let lines = text.trim_end().lines().rev().flat_map(|line| line.rsplit('\r')).skip(1);
+        let rows = lines.map_while(|line| RowParser::new(self.delimiter, options.quote_style).parse_first_row(line));
+        let cell_counts = rows.map_while(|(cells, _)| {
+            let cell_count = cells.iter().filter(|cell| !cell.is_empty()).count();
+            let is_data = cells.len() == self.titles.len()
+                && cell_count >= self.title_count.min(2)
+                && self.name_indexes.iter().flatten().all(|&index| !cells[index].is_empty());
+            is_data.then_some(cell_count)
+        });
+        if cell_counts.sum::<usize>() < self.title_count.max(DATA_CELL_COUNT_MIN) {
+            return Ok(());
+        }
+        Err(format!(
+            "the rows above the header on line {} look like data; move the header to the top, or put an empty line above it if they are titles",
+            count_line_breaks(text.trim_end().as_bytes()) + 1
+        ))
     }
 
     fn new(delimiter: u8, titles: Vec<String>, end_offset: usize, layout: &RowLayout) -> Option<Self> {
@@ -101,7 +125,12 @@ impl Header {
         let has_title = |&index: &usize| row.iter_cells().any(|cell| is_same_title(cell, &self.titles[index]));
         if self.name_indexes.iter().flatten().all(has_title) {
             let is_title = |cell: &&str| !cell.is_empty() && find_column(&self.titles, cell).is_some();
-            if 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2) {
+            // One key such as `ID` may resemble its title by chance.
+            let has_key_titles = match self.name_indexes.concat()[..] {
+                [index] => has_header_row && row.get_cell(index) == self.titles[index],
+                _ => true,
+            };
+            if has_key_titles || 2 * row.iter_cells().filter(is_title).count() > self.titles.len().max(2) {
                 return Err("the row is a second header with other columns; import each file by itself".to_owned());
             }
             if has_header_row && row.iter_cells().skip(self.get_titled_length()).any(|cell| !cell.is_empty()) {

@@ -27,7 +27,9 @@ impl RowLayout {
             values.into_iter().map(|value| Cow::from(if self.is_null(value) { NIL } else { value })).collect();
         for ((name, column_type), currency) in self.column_types.iter().zip(&self.currencies) {
             if let Some(index) = find_column(&titles, name) {
-                let value = self.convert_value(&values[index], *column_type, currency);
+                let is_decimal = self.decimal_titles.iter().any(|title| title == titles[index]);
+                let separator = if is_decimal { Some(DecimalSeparator::Point) } else { self.decimal_separator };
+                let value = Self::convert_value(&values[index], *column_type, separator, currency);
                 values[index] = value.map_err(|problem| format!("in the column {name:?}, {problem}"))?.into();
             }
         }
@@ -63,11 +65,16 @@ impl RowLayout {
     }
 
     /// Reads a string as a CSV cell of `column_type`, and any other value as the cell that is its JSON text.
-    fn convert_value(&self, value: &[u8], column_type: ColumnType, currency: &Currency) -> Result<Vec<u8>, String> {
+    fn convert_value(
+        value: &[u8],
+        column_type: ColumnType,
+        separator: Option<DecimalSeparator>,
+        currency: &Currency,
+    ) -> Result<Vec<u8>, String> {
         let (mut text, mut json, mut document) = (Vec::new(), Vec::new(), Vec::new());
         let (cell, separator) = match read_str(value) {
             _ if value == NIL => return Ok(NIL.to_vec()),
-            Ok(cell) => (cell, self.decimal_separator),
+            Ok(cell) => (cell, separator),
             Err(_) => {
                 write_json(value, &mut text).map_err(|error| error.to_string())?;
                 (str::from_utf8(&text).expect("JSON is UTF-8"), Some(DecimalSeparator::Point))

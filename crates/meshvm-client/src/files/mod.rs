@@ -5,6 +5,7 @@ mod arguments;
 mod arrow_to_json;
 mod arrow_values;
 mod chunks;
+mod compression;
 mod csv_columns;
 mod csv_delimiter;
 mod csv_header;
@@ -32,6 +33,7 @@ pub use self::arrow_to_json::RecordBatches;
 use self::arrow_to_json::convert_batches;
 pub(crate) use self::chunks::{ChunkStream, JsonLinesFile, THREAD_COUNT_MAX};
 use self::chunks::{JsonLines, split_text};
+use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::CsvBlocks;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
@@ -47,10 +49,6 @@ use crate::{ClientError, Result};
 const LINE_BYTES_MAX: usize = 64 << 20;
 const UNSUPPORTED_EXTENSIONS: [&str; 10] = ["xlsx", "xls", "ods", "zip", "bz2", "xz", "tar", "tgz", "avro", "orc"];
 const PARQUET_SIGNATURE: &[u8] = b"PAR1";
-const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
-const ZSTD_SIGNATURE: &[u8] = b"\x28\xb5\x2f\xfd";
-/// `pzstd` starts its files with a skippable frame.
-const ZSTD_SKIPPABLE_SIGNATURE: &[u8] = b"\x50\x2a\x4d\x18";
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// The Parquet reader takes several kilobytes for each level of a schema.
 const PARSER_STACK_BYTES: usize = 16 << 20;
@@ -160,13 +158,11 @@ impl Source {
         };
         let format = if options.format.is_some() { options.format } else { infer_format(&name).map_err(refuse)? };
         let encoding = options.encoding.as_deref().map(find_encoding).transpose()?.filter(|&found| found != UTF_8);
-        let signatures = [PARQUET_SIGNATURE, GZIP_SIGNATURE, ZSTD_SIGNATURE, ZSTD_SKIPPABLE_SIGNATURE];
-        let (prefix, stream) =
-            peek_prefix(stream, &[&signatures[..], &BYTE_ORDER_MARKS].concat()).map_err(convert_error)?;
+        let signatures = [&[PARQUET_SIGNATURE][..], &COMPRESSION_SIGNATURES, &BYTE_ORDER_MARKS].concat();
+        let (prefix, stream) = peek_prefix(stream, &signatures).map_err(convert_error)?;
         let (mut stream, file): (Stream, _) = match &prefix[..] {
-            GZIP_SIGNATURE => (Box::new(flate2::read::MultiGzDecoder::new(stream)), None),
-            ZSTD_SIGNATURE | ZSTD_SKIPPABLE_SIGNATURE => {
-                (Box::new(zstd::Decoder::new(stream).map_err(convert_error)?), None)
+            prefix if COMPRESSION_SIGNATURES.contains(&prefix) => {
+                (open_compressed(prefix, stream, file.map(|(file, _)| file)).map_err(convert_error)?, None)
             }
             prefix => (stream, file.filter(|_| !BYTE_ORDER_MARKS.contains(&prefix))),
         };

@@ -45,6 +45,8 @@ pub(super) struct RowLayout {
     /// One for each of `column_types`.
     pub(super) currencies: Vec<Currency>,
     pub(super) decimal_separator: Option<DecimalSeparator>,
+    /// The titles of the columns whose text this crate has formatted from decimals, always with a point.
+    pub(super) decimal_titles: Vec<String>,
 }
 
 impl RowLayout {
@@ -69,6 +71,7 @@ impl RowLayout {
             null_markers: options.null_markers.clone(),
             column_types: options.column_types.clone(),
             decimal_separator: options.decimal_separator,
+            decimal_titles: Vec::new(),
         })
     }
 

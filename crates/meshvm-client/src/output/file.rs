@@ -1,10 +1,12 @@
 //! The file or standard output that receives results or records.
 
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, Metadata, OpenOptions, TryLockError};
 use std::io::{self, IsTerminal, Seek};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, access, statx};
 
 use super::{OutputEncoder, OutputFormat, TableKind};
 
@@ -20,8 +22,8 @@ pub struct OutputFile {
     kind: TableKind,
     /// Present from the first write.
     encoder: Option<OutputEncoder>,
-    /// Present if another command is writing the named file. `file` is then a temporary file, whose contents replace
-    /// this path at the end, so that neither command waits for the other or damages its output.
+    /// The canonical path of the named file. At the end it gets the contents of `file`, unless it names that. So two
+    /// commands can write one path, and neither waits for the other or damages its output.
     replaced_path: Option<PathBuf>,
     path: PathBuf,
     is_terminal: bool,
@@ -55,7 +57,8 @@ impl OutputFile {
         })
     }
 
-    /// Gives a Parquet file the columns of records instead of results. Call it before the first write.
+    /// Gives a Parquet file the columns of records instead of results, and replaces a named file only at the end.
+    /// Call it before the first write.
     pub fn for_records(self) -> Self {
         Self { kind: TableKind::Records, ..self }
     }
@@ -66,9 +69,7 @@ impl OutputFile {
 
     pub fn refuse_to_overwrite(&self, input_path: &Path) -> io::Result<()> {
         let output = self.file.metadata()?;
-        let is_same =
-            input_path.metadata().is_ok_and(|input| (input.dev(), input.ino()) == (output.dev(), output.ino()));
-        if is_same && output.is_file() {
+        if is_same_file(input_path, &output) && output.is_file() {
             return Err(io::Error::other(format!("the output would overwrite {}", input_path.display())));
         }
         Ok(())
@@ -95,7 +96,13 @@ impl OutputFile {
     }
 
     pub fn finish(self) -> io::Result<()> {
-        self.complete_file(false)
+        let needs_sync = self.kind == TableKind::Records;
+        self.complete_file(needs_sync)
+    }
+
+    /// Makes the blocks that were written before a failure readable, if there are any.
+    pub fn finish_partial(self) -> io::Result<()> {
+        if self.encoder.is_some() { self.finish() } else { Ok(()) }
     }
 
     /// Like `finish`, and syncs a named file.
@@ -115,7 +122,7 @@ impl OutputFile {
         Ok(())
     }
 
-    /// The first call truncates a named file.
+    /// The first call truncates a named file of results.
     fn take_encoder(&mut self) -> io::Result<OutputEncoder> {
         if let Some(encoder) = self.encoder.take() {
             return Ok(encoder);
@@ -132,24 +139,49 @@ impl OutputFile {
     fn claim_file(&mut self) -> io::Result<()> {
         // Another command may have replaced the file since `open`.
         self.file = open_file(&self.path)?;
-        if !matches!(self.file.try_lock(), Err(TryLockError::WouldBlock)) {
-            return self.file.set_len(0);
+        // `replace_shared_file` may have to read it.
+        if let Ok(file) = OpenOptions::new().read(true).write(true).open(&self.path) {
+            self.file = file;
         }
-        let path = self.replaced_path.insert(self.path.canonicalize()?);
-        let permissions = self.file.metadata()?.permissions();
-        self.file = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
-        self.file.set_permissions(permissions)
+        let path = self.replaced_path.insert(self.path.canonicalize().unwrap_or_else(|_| self.path.clone()));
+        let is_shared = matches!(self.file.try_lock(), Err(TryLockError::WouldBlock));
+        if is_shared || self.kind == TableKind::Records && is_replaceable(&self.path, path) {
+            let permissions = self.file.metadata()?.permissions();
+            self.file = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
+            return self.file.set_permissions(permissions);
+        }
+        self.file.set_len(0)
     }
 
     fn replace_shared_file(&mut self) -> io::Result<()> {
-        let Some(path) = &self.replaced_path else { return Ok(()) };
+        let metadata = self.file.metadata()?;
+        let Some(path) = self.replaced_path.as_ref().filter(|path| !is_same_file(path, &metadata)) else {
+            return Ok(());
+        };
         let mut copy = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
         self.file.rewind()?;
         io::copy(&mut self.file, copy.as_file_mut())?;
-        copy.as_file().set_permissions(self.file.metadata()?.permissions())?;
+        copy.as_file().set_permissions(metadata.permissions())?;
+        if let Ok(replaced) = path.metadata() {
+            // Only a privileged user may give a file away.
+            let _ = fchown(&copy, Some(replaced.uid()), Some(replaced.gid()));
+        }
         copy.as_file().sync_data()?;
         Ok(copy.persist(path).map(drop)?)
     }
+}
+
+fn is_same_file(path: &Path, metadata: &Metadata) -> bool {
+    path.metadata().is_ok_and(|other| (other.dev(), other.ino()) == (metadata.dev(), metadata.ino()))
+}
+
+/// A rename cannot replace a descriptor such as `/dev/stdout`, a mounted file, or a file in a read-only directory.
+fn is_replaceable(path: &Path, canonical_path: &Path) -> bool {
+    let directory = canonical_path.parent().unwrap_or(canonical_path);
+    let status = statx(CWD, canonical_path, AtFlags::empty(), StatxFlags::empty());
+    !["/dev/stdout", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix))
+        && !status.is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        && access(directory, Access::WRITE_OK).is_ok()
 }
 
 /// Makes the name of a new or renamed `path` durable, which a sync of `path` itself does not (fsync(2)). Does nothing if

@@ -92,3 +92,25 @@ async fn title_that_equals_the_key_column_is_not_the_header() {
     let error = import_values("Key;March;\nx;Key;y\n1;a;2\n", &create_options(&[])).await.unwrap_err();
     assert!(error.contains("line 2: the row is a second header"), "{error}");
 }
+
+#[tokio::test]
+async fn data_rows_above_the_header_are_not_skipped_as_titles() {
+    for text in ["1,2,3\nkey,x,y\nz,2,3\n", "1,2\n2,2\nkey,x\nz,2\n", "1\n2\n3\nkey\n"] {
+        let error = import_values(text, &create_options(&[])).await.unwrap_err();
+        assert!(error.contains("above the header"), "{text:?}: {error}");
+    }
+    for text in
+        ["Parcels, May\nkey,x\nz,2\n", "Depot,Kiel\nMonth,May\n,\nkey,x\nz,2\n", "Parcels,\nMay,\nKiel,\nkey,x\nz,2\n"]
+    {
+        assert_eq!(import_values(text, &create_options(&[])).await.as_deref(), Ok(r#"{"x":2}"#), "{text:?}");
+    }
+}
+
+#[tokio::test]
+async fn second_header_that_shares_only_the_key_columns_is_refused() {
+    for (names, row, options) in [("partition,key", "p,a", CsvOptions::default()), ("key", "a", create_options(&[]))] {
+        let text = format!("{names},status,carrier\n{row},ok,DHL\n{names},name,city\n{row},Ada,Kiel\n");
+        let error = import_values(&text, &options).await.unwrap_err();
+        assert!(error.contains("line 3: the row is a second header"), "{error}");
+    }
+}

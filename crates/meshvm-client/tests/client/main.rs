@@ -4,6 +4,7 @@ mod csv_ambiguity;
 mod csv_files;
 mod json_files;
 mod mock_cluster;
+mod outputs;
 mod routing;
 mod runs;
 mod tables;

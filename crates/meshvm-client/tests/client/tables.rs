@@ -188,3 +188,50 @@ async fn flat_rows_cannot_mix_currencies() {
     let error = import_bytes(text.as_bytes(), &options).await.1.unwrap();
     assert!(error.contains("line 2: ") && error.contains("the currency $"), "{error}");
 }
+
+#[tokio::test]
+async fn decimal_separator_applies_only_to_text() {
+    let name: ArrayRef = Arc::new(StringArray::from(vec!["a"]));
+    let file = encode_parquet(vec![
+        ("manifest", name.clone()),
+        ("tracking", name),
+        ("kg", Arc::new(Decimal128Array::from(vec![1250]).with_precision_and_scale(9, 3).unwrap())),
+        ("fee", Arc::new(StringArray::from(vec!["1.250"]))),
+    ]);
+    let mut options = create_options();
+    options.csv.decimal_separator = ",".parse().ok();
+    options.csv.column_types = vec![("kg".into(), ColumnType::Float), ("fee".into(), ColumnType::Int)];
+    let (records, error) = import_bytes(&file, &options).await;
+    assert!(records.contains(r#"{"kg":1.25,"fee":1250}"#), "{records} {error:?}");
+}
+
+#[tokio::test]
+async fn compressed_file_with_a_wrong_checksum_stores_no_row() {
+    let text: String =
+        (0..10_000).map(|key| format!("{{\"partition\":\"p\",\"key\":\"{key}\",\"value\":1}}\n")).collect();
+    for (format, checksum_distance) in [(OutputFormat::Gzip, 8), (OutputFormat::Zstandard, 4)] {
+        let (mut content, path) =
+            (encode_lines(format, &text), tempfile::NamedTempFile::new().unwrap().into_temp_path());
+        *content.iter_mut().nth_back(checksum_distance - 1).unwrap() ^= 1;
+        std::fs::write(&path, &content).unwrap();
+        let cluster = MockCluster::start().await;
+        let client = cluster.connect().await;
+        let import =
+            async |source| client.import_records(source, &Default::default(), &Default::default()).await.unwrap_err();
+        let error = import(Source::open(&path).unwrap()).await;
+        assert!(cluster.lock_state().format_records().is_empty() && error.to_string().contains("checksum"), "{error}");
+        let error = import(Source::from_reader("the stream", std::io::Cursor::new(content))).await;
+        assert!(error.to_string().contains("rows before this error may be corrupt"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn parquet_footer_without_the_rows_of_its_row_groups_is_refused() {
+    let names: ArrayRef = Arc::new(StringArray::from(vec!["a"; 6]));
+    let mut file = encode_parquet(vec![("partition", names.clone()), ("key", names)]);
+    // `num_rows = 6` and the header of `row_groups`, in Thrift's compact encoding.
+    let offset = file.windows(4).position(|bytes| bytes == b"\x16\x0c\x19\x1c").unwrap();
+    file[offset + 1] = 0;
+    let error = import_bytes(&file, &FileOptions::default()).await.1.unwrap();
+    assert!(error.contains("the footer counts no rows"), "{error}");
+}

@@ -22,7 +22,7 @@ pub(crate) fn execute(Arguments { arguments }: Arguments, options: &GlobalOption
     block_on(async {
         let client = options.connect().await?;
         let output = DataOutput::open(arguments.output.as_deref())?;
-        output.write_records(arguments.start_export(&client)).await?;
+        output.write_records(arguments.start_export(&client), arguments.allow_inconsistent).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

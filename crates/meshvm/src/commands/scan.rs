@@ -21,7 +21,7 @@ pub(crate) struct Arguments {
 pub(crate) fn execute(Arguments { arguments }: Arguments, options: &GlobalOptions) -> Result<ExitCode> {
     block_on(async {
         let records = arguments.start_scan(&options.connect().await?);
-        DataOutput::open(None)?.write_records(records).await?;
+        DataOutput::open(None)?.write_records(records, false).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -88,3 +88,21 @@ fn extensions_choose_the_formats_of_exports_inputs_and_results() {
         assert_eq!(json!([record["status"], record["value"]]), json!(["completed", {"grams": 20}]));
     }
 }
+
+#[test]
+fn inconsistent_export_that_fails_leaves_a_readable_file_in_every_format() {
+    let cluster = TestCluster::start(ClusterOptions::new(5));
+    let rows: String = (0..200).map(|index| format!("{index},k\n")).collect();
+    cluster.sandbox.write_file("records.csv", format!("partition,key\n{rows}"));
+    imports::run_command(&cluster, "import records.csv").assert_success();
+    cluster.cluster.nodes()[3..].iter().for_each(|node| node.kill().unwrap());
+    let names = ["saved.parquet", "saved.jsonl.gz", "saved.jsonl.zst"];
+    let exports =
+        names.map(|name| cluster.spawn_client(&["export", "--allow-inconsistent", "--request-timeout=8", "-o", name]));
+    let destination = TestCluster::start(ClusterOptions::new(3));
+    for (name, export) in names.into_iter().zip(exports) {
+        assert_eq!(wait_for_exit(export).code, Some(2));
+        let import = destination.run_client(&["--json", "import", cluster.sandbox.get_path(name).to_str().unwrap()]);
+        assert_ne!(import.assert_success().parse_json()["record_count"], 0, "{name}");
+    }
+}

@@ -1,0 +1,43 @@
+//! gzip and Zstandard. Their checksums follow the data, so a stream passes corrupt rows on before it fails.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek};
+
+use super::Stream;
+
+const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
+/// `pzstd` starts its files with a skippable frame.
+pub(super) const COMPRESSION_SIGNATURES: [&[u8]; 3] = [GZIP_SIGNATURE, b"\x28\xb5\x2f\xfd", b"\x50\x2a\x4d\x18"];
+
+/// `stream` starts with `signature`. If it reads the regular `file`, the checksums are verified first.
+pub(super) fn open_compressed(signature: &[u8], stream: Stream, file: Option<File>) -> io::Result<Stream> {
+    let mut decoder = create_decoder(signature, stream)?;
+    let Some(mut file) = file else { return Ok(Box::new(UnverifiedDecoder(decoder))) };
+    match io::copy(&mut decoder, &mut io::sink()) {
+        // The rows of a truncated file are intact.
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+        _ => file.rewind().and_then(|()| create_decoder(signature, Box::new(file))),
+    }
+}
+
+fn create_decoder(signature: &[u8], stream: Stream) -> io::Result<Stream> {
+    Ok(match signature {
+        GZIP_SIGNATURE => Box::new(flate2::read::MultiGzDecoder::new(stream)),
+        _ => Box::new(zstd::Decoder::new(stream)?),
+    })
+}
+
+struct UnverifiedDecoder(Stream);
+
+impl Read for UnverifiedDecoder {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).map_err(|error| match error.kind() {
+            ErrorKind::InvalidInput | ErrorKind::Other
+                if !error.get_ref().is_some_and(|cause| cause.is::<crate::ClientError>()) =>
+            {
+                io::Error::other(format!("{error}; the rows before this error may be corrupt"))
+            }
+            _ => error,
+        })
+    }
+}

@@ -1,0 +1,30 @@
+//! What the path of an `OutputFile` has after its command has ended.
+
+use std::fs;
+
+use meshvm_client::OutputFile;
+
+#[test]
+fn export_replaces_its_file_only_when_it_is_complete() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&path, "previous\n").unwrap();
+    let mut output = OutputFile::open(Some(&path)).unwrap().for_records();
+    output.write_block(b"new\n").unwrap();
+    assert_eq!(fs::read_to_string(&path).unwrap(), "previous\n");
+    output.finish().unwrap();
+    assert_eq!(fs::read_to_string(&path).unwrap(), "new\n");
+}
+
+#[test]
+fn shared_path_has_the_output_of_the_command_that_ends_last() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let [long, short] = ["long\n", "short\n"].map(|text| {
+        let mut output = OutputFile::open(Some(&path)).unwrap();
+        output.write_block(text.as_bytes()).unwrap();
+        (output, text)
+    });
+    for (output, expected) in [short, long] {
+        output.finish_durably().unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+    }
+}
