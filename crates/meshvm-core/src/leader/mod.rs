@@ -46,6 +46,7 @@ use self::custody::{Custody, LinkCollector};
 use self::delegation::{Delegation, DelegationServer};
 pub(crate) use self::execution::read_input_part;
 use self::execution::{Executor, RemoteInputs, StopRunner};
+use self::export::CutRequests;
 use self::history::Undos;
 pub(crate) use self::jobs::read_last_job;
 use self::jobs::{Calls, Launcher, Purger, ResultReaders};
@@ -80,6 +81,7 @@ pub(crate) struct Leader {
     reads: Reads,
     imports: Imports,
     undos: Undos,
+    cut_requests: CutRequests,
 }
 
 impl Leader {
@@ -109,6 +111,7 @@ impl Leader {
             reads: Reads::default(),
             imports: Imports::default(),
             undos: Undos::default(),
+            cut_requests: CutRequests::default(),
         })
     }
 
@@ -200,6 +203,7 @@ impl Leader {
         self.participant.release_locks(&mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.imports.resume_imports(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
         self.undos.resume_requests(&mut self.participant, &mut self.tail, &mut self.custody.inbox, shard, context)?;
+        self.cut_requests.resume_reads(&mut self.tail, shard, context)?;
         self.reads.resume_reads(&self.participant.locks, &mut self.tail, shard, context)?;
         self.launcher.start_programs(services, shard, &mut self.custody.inbox, context)
     }
@@ -261,7 +265,7 @@ impl Leader {
         tracing::info!(%shard, %epoch, "no longer leading");
         let mut requests: Vec<_> = self.result_readers.into_requests().chain(self.reads.into_requests()).collect();
         requests.extend(self.imports.into_requests().chain(self.calls.into_requests()));
-        requests.extend(self.undos.into_requests());
+        requests.extend(self.undos.into_requests().chain(self.cut_requests.into_requests()));
         for completion in self.tail.into_completions() {
             match completion {
                 Completion::Respond(request, _) | Completion::RespondWithProgress(request, _) => requests.push(request),
@@ -356,6 +360,7 @@ impl Leader {
             self.reads.get_deadline(),
             self.imports.get_deadline(),
             self.undos.get_deadline(),
+            self.cut_requests.get_deadline(),
         ])
     }
 

@@ -8,7 +8,7 @@ use meshvm_protocol::{
 };
 
 use super::Leader;
-use super::export::{handle_cut_request, handle_restore_request, refuse_during_restore};
+use super::export::{handle_restore_request, refuse_during_restore};
 use super::failure::{Failure, create_invalid_failure};
 use super::history::{read_program_ids, read_writes};
 use super::jobs::{
@@ -82,7 +82,9 @@ impl Leader {
         }
         let is_merge = matches!(request, ShardRequest::Merge { .. });
         match request {
-            ShardRequest::Cut(cut, request) => handle_cut_request(id, cut, request, &mut self.tail, shard, context)?,
+            ShardRequest::Cut(cut, request) => {
+                self.cut_requests.handle_request(id, cut, request, &mut self.tail, shard, context)?
+            }
             ShardRequest::Restore(backup, request) => {
                 handle_restore_request(id, backup, request, &mut self.tail, shard, context)?
             }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use meshvm_admin::ClusterOptions;
-use meshvm_protocol::{CUT_TIMEOUT_MAX, CutId, CutOpener, CutScope, NodeId, ShardId};
+use meshvm_protocol::{
+    CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, NodeId, Response, ShardId, ShardRequest,
+};
 use serde_json::json;
 
 use crate::credits::FIRST_SHARD;
@@ -56,4 +58,20 @@ fn exports_beyond_the_limit_take_turns() {
     let exports = (0..200).map(async |_| bank.client.export_records("").into_stream().try_concat().await);
     let texts = bank.runtime.block_on(try_join_all(exports)).unwrap();
     assert!(texts.iter().all(|text| count_lines(text) == ACCOUNT_COUNT));
+}
+
+#[test]
+fn export_passes_several_pages_of_later_inserts_in_one_request() {
+    let bank = Bank::start_with_shards(1);
+    let id = bank.open_cut(1, CUT_TIMEOUT_MAX);
+    bank.import_keys(30_000);
+    let (mut cursor, mut request_count) = (Some(None), 0);
+    while let Some(start_after) = cursor {
+        let request = CutRequest::Read { partition_prefix: String::new(), start_after, limit: None };
+        let response = bank.send_request(FIRST_SHARD, ShardRequest::Cut(id, request));
+        let Ok(Response::CutPage { records, next }) = response else { panic!("{response:?}") };
+        assert_eq!(records, []);
+        (cursor, request_count) = (next.map(Some), request_count + 1);
+    }
+    assert!(request_count < 7, "an insert rate of one page per request would stall the export");
 }

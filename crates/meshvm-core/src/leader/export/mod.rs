@@ -4,5 +4,5 @@ mod cut_requests;
 mod job_pages;
 mod restore;
 
-pub(crate) use self::cut_requests::handle_cut_request;
+pub(crate) use self::cut_requests::CutRequests;
 pub(crate) use self::restore::{handle_restore_request, refuse_during_restore};

@@ -12,7 +12,7 @@ use crate::locks::Footprint;
 use crate::store::{Memtable, TableReader, keys};
 
 /// What a page counts for each key beyond its bytes.
-const KEY_OVERHEAD_BYTES: usize = 32;
+pub(super) const KEY_OVERHEAD_BYTES: usize = 32;
 
 /// Returns images that the cuts at `clocks` lack of the records among `keys`, and whether those are all. They take up
 /// to `bytes_max`, or are a single one.

@@ -13,7 +13,7 @@ use meshvm_protocol::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::before_images::{collect_before_images, patch_before_images};
+use super::before_images::{KEY_OVERHEAD_BYTES, collect_before_images, patch_before_images};
 use super::{Proposal, Tail};
 use crate::codec::{decode_next, encode};
 use crate::context::Context;
@@ -55,6 +55,9 @@ pub(crate) struct Cuts {
     /// The before-images from this key on may belong to closed cuts.
     #[serde(skip)]
     deletion_cursor: Option<Key>,
+    /// What pages count for all keys that this leader has inserted after a cut.
+    #[serde(skip)]
+    pub inserted_bytes: usize,
 }
 
 impl Cuts {
@@ -284,6 +287,8 @@ impl Tail {
     pub(super) fn propose_before_images(&mut self, images: Memtable, context: &mut Context) {
         if !images.is_empty() {
             context.counters.before_images_logged += images.len() as u64;
+            let insertions = images.iter_written_values().filter(|(_, image)| image.get_document() == Some(&[]));
+            self.cuts.inserted_bytes += insertions.map(|(key, _)| KEY_OVERHEAD_BYTES + key.len()).sum::<usize>();
             self.append_images(images, context);
         }
     }
