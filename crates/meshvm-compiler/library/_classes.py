@@ -18,7 +18,7 @@ from _native import (
 SUBCLASSABLE_NAMES = ("object", "type", "dict", "list", "set", "frozenset", "tuple", "str", "int", "float")
 
 
-@register("hook:Reply")
+@register("hook:Reply", "revision:2")
 def reply(replies: list[Any], calls: tuple[Any, ...], generator: Any) -> None:
     for function, arguments in calls:
         replies.append(arguments[0])
@@ -30,6 +30,13 @@ def reply(replies: list[Any], calls: tuple[Any, ...], generator: Any) -> None:
 
 def is_function(value: Any) -> bool:
     return type(value) is type(is_function)
+
+
+def list_annotations(cls: type) -> tuple[tuple[str, str], ...]:
+    """Return each variable that the body of `cls` annotates, with the outermost name of its annotation."""
+    if find_own_member(cls, "<conditional annotations>", False):
+        refuse(f"a field of {cls.__name__} inside another statement is not supported; put it directly in the class")
+    return find_own_member(cls, "<annotations>", ())
 
 
 def linearize_bases(bases: tuple[type, ...]) -> tuple[type, ...]:

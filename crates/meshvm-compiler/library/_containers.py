@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from _native import MISSING, find_special, is_object, is_set_like, merge_origins, register, unwrap
+from _prelude import helper_select_members
 
 # Shorter lists are sorted with exactly the comparisons of CPython.
 MERGE_LENGTH_MIN = 64
@@ -216,7 +217,7 @@ def add_to_set(target: set[Any], /, *others: Iterable[Any]) -> None:
 @register("overload:set.difference_update")
 def remove_from_set(target: set[Any], /, *others: Iterable[Any]) -> None:
     for other in others:
-        for item in list(other):
+        for item in list(other) if unwrap(other) is target else other:
             target.discard(item)
 
 
@@ -226,7 +227,7 @@ def intersect_set(target: set[Any], /, *others: Iterable[Any]) -> None:
         # Of two equal items, CPython keeps that of the operand over which it iterates.
         is_target_smaller = isinstance(other, (set, frozenset)) and len(target) < len(other)
         candidates, members = (target, other) if is_target_smaller else (other, target)
-        common = [item for item in candidates if item in members]
+        common = helper_select_members(members, candidates)
         target.clear()
         add_to_set(target, common)
 

@@ -6,7 +6,16 @@ from typing import Any
 from _classes import create_class, initialize_class
 from _containers import count_items, guard_repr, search_items, update_dict
 from _conversions import convert_to_index
-from _native import MISSING, bind_arguments, merge_operand_origins, new_instance, refuse, store_attribute, unwrap
+from _native import (
+    MISSING,
+    bind_arguments,
+    merge_operand_origins,
+    move_to_front,
+    new_instance,
+    refuse,
+    store_attribute,
+    unwrap,
+)
 
 _KEYWORDS = (
     "False None True and as assert async await break class continue def del elif else except finally for from global "
@@ -16,6 +25,8 @@ _KEYWORDS = (
 
 class _DerivedDict(dict):
     """A dict whose operations return its own type."""
+
+    __slots__ = ()
 
     def _create_similar(self, source: Any) -> Any:
         return type(self)(source)
@@ -41,7 +52,14 @@ class _DerivedDict(dict):
 
 
 class defaultdict(_DerivedDict):
-    default_factory = None
+    __slots__ = ("default_factory",)
+
+    def __new__(cls, /, *arguments: Any, **entries: Any) -> Any:
+        instance = new_instance(cls, {})
+        # A subclass may define it, or not call `__init__`.
+        if cls is not defaultdict and not hasattr(cls, "default_factory"):
+            store_attribute(instance, "default_factory", None)
+        return instance
 
     def __init__(self, default_factory: Any = None, /, *arguments: Any, **entries: Any) -> None:
         if default_factory is not None and not callable(default_factory):
@@ -57,6 +75,9 @@ class defaultdict(_DerivedDict):
 
     def _create_similar(self, source: Any) -> Any:
         return type(self)(self.default_factory, source)
+
+    def __copy__(self) -> Any:
+        return self._create_similar(self)
 
     def __repr__(self) -> str:
         entries = guard_repr(self, "{...}", lambda: repr(unwrap(self)))
@@ -78,13 +99,10 @@ class OrderedDict(_DerivedDict):
 
     def move_to_end(self, key: Any, last: bool = True) -> None:
         entries = unwrap(self)
-        value = entries.pop(key)
         if last:
-            entries[key] = value
+            entries[key] = entries.pop(key)
         else:
-            reordered = {key: value, **entries}
-            entries.clear()
-            entries.update(reordered)
+            move_to_front(entries, key)
 
     def popitem(self, last: bool = True) -> tuple[Any, Any]:
         entries = unwrap(self)
@@ -105,6 +123,8 @@ class OrderedDict(_DerivedDict):
 
 
 class Counter(dict):
+    _is_copied_directly = True
+
     def __init__(self, iterable: Any = None, /, **counts: Any) -> None:
         self.update(iterable, **counts)
 
@@ -229,6 +249,7 @@ class Counter(dict):
 class deque:
     """The items are those of `_front` in reverse, then those of `_back`. A list pops at both ends in constant time."""
 
+    __slots__ = ("_back", "_front", "_limit", "_version")
     _is_sequence = True
 
     def __init__(self, iterable: Iterable[Any] = (), maxlen: int | None = None) -> None:

@@ -2,12 +2,34 @@
 
 from typing import Any
 
-from _native import copy_graph, copy_value, find_special
+from _native import copy_graph, copy_value, find_special, merge_origins, unwrap
+
+
+def _reinsert_items(duplicate: Any) -> Any:
+    """Pass the items of a new copy through the methods that its class overrides, as CPython does."""
+    if isinstance(duplicate, dict) and not find_special(duplicate, "_is_copied_directly"):
+        method_names = ("__setitem__", "items")
+    else:
+        method_names = ("append", "__iter__") if isinstance(duplicate, list) else ()
+    if not any(find_special(duplicate, name) for name in method_names):
+        return duplicate
+    content = unwrap(duplicate).copy()
+    items = list(duplicate.items() if isinstance(duplicate, dict) else duplicate)
+    unwrap(duplicate).clear()
+    merge_origins(duplicate, content)
+    for item in items:
+        if isinstance(duplicate, dict):
+            duplicate[item[0]] = item[1]
+        else:
+            duplicate.append(item)
+    return duplicate
 
 
 def copy(x: Any) -> Any:
     method = find_special(x, "__copy__")
-    return copy_value(x) if method is None else method(x)
+    if method is not None:
+        return method(x)
+    return copy_value(x) if unwrap(x) is x else _reinsert_items(copy_value(x))
 
 
 def deepcopy(x: Any, memo: dict[Any, Any] | None = None) -> Any:
@@ -15,8 +37,10 @@ def deepcopy(x: Any, memo: dict[Any, Any] | None = None) -> Any:
     # There is no `id()`, so the memo holds a list of alternating originals and copies.
     copies = memo.setdefault(None, [])
     while True:
-        result, custom_objects = copy_graph(x, copies)
+        result, custom_objects, *derived_containers = copy_graph(x, copies)
         if not custom_objects:
+            for duplicate in reversed(derived_containers):
+                _reinsert_items(duplicate)
             return result
         known_count = len(copies)
         for original in custom_objects:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from copy import deepcopy
 from typing import Any
 
-from _classes import collect_slots
+from _classes import collect_slots, list_annotations
 from _containers import apply_comparison, guard_repr
 from _native import MISSING as OMITTED
 from _native import (
@@ -85,7 +85,7 @@ def _collect_fields(cls: Any, is_keyword_only: bool) -> dict[str, Field]:
     entries = {}
     for base in reversed(cls.__mro__[1:]):
         entries.update(getattr(base, "<fields>", {}))
-    annotations = find_own_member(cls, "<annotations>", ())
+    annotations = list_annotations(cls)
     for name, annotation in annotations:
         if annotation in ("KW_ONLY", "ClassVar"):
             if annotation == "KW_ONLY" and [kind for _, kind in annotations].count("KW_ONLY") > 1:

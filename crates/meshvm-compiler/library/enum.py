@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from _classes import create_class, initialize_class, is_function
-from _native import MISSING, find_own_member, find_special, get_builtin_base, refuse, store_attribute, unwrap
+from _classes import create_class, initialize_class
+from _native import MISSING, find_own_member, find_special, get_builtin_base, is_method, refuse, store_attribute, unwrap
 
 
 class auto:
@@ -41,7 +41,7 @@ def _is_member_definition(cls: Any, name: str, value: Any) -> bool:
         if name not in ("_missing_", "_generate_next_value_"):
             refuse(f"{name} in an enum is not supported")
         return False
-    return not is_function(value) and find_special(value, "__get__") is None
+    return not is_method(value) and find_special(value, "__get__") is None
 
 
 def _create_member(cls: Any, name: str, value: Any) -> Any:

@@ -4,8 +4,8 @@ from abc import ABCMeta
 from collections import _define_fields, _NamedTuple, namedtuple
 from collections.abc import Callable
 
-from _classes import create_class, initialize_class
-from _native import find_own_member, refuse
+from _classes import create_class, initialize_class, list_annotations
+from _native import refuse
 
 TYPE_CHECKING = False
 
@@ -22,7 +22,7 @@ class NamedTuple(_NamedTuple):
         if NamedTuple not in cls.__bases__:
             return
         members, names, defaults = cls.__dict__, [], {}
-        for name, _ in find_own_member(cls, "<annotations>", ()):
+        for name, _ in list_annotations(cls):
             if name in members:
                 defaults[name] = members[name]
             elif defaults:

@@ -5,11 +5,14 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
+use indexmap::IndexSet;
+use meshvm_vm::limits::NAME_BYTES_MAX;
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
 use ruff_python_ast::{Stmt, StmtImportFrom, Suite};
 
 use crate::bindings::{is_script_guard, is_type_checking_block};
 use crate::error::CompileError;
+use crate::expansion_limits::ExpansionChecker;
 use crate::parse::{SOURCE_BYTES_MAX, check_source_size, parse_program, run_on_large_stack};
 use crate::source::{Refusal, Source};
 
@@ -47,14 +50,21 @@ pub(crate) struct SourceFile {
 
 impl SourceFile {
     /// `total_bytes` is the length of `text` and all earlier files.
-    fn parse(path: Option<String>, name: String, text: &str, total_bytes: usize) -> Self {
+    fn parse(
+        path: Option<String>,
+        name: String,
+        text: &str,
+        total_bytes: usize,
+        checker: &mut ExpansionChecker,
+    ) -> Self {
         let size_check = check_source_size(total_bytes);
         let source = Source::new(if size_check.is_ok() { text } else { "" });
-        let (statements, syntax_errors) =
-            match size_check.map_err(|refusal| vec![refusal]).and_then(|()| parse_program(source.text())) {
-                Ok(statements) => (statements, Vec::new()),
-                Err(refusals) => (Suite::default(), refusals),
-            };
+        let parsed = size_check.map_err(|refusal| vec![refusal]).and_then(|()| parse_program(source.text()));
+        let (statements, syntax_errors) = match parsed {
+            Ok(statements) if let Err(refusal) = checker.check_file(&statements) => (Suite::default(), vec![refusal]),
+            Ok(statements) => (statements, Vec::new()),
+            Err(refusals) => (Suite::default(), refusals),
+        };
         Self { path, name, source, statements, syntax_errors }
     }
 
@@ -82,15 +92,25 @@ pub(crate) fn list_module_chain(name: &str) -> impl Iterator<Item = &str> {
 /// Collects the dotted names that may be imported modules.
 struct ImportCollector<'a> {
     file: &'a SourceFile,
-    names: Vec<String>,
+    names: IndexSet<String>,
+}
+
+impl ImportCollector<'_> {
+    /// Adds `name` after its packages.
+    fn add_name(&mut self, name: &str) {
+        if name.len() <= NAME_BYTES_MAX && !self.names.contains(name) {
+            name.rsplit_once('.').into_iter().for_each(|(package, _)| self.add_name(package));
+            self.names.insert(name.to_owned());
+        }
+    }
 }
 
 impl StatementVisitor<'_> for ImportCollector<'_> {
     fn visit_stmt(&mut self, statement: &Stmt) {
         match statement {
-            Stmt::Import(import) => self.names.extend(import.names.iter().map(|alias| alias.name.to_string())),
+            Stmt::Import(import) => import.names.iter().for_each(|alias| self.add_name(&alias.name)),
             Stmt::ImportFrom(import) if let Some(module) = self.file.resolve_module_name(import) => {
-                self.names.extend(import.names.iter().map(|alias| format!("{module}.{}", alias.name)));
+                import.names.iter().for_each(|alias| self.add_name(&format!("{module}.{}", alias.name)));
             }
             _ if is_script_guard(statement) || is_type_checking_block(statement) => {}
             _ => statement_visitor::walk_stmt(self, statement),
@@ -100,23 +120,23 @@ impl StatementVisitor<'_> for ImportCollector<'_> {
 
 /// Parses the main file `source` and the modules that it reaches. The main file is first.
 pub(crate) fn parse_files(source: &str, read_file: &mut dyn FnMut(&str) -> Option<String>) -> Vec<SourceFile> {
-    let mut total_bytes = source.len();
-    let mut files = vec![SourceFile::parse(None, "__main__".to_owned(), source, total_bytes)];
+    let (mut total_bytes, mut checker) = (source.len(), ExpansionChecker::default());
+    let mut files = vec![SourceFile::parse(None, "__main__".to_owned(), source, total_bytes, &mut checker)];
     let mut visited_names = BTreeSet::new();
     let mut index = 0;
     while let Some(file) = files.get(index) {
-        let mut collector = ImportCollector { file, names: Vec::new() };
+        let mut collector = ImportCollector { file, names: IndexSet::new() };
         collector.visit_body(&file.statements);
         let mut names = collector.names;
         names.retain(|name| !name.split('.').next().is_some_and(|package| PRELOADED_MODULES.contains(&package)));
-        for name in names.iter().flat_map(|name| list_module_chain(name).take(crate::NESTING_DEPTH_MAX)) {
-            if total_bytes > SOURCE_BYTES_MAX || !visited_names.insert(name.to_owned()) {
+        for name in names {
+            if total_bytes > SOURCE_BYTES_MAX || !visited_names.insert(name.clone()) {
                 continue;
             }
             let paths = ["/__init__.py", ".py"].map(|suffix| name.replace('.', "/") + suffix);
             if let Some((text, path)) = paths.into_iter().find_map(|path| Some((read_file(&path)?, path))) {
                 total_bytes += text.len();
-                files.push(SourceFile::parse(Some(path), name.to_owned(), &text, total_bytes));
+                files.push(SourceFile::parse(Some(path), name, &text, total_bytes, &mut checker));
             }
         }
         index += 1;

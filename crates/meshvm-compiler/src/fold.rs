@@ -7,6 +7,9 @@ use crate::ir::{Constant, Expression, ExpressionKind, Item};
 /// Bounds a folded tuple or string, because `b = (a, a)` and `b = a + a` double the size with each line.
 const FOLDED_SIZE_MAX: usize = 4096;
 
+/// Bounds all folded strings together, because a use of `a + a` is much shorter than its value.
+pub(crate) const FOLDED_BYTES_MAX: usize = 32 << 20;
+
 /// Bounds a global constant that replaces its uses, each of which hashes it. A larger one is read from its global.
 const PROPAGATED_SIZE_MAX: usize = 256;
 

@@ -27,6 +27,10 @@ pub(crate) struct Module {
     pub(crate) fallbacks: IndexMap<String, FunctionId>,
     /// Whether `main` is decorated with `@atomic`.
     pub(crate) is_atomic: bool,
+    /// Whether the result of a comparison may be other than a bool.
+    pub(crate) defines_comparisons: bool,
+    /// Whether the entry point runs modules that `main` imports.
+    pub(crate) has_hoisted_imports: bool,
 }
 
 #[derive(Default)]

@@ -7,6 +7,7 @@
 mod bindings;
 mod codegen;
 mod error;
+mod expansion_limits;
 mod files;
 mod fold;
 mod ir;
@@ -55,5 +56,12 @@ fn compile_files(files: &[files::SourceFile], parameters: &str) -> Result<Vec<u8
     if !syntax_errors.is_empty() {
         return Err(syntax_errors);
     }
-    codegen::generate_program(&lower::lower_program(files, parameters)?).map_err(|refusal| vec![refusal])
+    let generate_bytes = |hoists_imports| {
+        let module = lower::lower_program(files, parameters, hoists_imports)?;
+        let (bytes, has_snapshot) = codegen::generate_program(&module).map_err(|refusal| vec![refusal])?;
+        Ok::<_, Vec<_>>((bytes, module.has_hoisted_imports && !has_snapshot))
+    };
+    // A hoisted module that prints, raises or exceeds a limit would cost the main file its snapshot too.
+    let (bytes, has_hoisting_failed) = generate_bytes(true)?;
+    Ok(if has_hoisting_failed { generate_bytes(false)?.0 } else { bytes })
 }

@@ -43,7 +43,31 @@ fn check_text(text: &str) -> Result<()> {
         let message = format!("the expression has more than {OPEN_TOKEN_COUNT_MAX} chained or nested operators");
         return Err(Refusal::at_offset(find_excess_token(text), message).with_help(NESTING_HINT));
     }
-    Ok(())
+    check_declared_encoding(text)
+}
+
+/// Refuses a declaration such as `# coding: latin-1`, with which CPython would read other characters than `text` has.
+fn check_declared_encoding(text: &str) -> Result<()> {
+    let lines = text.split_inclusive('\n').take(2);
+    let comments = lines.take_while(|line| line.trim_start().chars().next().is_none_or(|first| first == '#'));
+    let header = &text[..comments.map(str::len).sum()];
+    let Some(rest) = header
+        .match_indices("coding")
+        .find_map(|(offset, word)| header[offset + word.len()..].strip_prefix([':', '=']))
+    else {
+        return Ok(());
+    };
+    let rest = rest.trim_start_matches([' ', '\t']);
+    let name = rest
+        .split(|character: char| !character.is_ascii_alphanumeric() && !"-_.".contains(character))
+        .next()
+        .unwrap_or_default();
+    if text.is_ascii() || name.is_empty() || name.to_lowercase().replace(['-', '_'], "").starts_with("utf8") {
+        return Ok(());
+    }
+    let message = format!("the encoding `{name}` is not supported");
+    Err(Refusal::at_offset(TextSize::new((header.len() - rest.len()) as u32), message)
+        .with_help("save the file as UTF-8, and remove this declaration"))
 }
 
 /// Parses `text` as Python 3.11. The result is at most `NESTING_DEPTH_MAX` deep.
@@ -72,6 +96,7 @@ pub(crate) fn parse_program(text: &str) -> std::result::Result<Suite, Vec<Refusa
         refusals.truncate(REFUSAL_COUNT_MAX);
         return Err(refusals);
     }
+    crate::expansion_limits::check_identifiers(parsed.tokens()).map_err(|refusal| vec![refusal])?;
     let suite = parsed.try_into_module().expect("the mode is Module").into_suite();
     let mut checker = DepthChecker::default();
     checker.visit_body(&suite);

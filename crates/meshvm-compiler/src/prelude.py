@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from json import dumps
 from typing import TYPE_CHECKING, Any
 
-from _native import get_attributes, get_return_value, iterate, refuse
+from _native import get_attributes, get_return_value, is_generator, is_object, iterate, refuse
 
 if TYPE_CHECKING:
 
@@ -198,6 +198,39 @@ def fallback_set_issuperset(target: set[Any], iterable: Iterable[Any], /) -> boo
     return all(target.issuperset((item,)) for item in iterable)
 
 
+def fallback_set_intersection(target: set[Any], /, *iterables: Iterable[Any]) -> Any:
+    result = target
+    for iterable in iterables:
+        result = helper_select_members(result, iterable)
+    return type(target)(result)
+
+
+def fallback_set_intersection_update(target: set[Any], /, *iterables: Iterable[Any]) -> None:
+    common = fallback_set_intersection(target, *iterables)
+    target.clear()
+    target.update(common)
+
+
+def helper_select_members(members: Any, candidates: Iterable[Any]) -> set[Any]:
+    selected = set()
+    for item in candidates:
+        if item in members:
+            selected.add(item)
+            if len(selected) == len(members):
+                break
+    return selected
+
+
+fallback_frozenset_isdisjoint = fallback_set_isdisjoint
+fallback_frozenset_issuperset = fallback_set_issuperset
+fallback_frozenset_intersection = fallback_set_intersection
+
+
+def fallback_dict(pairs: Iterable[Any], /, **entries: Any) -> dict[Any, Any]:
+    fallback_dict_update(result := {}, pairs, **entries)
+    return result
+
+
 def fallback_dict_update(target: dict[Any, Any], pairs: Iterable[Any], /, **entries: Any) -> None:
     for key, value in pairs:
         target[key] = value
@@ -244,12 +277,12 @@ def fallback_re_pattern_subn(pattern: Any, /, repl: Any, string: str, count: int
 
 
 def fallback_json_dumps(obj: Any, *, default: Any = None, **options: Any) -> str:
-    if default is None:
+    if any(is_object(option) or is_generator(option) for option in options.values()):
         refuse("the options of json.dumps must have builtin types")
     return dumps(helper_apply_default(obj, default, []), **options)
 
 
-def helper_apply_default(value: Any, default: Callable[[Any], Any], ancestors: list[Any]) -> Any:
+def helper_apply_default(value: Any, default: Callable[[Any], Any] | None, ancestors: list[Any]) -> Any:
     """Copy `value`, with `default(item)` in place of each item that JSON has no form for."""
     if value is None or isinstance(value, (str, int, float)):
         return value
@@ -260,4 +293,4 @@ def helper_apply_default(value: Any, default: Callable[[Any], Any], ancestors: l
         return {key: helper_apply_default(item, default, ancestors) for key, item in value.items()}
     if isinstance(value, (list, tuple)):
         return [helper_apply_default(item, default, ancestors) for item in value]
-    return helper_apply_default(default(value), default, ancestors)
+    return value if default is None else helper_apply_default(default(value), default, ancestors)

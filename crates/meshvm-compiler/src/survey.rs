@@ -3,18 +3,36 @@
 use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{Alias, CmpOp, Expr, ExprContext, Stmt};
 use ruff_text_size::{Ranged, TextRange};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bindings::{Bindings, is_script_guard};
+use crate::lower::get_simple_assignment;
 
 /// With one of these, any attribute name can be valid or intended.
 const DYNAMIC_ATTRIBUTE_NAMES: [&str; 6] =
     ["setattr", "vars", "__dict__", "__getattr__", "__setattr__", "AttributeError"];
 /// The functions that create a class whose attributes are named by strs.
 const CLASS_FACTORIES: [&str; 7] = ["namedtuple", "NamedTuple", "Enum", "IntEnum", "StrEnum", "Flag", "IntFlag"];
+/// The annotations that `dataclass` interprets.
+const FIELD_ANNOTATIONS: [&str; 3] = ["ClassVar", "InitVar", "KW_ONLY"];
+
+/// Returns the outermost name of `annotation`, such as `ClassVar` for `typing.ClassVar[int]`.
+pub(crate) fn get_annotation_head(annotation: &Expr) -> &str {
+    match annotation {
+        Expr::Name(name) => &name.id,
+        Expr::Attribute(attribute) => &attribute.attr,
+        Expr::Subscript(subscript) => get_annotation_head(&subscript.value),
+        Expr::StringLiteral(text) => {
+            text.value.to_str().split('[').next().and_then(|path| path.rsplit('.').next()).unwrap_or_default()
+        }
+        _ => "",
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Survey<'a> {
+    /// Other names of `FIELD_ANNOTATIONS`, with the original ones.
+    pub(crate) field_annotation_aliases: FxHashMap<&'a str, &'a str>,
     /// The names of variables, attributes, functions and imports.
     mentioned_names: FxHashSet<&'a str>,
     /// The variables that are read other than to call them.
@@ -27,7 +45,14 @@ pub(crate) struct Survey<'a> {
     pub(crate) unobserved_callees: FxHashSet<TextRange>,
 }
 
-impl Survey<'_> {
+impl<'a> Survey<'a> {
+    fn record_alias(&mut self, name: &'a str, original: &'a str) {
+        let original = self.field_annotation_aliases.get(original).copied().unwrap_or(original);
+        if FIELD_ANNOTATIONS.contains(&original) {
+            self.field_annotation_aliases.insert(name, original);
+        }
+    }
+
     pub(crate) fn mentions_any(&self, names: &[&str]) -> bool {
         names.iter().any(|name| self.mentioned_names.contains(name))
     }
@@ -59,6 +84,11 @@ impl<'a> Visitor<'a> for Survey<'a> {
             Stmt::FunctionDef(function) => drop(self.mentioned_names.insert(&function.name)),
             Stmt::Expr(statement) => {
                 self.unobserved_callees.extend(statement.value.as_call_expr().map(|call| call.func.range()))
+            }
+            _ if let Some((name, value)) = get_simple_assignment(statement)
+                && !value.is_string_literal_expr() =>
+            {
+                self.record_alias(name, get_annotation_head(value))
             }
             _ if is_script_guard(statement) => return,
             _ => {}
@@ -105,6 +135,7 @@ impl<'a> Visitor<'a> for Survey<'a> {
 
     fn visit_alias(&mut self, alias: &'a Alias) {
         self.mentioned_names.insert(&alias.name);
+        alias.asname.iter().for_each(|name| self.record_alias(name, &alias.name));
         self.calls_class_factory |= alias.asname.is_some() && CLASS_FACTORIES.contains(&alias.name.as_str());
     }
 

@@ -285,3 +285,40 @@ fn mutated_source_is_refused_or_loads() {
     }
     assert!(accepted_count > 100, "only {accepted_count} mutations were valid");
 }
+
+#[test]
+fn class_body_that_reads_a_name_before_its_loop_assigns_it_is_refused() {
+    check_refusal("step = 1\nclass Table:\n    for _ in 'ab':\n        print(step)\n        §step = 5", "`step`");
+    check_accepted(&format!("step = 1\nclass Table:\n    step = step\n    for _ in 'ab':\n        step += 1{MAIN}"));
+}
+
+#[test]
+fn declared_encoding_that_would_change_the_text_is_refused() {
+    check_refusal("#!/usr/bin/python3\n# -*- coding: §latin-1 -*-\nx = 'é'", "`latin-1`");
+    check_accepted(&format!("# coding=latin-1\nx = 'e'{MAIN}"));
+    check_accepted(&format!("# vim: set fileencoding=UTF_8 :\nx = 'é'{MAIN}"));
+    check_accepted(&format!("x = 'é'\n# coding: latin-1{MAIN}"));
+}
+
+#[test]
+fn source_that_would_multiply_in_memory_is_refused() {
+    let name = "a".repeat(500);
+    check_accepted(&format!("def {name}(): pass{MAIN}"));
+    for source in ["from §NAME import b", "def §NAME(): pass", "class §NAME: pass", "§NAME = 1"] {
+        check_refusal(&source.replace("NAME", &name.repeat(2)), "the name has 1000 bytes");
+    }
+    check_refusal(&format!("from §{name}.{name} import b"), "the name has 1001 bytes");
+    let nest = |depth: usize, body: &str| {
+        let headers: String = (0..depth).map(|level| format!("{}def {name}():\n", " ".repeat(level))).collect();
+        format!("{headers}{}{body}{MAIN}", " ".repeat(depth))
+    };
+    for (source, expected) in [
+        (nest(20, "pass"), "qualified name"),
+        (format!("with {}main: pass\n", "main,".repeat(99)).repeat(400) + MAIN, "`with` items"),
+        (nest(10, &"lambda:0;".repeat(10_000)), "qualified names"),
+        (format!("P = '{}'\n{}{MAIN}", name.repeat(4), "P+P\n".repeat(10_000)), "concatenated constants"),
+    ] {
+        let error = compile(&source).map(drop).expect_err(expected);
+        assert!(error.message.contains(expected), "{error}");
+    }
+}

@@ -24,8 +24,8 @@
 //!    `zip`). They are advisable where the order of effects or memory matters (`sum`, `list.extend`, `set.update`,
 //!    `dict.update`).
 //! 2. Otherwise it runs the generator to its end, buffers the items in it, and executes the instruction again. The
-//!    instructions `Unpack`, `Extend` and `Binary` do the same. `In` stops the generator at the first match, and
-//!    `list += generator` appends item by item.
+//!    instructions `Unpack`, `Extend` and `Binary` do the same. `In` stops the generator at the first match,
+//!    `Unpack` at the first excess item, and `list += generator` and `dict |= generator` add item by item.
 //!
 //! `map` and `filter` are not native: they are generator functions of the compiler's prelude. The prelude may use the
 //! builtin `__sort_by_keys(items, keys, reverse)`, which stably sorts the list `items` in place by the list `keys`.

@@ -16,6 +16,10 @@ pub const WRITE_OVERHEAD_BYTES: usize = 32;
 pub const RESULT_BYTES_MAX: usize = 8 << 20;
 /// The length after which the output of `print` is truncated.
 pub const OUTPUT_BYTES_MAX: usize = 64 << 10;
+/// The maximum length of an identifier, and of the name of a module or class.
+pub const NAME_BYTES_MAX: usize = 512;
+/// The maximum length of a name together with those of its enclosing functions and classes.
+pub const QUALIFIED_NAME_BYTES_MAX: usize = 8 << 10;
 /// The maximum nesting of the containers that are compared, hashed or converted to text.
 pub(crate) const NESTING_MAX: usize = 400;
 /// The maximum length of an int. It bounds the time of one multiplication or division.

@@ -5,7 +5,7 @@ use crate::bytecode::{BinaryOperator, UnaryOperator};
 use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library;
-use crate::objects::{Number, Precedence, is_set_like};
+use crate::objects::{Number, Precedence, is_set_like, is_type};
 use crate::value::{Kind, Value};
 
 impl BinaryOperator {
@@ -111,7 +111,7 @@ pub(crate) fn apply_builtin_operator(
             let union = heap.copy_table(Kind::Dict, left)?;
             update_dict(heap, union, right).map(|()| union)
         }
-        (Or, _, _) if heap.get_name_of_type(left).or(heap.get_name_of_type(right)).is_some() => {
+        (Or, _, _) if is_type(left) || is_type(right) => {
             Err(unsupported!("a union of types is not a value; use a tuple of types"))
         }
         _ if (operator.is_bitwise() || operator == Subtract) && is_set(left) && is_set(right) => {

@@ -122,7 +122,9 @@ impl TracebackFrame {
     /// `name` is that of a function in bytecode.
     pub(crate) fn new(name: &str, line: u32) -> Self {
         let name = QualifiedName::parse(name);
-        Self { function: name.get_name().to_owned(), line, file: name.file.map(str::to_owned) }
+        // A file name is a module name with a suffix.
+        let truncate = |text: &str| text[..text.floor_char_boundary(2 * crate::limits::NAME_BYTES_MAX)].to_owned();
+        Self { function: truncate(name.get_name()), line, file: name.file.map(truncate) }
     }
 
     /// `line 7`, or `line 7 of helpers.py`.

@@ -215,6 +215,10 @@ pub(crate) fn delete_slice(heap: &mut Heap, list: Value, bounds: SliceBounds) ->
     heap.replace_items(list, 0..length, &kept)
 }
 
+pub(crate) fn new_excess_item_error(target_count: usize) -> Box<Fault> {
+    exception!(ValueError, "too many values to unpack (expected {target_count})")
+}
+
 /// Assigns the items of `source` to all of `targets`, or to none.
 pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, targets: &mut [Value]) -> Result<()> {
     let iterator = heap.get_iterator(source);
@@ -229,7 +233,7 @@ pub(crate) fn unpack(heap: &mut Heap, source: Value, starred: Option<usize>, tar
         let mut items = smallvec::SmallVec::<[Value; 8]>::new();
         while let Some(item) = heap.advance_iterator(iterator)? {
             if items.len() == target_count {
-                return Err(exception!(ValueError, "too many values to unpack (expected {target_count})"));
+                return Err(new_excess_item_error(target_count));
             }
             items.push(item);
         }

@@ -89,6 +89,20 @@ impl Generator<'_> {
                 let (left, right) = (self.emit_operand(left), self.emit_operand(right));
                 Instruction::Compare { operator: *operator, destination, left, right }
             }
+            ExpressionKind::Compare(first, links) if self.module.defines_comparisons => {
+                let (result, end) = (self.allocate_register(), self.assembler.create_label());
+                let (source, mut left) = (Operand::Register(result), self.emit_operand(first));
+                for (index, (operator, operand)) in links.iter().enumerate() {
+                    if index > 0 {
+                        self.emit(Instruction::JumpIf { condition: source, expected: false, target: end.0 });
+                    }
+                    let right = self.emit_operand(operand);
+                    self.emit(Instruction::Compare { operator: *operator, destination: result, left, right });
+                    left = right;
+                }
+                self.assembler.bind_label(end);
+                Instruction::Move { destination, source }
+            }
             ExpressionKind::Compare(..) => {
                 let [if_true, if_false] = [true, false].map(|value| Constant::Bool(value).at_line(self.line));
                 self.emit_conditional(expression, &if_true, &if_false, destination);

@@ -21,8 +21,8 @@ use assembler::Assembler;
 use control::Enclosure;
 use pool::Pool;
 
-/// Returns the encoded program.
-pub(crate) fn generate_program(module: &Module) -> Result<Vec<u8>> {
+/// Returns the encoded program, and whether it has a snapshot.
+pub(crate) fn generate_program(module: &Module) -> Result<(Vec<u8>, bool)> {
     let mut pool = Pool::default();
     let functions = module.functions.iter().map(|function| generate_function(module, function, &mut pool));
     let functions = functions.collect::<Result<Vec<_>>>()?;
@@ -37,12 +37,14 @@ pub(crate) fn generate_program(module: &Module) -> Result<Vec<u8>> {
         is_atomic: module.is_atomic,
     };
     let mut bytes = program.encode();
-    check_limit("bytes of bytecode", bytes.len(), PROGRAM_BYTES_MAX)?;
+    let code_bytes = bytes.len();
+    check_limit("bytes of bytecode", code_bytes, PROGRAM_BYTES_MAX)?;
     // Otherwise only a cluster would refuse this program.
     if let Err(error @ LoadError::TooComplex { .. }) = meshvm_vm::append_snapshot(&mut bytes) {
         return Err(Refusal::at_offset(TextSize::default(), error.to_string()));
     }
-    Ok(bytes)
+    let has_snapshot = bytes.len() > code_bytes;
+    Ok((bytes, has_snapshot))
 }
 
 /// Indices are truncated to 16 bits during generation; these checks refuse any program in which that happened.

@@ -1,12 +1,15 @@
 //! Annotations and type aliases, which exist only at compile time.
 
 use ruff_python_ast::helpers::any_over_expr;
-use ruff_python_ast::{Expr, Operator};
+use ruff_python_ast::statement_visitor::{self, StatementVisitor};
+use ruff_python_ast::{Expr, Operator, Stmt};
 
 use super::Lowerer;
 use super::library::list_public_members;
 use super::scope::Symbol;
+use crate::bindings::is_type_checking_block;
 use crate::source::Refusal;
+use crate::survey::get_annotation_head;
 
 /// Builtin names that are valid in annotations even if the VM has no such value.
 const ANNOTATION_BUILTINS: [&str; 2] = ["bytearray", "complex"];
@@ -15,20 +18,33 @@ pub(super) const TYPE_NAMES: [&str; 11] =
 /// The library classes whose subscript is a type, unlike that of an enum.
 const GENERIC_CLASSES: [&str; 4] = ["Counter", "OrderedDict", "defaultdict", "deque"];
 
-/// Returns the outermost name of `annotation`, such as `ClassVar` for `typing.ClassVar[int]`.
-pub(super) fn get_annotation_head(annotation: &Expr) -> &str {
-    match annotation {
-        Expr::Name(name) => &name.id,
-        Expr::Attribute(attribute) => &attribute.attr,
-        Expr::Subscript(subscript) => get_annotation_head(&subscript.value),
-        Expr::StringLiteral(text) => {
-            text.value.to_str().split('[').next().and_then(|path| path.rsplit('.').next()).unwrap_or_default()
+/// Finds whether a statement annotates a variable of its own scope.
+#[derive(Default)]
+pub(super) struct AnnotationFinder {
+    pub(super) is_found: bool,
+}
+
+impl StatementVisitor<'_> for AnnotationFinder {
+    fn visit_stmt(&mut self, statement: &Stmt) {
+        match statement {
+            Stmt::AnnAssign(assignment) => self.is_found |= assignment.target.is_name_expr(),
+            Stmt::FunctionDef(_) | Stmt::ClassDef(_) => {}
+            _ if is_type_checking_block(statement) => {}
+            _ => statement_visitor::walk_stmt(self, statement),
         }
-        _ => "",
     }
 }
 
-impl Lowerer<'_> {
+impl<'a> Lowerer<'a> {
+    /// Like [`get_annotation_head`], but resolves an alias of one of the annotations that `dataclass` interprets.
+    pub(super) fn resolve_annotation_head(&self, annotation: &'a Expr) -> &'a str {
+        let head = get_annotation_head(annotation);
+        // The survey covers all files, and this one may have a class of that name.
+        let is_own_class = matches!(self.find_symbol(head), Some(Symbol::Variable(id))
+            if self.module.variables[id.0].is_class && self.module.variables[id.0].name == head);
+        self.survey.field_annotation_aliases.get(head).filter(|_| !is_own_class).map_or(head, |original| original)
+    }
+
     /// Checks that skipping `annotation`, which CPython evaluates, hides neither an effect nor an undefined name.
     pub(super) fn check_annotation(&mut self, annotation: &Expr) {
         if !self.get_file_index().is_some_and(|index| self.units[index].evaluates_annotations) {

@@ -1,10 +1,11 @@
 //! `class`. The body becomes a function that returns its variables, from which `_classes.py` builds the class.
 
 use meshvm_vm::bytecode::Collection;
+use ruff_python_ast::statement_visitor::StatementVisitor;
 use ruff_python_ast::{Expr, ExprCall, Stmt, StmtClassDef};
 
 use super::Lowerer;
-use super::annotation::get_annotation_head;
+use super::annotation::AnnotationFinder;
 use super::function::get_docstring;
 use super::scope::{Scope, ScopeKind};
 use crate::bindings::Bindings;
@@ -107,6 +108,7 @@ impl<'a> Lowerer<'a> {
         self.declare_imports(&bindings);
 
         let (mut body, mut annotations) = (Vec::new(), Vec::new());
+        let mut nested_annotations = AnnotationFinder::default();
         for statement in &class.body {
             match statement {
                 Stmt::FunctionDef(method)
@@ -116,10 +118,10 @@ impl<'a> Lowerer<'a> {
                     self.record_refusal(Refusal::unsupported(&method.name, &format!("`{name}`"), *alternative));
                 }
                 Stmt::AnnAssign(field) if let Expr::Name(name) = &*field.target => {
-                    let pair = [self.mangle_name(&name.id), get_annotation_head(&field.annotation).into()];
+                    let pair = [self.mangle_name(&name.id), self.resolve_annotation_head(&field.annotation).into()];
                     annotations.push(Constant::Tuple(pair.map(Constant::Str).into()));
                 }
-                _ => {}
+                _ => nested_annotations.visit_stmt(statement),
             }
             self.lower_statement(statement, &mut body);
         }
@@ -129,6 +131,7 @@ impl<'a> Lowerer<'a> {
             ("<qualname>", Constant::Str(qualified_name.into())),
         ];
         entries.extend((!annotations.is_empty()).then(|| ("<annotations>", Constant::Tuple(annotations.into()))));
+        entries.extend(nested_annotations.is_found.then_some(("<conditional annotations>", Constant::Bool(true))));
         // An enum refuses a member that is defined twice.
         let assignment_counts =
             Bindings::of_statements(class.body.iter().filter(|statement| statement.is_assign_stmt())).binding_counts;

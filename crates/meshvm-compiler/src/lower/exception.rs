@@ -128,7 +128,8 @@ impl<'a> Lowerer<'a> {
         let line = self.find_line(statement);
         let mut exception = self.lower_expression(exception)?;
         let cause = self.lower_optional(statement.cause.as_deref(), line)?;
-        if cause.as_constant() != Some(&Constant::None) {
+        let clears_cause = statement.cause.is_some() && self.survey.mentions_any(&["__cause__"]);
+        if clears_cause || cause.as_constant() != Some(&Constant::None) {
             exception = self.call_library("_prelude", "helper_chain_exception", vec![exception, cause], line);
         }
         Ok(StatementKind::Raise(exception))

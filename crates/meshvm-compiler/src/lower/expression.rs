@@ -9,7 +9,7 @@ use ruff_text_size::{Ranged, TextRange};
 use super::literal::convert_number;
 use super::scope::{ScopeKind, Symbol};
 use super::{Lowerer, hints};
-use crate::fold::{fold_operation, fold_tuple};
+use crate::fold::{FOLDED_BYTES_MAX, fold_operation, fold_tuple};
 use crate::ir::{Constant, Expression, ExpressionKind, Index, Item, Subscript};
 use crate::source::{Refusal, Result};
 
@@ -189,7 +189,15 @@ impl<'a> Lowerer<'a> {
     fn lower_binary(&mut self, operation: &'a ExprBinOp) -> Result<ExpressionKind> {
         let operator = convert_operator(operation.op, operation)?;
         let (left, right) = (self.lower_boxed(&operation.left)?, self.lower_boxed(&operation.right)?);
-        Ok(fold_operation(ExpressionKind::Binary(operator, left, right)))
+        let result = fold_operation(ExpressionKind::Binary(operator, left, right));
+        if let (ExpressionKind::Constant(Constant::Str(text)), false) = (&result, self.is_in_library()) {
+            self.folded_bytes += text.len();
+            if self.folded_bytes > FOLDED_BYTES_MAX {
+                let message = format!("the concatenated constants exceed the limit of {FOLDED_BYTES_MAX} bytes");
+                return Err(Refusal::new(operation, message).with_help("assign repeated concatenations to a variable"));
+            }
+        }
+        Ok(result)
     }
 
     fn lower_comparison(&mut self, comparison: &'a ExprCompare) -> Result<ExpressionKind> {

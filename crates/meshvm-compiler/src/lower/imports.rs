@@ -160,24 +160,37 @@ impl<'a> Lowerer<'a> {
         }
     }
 
+    /// Appends the calls of the top levels that `alias` of the import `statement`, which refers to `symbol`, needs.
+    pub(super) fn run_imported_modules(
+        &mut self,
+        statement: &Stmt,
+        alias: &Alias,
+        symbol: &Symbol,
+        output: &mut Vec<Statement>,
+    ) -> Result<()> {
+        let line = self.find_line(statement);
+        let module = match (statement, symbol) {
+            (_, Symbol::Invalid) => return Ok(()),
+            (Stmt::ImportFrom(import), Symbol::Module(_)) => {
+                format!("{}.{}", self.resolve_source_module(import)?, alias.name)
+            }
+            (Stmt::ImportFrom(import), _) => self.resolve_source_module(import)?,
+            _ => alias.name.to_string(),
+        };
+        for name in list_module_chain(&module) {
+            if let Some(index) = self.find_file(name) {
+                self.declare_file(index);
+                let top_level = Constant::Function(FunctionId(index)).at_line(line);
+                output.push(StatementKind::Evaluate(top_level.call_with(Vec::new())).at_line(line));
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn lower_import(&mut self, statement: &'a Stmt, output: &mut Vec<Statement>) -> Result<()> {
         let line = self.find_line(statement);
         for (alias, symbol) in self.resolve_import(statement) {
-            let module = match (statement, &symbol) {
-                (_, Symbol::Invalid) => continue,
-                (Stmt::ImportFrom(import), Symbol::Module(_)) => {
-                    format!("{}.{}", self.resolve_source_module(import)?, alias.name)
-                }
-                (Stmt::ImportFrom(import), _) => self.resolve_source_module(import)?,
-                _ => alias.name.to_string(),
-            };
-            for name in list_module_chain(&module) {
-                if let Some(index) = self.find_file(name) {
-                    self.declare_file(index);
-                    let top_level = Constant::Function(FunctionId(index)).at_line(line);
-                    output.push(StatementKind::Evaluate(top_level.call_with(Vec::new())).at_line(line));
-                }
-            }
+            self.run_imported_modules(statement, alias, &symbol, output)?;
             let name = get_bound_name(alias);
             if matches!(symbol, Symbol::Constant(_) | Symbol::Variable(_)) && self.find_symbol(name) != Some(&symbol) {
                 let value = Self::convert_symbol(symbol, alias.range)?.at_line(line);

@@ -53,7 +53,7 @@ static MODULES: [(&str, LazyLock<LibraryModule>); 24] = include_modules![
 const CLASS_RUNTIME_MODULES: [&str; 6] =
     ["_generators", "_classes", "_operators", "_conversions", "_containers", "_methods"];
 /// The types that have methods with fallbacks in the prelude.
-const RECEIVER_TYPES: [&str; 4] = ["list", "set", "dict", "re.Pattern"];
+const RECEIVER_TYPES: [&str; 5] = ["list", "set", "frozenset", "dict", "re.Pattern"];
 
 struct LibraryModule {
     /// The top-level statement that binds each name, in source order.

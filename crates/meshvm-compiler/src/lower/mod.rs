@@ -29,11 +29,16 @@ use crate::ir::{Function, FunctionId, LoopId, Module, VariableId};
 use crate::source::{REFUSAL_COUNT_MAX, Refusal, Result};
 use crate::survey::Survey;
 use library::Linker;
+pub(crate) use module::get_simple_assignment;
 use scope::{Scope, ScopeKind};
 use unit::{MAIN_FILE, Origin, Unit};
 
 /// Lowers the parsed `files` of a program together with the parts of the library that they need.
-pub(crate) fn lower_program(files: &[SourceFile], parameters: &str) -> std::result::Result<Module, Vec<Refusal>> {
+pub(crate) fn lower_program(
+    files: &[SourceFile],
+    parameters: &str,
+    hoists_imports: bool,
+) -> std::result::Result<Module, Vec<Refusal>> {
     let mut survey = Survey::default();
     files.iter().for_each(|file| survey.visit_body(&file.statements));
     let mut lowerer = Lowerer {
@@ -46,13 +51,16 @@ pub(crate) fn lower_program(files: &[SourceFile], parameters: &str) -> std::resu
         scopes: vec![Scope::new(ScopeKind::Module)],
         contexts: vec![FunctionContext::new(FunctionId(MAIN_FILE), String::new())],
         loop_count: 0,
+        folded_bytes: 0,
         main_range: None,
         linker: Linker::default(),
         cleanup_generators: FxHashSet::default(),
         unknown_attributes: Vec::new(),
         refusals: Vec::new(),
     };
-    lowerer.lower_entry_point();
+    lowerer.module.defines_comparisons =
+        lowerer.survey.mentions_any(&["__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__"]);
+    lowerer.lower_entry_point(hoists_imports);
     lowerer.check_unknown_attributes();
     if lowerer.refusals.is_empty() { Ok(lowerer.module) } else { Err(lowerer.refusals) }
 }
@@ -71,6 +79,8 @@ struct Lowerer<'a> {
     /// The functions and class bodies that enclose the current node, the outermost first.
     contexts: Vec<FunctionContext>,
     loop_count: usize,
+    /// The total length of the strs that constant folding has created.
+    folded_bytes: usize,
     /// The top-level definition of `main`, if nothing else assigns that name.
     main_range: Option<TextRange>,
     linker: Linker,

@@ -7,6 +7,7 @@ use ruff_text_size::{Ranged, TextRange};
 use rustc_hash::FxHashSet;
 
 use super::Lowerer;
+use super::function::get_docstring;
 use super::generator::has_cleanup_around_yield;
 use super::scope::Symbol;
 use super::unit::{MAIN_FILE, Origin, Phase};
@@ -31,7 +32,7 @@ fn count_global_assignments<'a>(bindings: &Bindings<'a>, counts: &mut IndexMap<&
 }
 
 /// Returns the name and the value of `name = value` or `name: annotation = value`.
-pub(super) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
+pub(crate) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
     let (target, value) = match statement {
         Stmt::Assign(assignment) if assignment.targets.len() == 1 => (&assignment.targets[0], &assignment.value),
         Stmt::AnnAssign(assignment) => (&*assignment.target, assignment.value.as_ref()?),
@@ -42,9 +43,14 @@ pub(super) fn get_simple_assignment(statement: &Stmt) -> Option<(&str, &Expr)> {
 
 impl<'a> Lowerer<'a> {
     /// Lowers the whole program. The entry point runs the top level of the main file and returns `main(request)`.
-    pub(super) fn lower_entry_point(&mut self) {
+    pub(super) fn lower_entry_point(&mut self, hoists_imports: bool) {
         self.declare_file(MAIN_FILE);
         let mut body = self.lower_top_level(MAIN_FILE);
+        if hoists_imports {
+            let statement_count = body.len();
+            self.hoist_imports_of_main(&mut body);
+            self.module.has_hoisted_imports = body.len() > statement_count;
+        }
         let request = self.create_temporary("request");
         // Line 0 keeps this frame out of the tracebacks of `main`.
         if let Some(main) = self.recover_from(Self::resolve_main) {
@@ -76,6 +82,20 @@ impl<'a> Lowerer<'a> {
         let (name, signature) = ("<module>".to_owned(), Signature::unary());
         self.module.functions[MAIN_FILE] =
             Function { name, line: 1, signature, locals: vec![request], body, ..Function::default() };
+    }
+
+    /// Runs the modules that `main` begins by importing just before its call, so that they are part of the snapshot.
+    fn hoist_imports_of_main(&mut self, body: &mut Vec<Statement>) {
+        let Some(main) = self.find_main().filter(|main| self.main_range == Some(main.range)) else { return };
+        if self.select_runtime_decorators(main).is_empty() {
+            let statements = main.body.iter().skip(get_docstring(&main.body).is_some().into());
+            for import in statements.take_while(|statement| matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_)))
+            {
+                for (alias, symbol) in self.resolve_import(import) {
+                    self.recover_from(|lowerer| lowerer.run_imported_modules(import, alias, &symbol, body));
+                }
+            }
+        }
     }
 
     /// Lowers the current file to a function that does nothing from its second call on. Returns the statement that

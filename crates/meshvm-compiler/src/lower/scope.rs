@@ -161,6 +161,11 @@ impl<'a> Lowerer<'a> {
     /// Returns the variable that an assignment to `name` changes.
     pub(super) fn resolve_target(&mut self, name: &'a str, node: impl Ranged) -> Result<VariableId> {
         if self.get_scope().kind == ScopeKind::Class && !self.get_scope().symbols.contains_key(name) {
+            // The earlier use refers to an outer variable, but the next iteration would have to read this one.
+            if self.get_context().current_loop.is_some() && self.get_scope().used_names.contains(name) {
+                let feature = format!("a loop in a class body that assigns `{name}` after a use of the outer `{name}`");
+                return Err(Refusal::unsupported(node, &feature, "assign it before the loop, or use another name"));
+            }
             let (variable, class_body) = (self.declare_variable(name), self.get_context().id);
             self.module.functions[class_body.0].locals.push(variable);
         }

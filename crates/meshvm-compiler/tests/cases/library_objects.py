@@ -105,3 +105,24 @@ def test_decimals_around_the_limits_of_64_bits() -> str:
     results: list[object] = [(a + b, a - b, a * b, a < b, a == b, b and a / b) for a in numbers for b in numbers]
     results += [(a.quantize(Decimal("0.01"), mode), round(a), round(a, 1), 2 - a) for a in numbers for mode in modes]
     return repr(results)
+
+
+def test_ordered_dict_after_many_reorderings():
+    from collections import OrderedDict
+
+    results, state = [], 1
+    for key_count in 3, 12, 40:
+        entries = OrderedDict()
+        for step in range(1500):
+            state = state * 48271 % 2147483647
+            operation, key = state % 9, state // 9 % key_count
+            if key not in entries:
+                entries[key] = step
+            elif operation < 5:
+                entries.move_to_end(key, last=operation == 0)
+            elif operation < 8:
+                entries.popitem(last=operation == 5)
+            else:
+                del entries[key]
+            results.append((list(entries.items()), next(reversed(entries), None), len(entries)))
+    return results

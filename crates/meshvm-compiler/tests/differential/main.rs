@@ -144,3 +144,11 @@ fn random_uses_of_the_request_match_cpython() {
 fn repeated_builtins_see_all_items_of_every_iterable() {
     check_cases(reference::generate_cases("generate_iterable_uses.py"));
 }
+
+#[test]
+fn partial_iteration_matches_cpython_in_a_program_with_classes() {
+    let mut cases = cases::load_directory(&get_test_path("cases"));
+    cases.retain(|case| case.name.starts_with("partial_iteration.py"));
+    cases.iter_mut().for_each(|case| case.source.push_str("class Parcel: pass\n"));
+    check_cases(cases);
+}

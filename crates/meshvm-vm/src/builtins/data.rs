@@ -168,7 +168,6 @@ fn check_conflict(heap: &Heap, partition: &str, host: &mut dyn Host, key: &str, 
 }
 
 fn write_record(heap: &mut Heap, stop: &mut Stop, host: &mut dyn Host, key: Value, value: Value) -> Result<Value> {
-    let value = heap.unwrap_instance(value);
     encode_record(heap, stop, key, value)?;
     check_conflict(heap, &stop.partition, host, &stop.key_buffer, value)?;
     let byte_count = stop.key_buffer.len() + stop.document_buffer.len();

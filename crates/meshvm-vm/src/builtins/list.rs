@@ -1,5 +1,7 @@
 //! The constructors and methods of `list` and `tuple`.
 
+use std::ops::ControlFlow;
+
 use crate::bytecode::Conversion;
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
@@ -47,10 +49,16 @@ pub(crate) fn copy_sequence(heap: &mut Heap, kind: Kind, iterable: Value) -> Res
 }
 
 pub(crate) fn extend_list(heap: &mut Heap, list: Value, iterable: Value) -> Result<()> {
-    let (origins, items) = (heap.get_item_origins(iterable)?, heap.collect_items(iterable)?);
+    heap.add_origins(list, &heap.get_item_origins(iterable)?, Precedence::Target)?;
+    if iterable.has_tag(Kind::Iterator) {
+        // If the iterator raises, its earlier items stay appended.
+        let append_item =
+            |heap: &mut Heap, list, item| heap.append_item(list, item).map(|()| ControlFlow::Continue(list));
+        return heap.fold_items(iterable, list, append_item).map(drop);
+    }
+    let items = heap.collect_items(iterable)?;
     let length = heap.get_item_block(list)?.length;
-    heap.replace_items(list, length..length, &items)?;
-    heap.add_origins(list, &origins, Precedence::Target)
+    heap.replace_items(list, length..length, &items)
 }
 
 fn clear_list(heap: &mut Heap, &[list, ..]: &Arguments) -> Result<Value> {

@@ -62,8 +62,8 @@ macro_rules! define_queries {
                 heap.is_subset(set, other, 0).map(Value::from_bool)
             }),
             Native::new(concat!($type, ".issuperset"), "self, other, /", |heap, &[set, other, ..]| {
-                let other = convert_to_set(heap, other)?;
-                heap.is_subset(other, set, 0).map(Value::from_bool)
+                let is_missing = |heap: &mut Heap, item| Ok(heap.get_dict_item(set, item)?.is_none());
+                Ok(Value::from_bool(!heap.has_matching_item(other, is_missing)?))
             }),
         ]
     };
@@ -146,12 +146,14 @@ pub(crate) fn combine_sets(
             Subtract if is_larger_table(heap, other, result)? => select_members(heap, Kind::Set, result, other)?,
             _ => other,
         };
-        for item in heap.collect_items(other)? {
+        let other = if other == result { heap.copy_table(kind, other)? } else { other };
+        heap.fold_items(other, result, |heap, result, item| {
             let was_removed = operator != Or && heap.remove_dict_item(result, item)?.is_some();
             if operator != Subtract && !was_removed {
                 heap.add_set_item(result, item)?;
             }
-        }
+            Ok(ControlFlow::Continue(result))
+        })?;
     }
     if in_place && result != left {
         heap.move_table(result, left)?;
@@ -190,6 +192,17 @@ pub(crate) fn combine_views(heap: &mut Heap, operator: BinaryOperator, left: Val
 }
 
 fn intersect(heap: &mut Heap, kind: Kind, left: Value, right: Value) -> Result<Value> {
+    if right.has_tag(Kind::Iterator) {
+        let members = heap.new_table(kind, 0)?;
+        let is_last_member = |heap: &mut Heap, item| {
+            if heap.get_dict_item(left, item)?.is_none() {
+                return Ok(false);
+            }
+            heap.add_set_item(members, item)?;
+            Ok(heap.get_dict_length(members)? == heap.get_dict_length(left)?)
+        };
+        return heap.has_matching_item(right, is_last_member).map(|_| members);
+    }
     // Of two equal items, such as 1 and True, CPython keeps that of the operand over which it iterates.
     let is_left_smaller = is_set(right) && heap.get_dict_length(left)? < heap.get_dict_length(right)?;
     let right = convert_to_set(heap, right)?;

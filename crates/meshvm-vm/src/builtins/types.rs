@@ -4,6 +4,7 @@ use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::limits::NESTING_MAX;
 use crate::native::{Arguments, Native, get_builtin_value};
+use crate::objects::is_type;
 use crate::registry::REGISTRY;
 use crate::value::{Kind, Value};
 
@@ -27,7 +28,7 @@ pub(super) const NATIVES: &[Native] = &[
         is_subtype(heap, REGISTRY.get_type(heap, value), classes, 0).map(Value::from_bool)
     }),
     Native::new("issubclass", "cls, class_or_tuple, /", |heap, &[class, classes, ..]| {
-        heap.get_name_of_type(class).ok_or_else(|| exception!(TypeError, "issubclass() arg 1 must be a class"))?;
+        is_type(class).then_some(()).ok_or_else(|| exception!(TypeError, "issubclass() arg 1 must be a class"))?;
         is_subtype(heap, class, classes, 0).map(Value::from_bool)
     }),
     Native::new("BaseException.args", "@property", |heap, &[exception, ..]| Ok(heap.get_exception_parts(exception)?.1)),
@@ -50,7 +51,7 @@ fn is_subtype(heap: &Heap, class: Value, classes: Value, depth: usize) -> Result
         }
         return Ok(false);
     }
-    if class != classes && heap.get_name_of_type(classes).is_none() {
+    if class != classes && !is_type(classes) {
         if crate::omissions::is_omitted_type(heap, classes) {
             return Err(unsupported!("map, filter, zip, enumerate and reversed are functions, not types, in meshvm"));
         }

@@ -6,7 +6,7 @@ use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::module::QualifiedName;
 use crate::native::NATIVE_PARAMETER_COUNT_MAX;
-use crate::objects::ExceptionClass;
+use crate::objects::{ExceptionClass, is_type};
 use crate::omissions::new_missing_attribute_error;
 use crate::registry::{Implementation, REGISTRY};
 use crate::value::{Kind, Value};
@@ -77,7 +77,7 @@ pub(crate) fn find_attribute(heap: &mut Heap, object: Value, name: Value) -> Res
     let outcome = match object.kind() {
         Kind::Instance => find_instance_attribute(heap, object, name),
         Kind::Super => find_inherited_attribute(heap, object, name),
-        _ if heap.get_name_of_type(object).is_some() => find_class_attribute(heap, object, name),
+        _ if is_type(object) => find_class_attribute(heap, object, name),
         _ => find_instance_attribute(heap, object, name),
     };
     if let Ok(Some(binding)) = outcome {

@@ -44,13 +44,14 @@ pub(super) fn copy_value(heap: &mut Heap, value: Value) -> Result<Value> {
     Ok(copy)
 }
 
-/// Returns `(copy, [])` and extends `memo`, a list of alternating originals and copies. If `root` reaches objects with
-/// `__deepcopy__` that are not in `memo`, the list holds these, and the copy is incomplete.
+/// Returns `(copy, [], *new instances that wrap a value)` and extends `memo`, a list of alternating originals and copies.
+/// If `root` reaches objects with `__deepcopy__` that are not in `memo`, the first list holds these, and the copy is
+/// incomplete.
 pub(super) fn copy_graph(heap: &mut Heap, root: Value, memo: Value) -> Result<Value> {
     let mut copies: FxHashMap<_, _> =
         heap.collect_items(memo)?.as_chunks().0.iter().map(|&[original, copy]| (original, copy)).collect();
     heap.charge(8 * copies.len())?;
-    let (result, mut new_entries, mut custom_objects) = (heap.new_tuple(&[root, Value::NONE])?, Vec::new(), Vec::new());
+    let (result, mut new_entries, mut custom_objects) = (heap.new_tuple(&[root])?, Vec::new(), Vec::new());
     // A copied key has the hash of its original, so the keys of a dict are replaced like any other word.
     let mut pending_blocks: Vec<Block> = vec![result.to_block()];
     while let Some(block) = pending_blocks.pop() {
@@ -76,9 +77,14 @@ pub(super) fn copy_graph(heap: &mut Heap, root: Value, memo: Value) -> Result<Va
             }
         }
     }
+    let new_copies = new_entries.iter().copied().skip(1).step_by(2);
+    let instances: Vec<_> = new_copies.filter(|copy| heap.unwrap_instance(*copy) != *copy).collect();
     if custom_objects.is_empty() {
         new_entries.into_iter().try_for_each(|entry| heap.append_item(memo, entry))?;
     }
     let custom_objects = heap.new_list(&custom_objects)?;
-    heap.store_field(result, 1, custom_objects).map(|()| result)
+    let [copy] = heap.read_fields(result)?;
+    // The first revision of the library unpacks a pair.
+    let instances = if heap.symbols.runtime.has_revision_2 { &instances[..] } else { &[] };
+    heap.new_tuple(&[&[copy, custom_objects], instances].concat())
 }

@@ -27,6 +27,7 @@ pub(crate) use runtime::{Hook, Runtime};
 
 use crate::fault::Result;
 use crate::heap::Heap;
+use crate::limits::NAME_BYTES_MAX;
 use crate::native::get_builtin_value;
 use crate::value::{Kind, Value};
 
@@ -68,10 +69,11 @@ impl Heap {
         Ok(Class { name, ancestors, members, builtin_base })
     }
 
-    /// `class.__name__`, for a value of `Kind::Class`.
+    /// `class.__name__`, for a value of `Kind::Class`. This is not charged, so it truncates a name beyond the limit, which
+    /// a state of an earlier release may hold.
     pub(crate) fn get_defined_class_name(&self, class: Value) -> &str {
-        let name = self.read_class(class).and_then(|class| self.get_bytes(class.name));
-        name.ok().and_then(|name| std::str::from_utf8(name).ok()).unwrap_or("object")
+        let name = self.read_class(class).and_then(|class| self.get_bytes(class.name)).unwrap_or(b"object");
+        name[..name.len().min(NAME_BYTES_MAX)].utf8_chunks().next().map_or("", |chunk| chunk.valid())
     }
 
     /// The value of the builtin type from which the class of `value` derives, or else `value` itself.

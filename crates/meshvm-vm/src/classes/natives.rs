@@ -7,6 +7,7 @@ use super::{HASH_FIELD, get_attribute, set_attribute};
 use crate::bytecode::BinaryOperator;
 use crate::fault::{Fault, Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
+use crate::limits::NAME_BYTES_MAX;
 use crate::native::{Arguments, Native, get_builtin_value};
 use crate::objects::{ExceptionClass, Precedence, is_set_like};
 use crate::registry::REGISTRY;
@@ -30,6 +31,13 @@ pub(crate) const NATIVES: &[Native] = &[
     }),
     Native::new("_native.unwrap", "value, /", |heap, &[value, ..]| Ok(heap.unwrap_instance(value))),
     Native::new("_native.is_object", "value, /", |heap, &[value, ..]| Ok(Value::from_bool(heap.is_object(value)))),
+    Native::new("_native.is_method", "member, /", |heap, &[member, ..]| {
+        Ok(Value::from_bool(heap.symbols.runtime.is_method(member)))
+    }),
+    Native::new("_native.move_to_front", "dict, key, /", |heap, &[dict, key, ..]| {
+        let value = heap.remove_dict_item(dict, key)?.ok_or_else(|| heap.raise(ExceptionClass::KeyError, &[key]))?;
+        heap.prepend_entry(dict, key, value).map(|()| Value::NONE)
+    }),
     Native::new("_native.is_generator", "value, /", |_, &[value, ..]| {
         Ok(Value::from_bool(value.has_tag(Kind::Generator)))
     }),
@@ -65,6 +73,11 @@ pub(crate) const NATIVES: &[Native] = &[
         "_native.new_class",
         "metaclass, name, ancestors, members, builtin_base, /",
         |heap, &[metaclass, name, ancestors, members, builtin_base, ..]| {
+            let name = check_name(heap, name)?;
+            let length = name.to_span().length;
+            if length > NAME_BYTES_MAX {
+                return Err(unsupported!("the name of a class has {length} bytes, and the limit is {NAME_BYTES_MAX}"));
+            }
             heap.new_object(
                 Kind::Class,
                 &[metaclass, heap.choose_identity_hash(), name, ancestors, members, builtin_base],

@@ -42,6 +42,15 @@ impl Heap {
         self.convert_object(object, names, Hook::Iterate)
     }
 
+    /// Whether CPython's `json` would take the content of `value` from a method of its class.
+    pub(crate) fn overrides_json_content(&self, value: Value) -> Result<bool> {
+        match self.find_wrapped_value(value).filter(|_| self.symbols.runtime.has_revision_2).map(Value::kind) {
+            Some(Kind::Dict) => self.has_any_special(value, &["items"]),
+            Some(Kind::List | Kind::Tuple) => self.has_any_special(value, &["__iter__"]),
+            _ => Ok(false),
+        }
+    }
+
     /// `left == right`, where at least one is an object.
     pub(crate) fn are_objects_equal(&mut self, left: Value, right: Value, depth: usize) -> Result<bool> {
         if self.has_any_special(left, &["__eq__", "__ne__"])? || self.has_any_special(right, &["__eq__", "__ne__"])? {
@@ -138,9 +147,15 @@ impl Heap {
         }
         let key =
             value.has_tag(Kind::Extension).then(|| crate::library::extension::get_hash_key(self, value)).transpose()?;
-        let hash = match key.or(self.get_number(self.unwrap_instance(value))) {
-            Some(Number::Int(int)) => int % NUMBER_HASH_MODULUS,
-            Some(Number::Float(float)) if float as i64 as f64 == float => float as i64 % NUMBER_HASH_MODULUS,
+        let int = match key.or(self.get_number(self.unwrap_instance(value))) {
+            Some(Number::Int(int)) => Some(int),
+            Some(Number::Float(float)) if float as i64 as f64 == float => Some(float as i64),
+            _ => None,
+        };
+        // The position of an int in a dict cannot be derived from a hash that differs from the int.
+        let is_own_hash = |int: i64| int != -1 && int % NUMBER_HASH_MODULUS == int;
+        let hash = match int {
+            Some(int) if is_own_hash(int) || !self.symbols.runtime.has_revision_2 => int % NUMBER_HASH_MODULUS,
             _ => (self.hash_value(value)? & INDEXED_HASH_BITS).rotate_left(8) as i64 + NUMBER_HASH_MODULUS + 1,
         };
         self.new_int(if hash == -1 { -2 } else { hash })

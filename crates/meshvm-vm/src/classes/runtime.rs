@@ -49,8 +49,17 @@ define_hooks! {
 /// The owner of the methods that every builtin type has.
 const ANY_TYPE: Value = get_builtin_value("any");
 
+/// The public functions of the library that CPython too defines in Python, and that therefore become methods in a class.
+const PYTHON_FUNCTION_NAMES: &str = "abstractmethod asdict astuple cache contextmanager copy correlation covariance \
+    dataclass deepcopy field fields final fmean geometric_mean harmonic_mean is_dataclass linear_regression lru_cache \
+    mean median median_high median_low merge mode multimode namedtuple nlargest nsmallest overload pstdev pvariance \
+    quantiles replace stdev total_ordering unique update_wrapper variance wraps";
+
 #[derive(Debug, Default)]
 pub(crate) struct Runtime {
+    /// Whether the runtime registers `revision:2`. Programs that were compiled without it keep their hashes, which their
+    /// states hold, and are converted to JSON without their overridden methods.
+    pub has_revision_2: bool,
     /// The function of each hook; empty if the module has no class runtime.
     hooks: Vec<Value>,
     /// What replaces a builtin that fails on an object, or would call its special methods. Registered as `overload:name`.
@@ -69,13 +78,20 @@ impl Runtime {
             .map(|(name, index)| (name.as_str(), Value::from_payload(Kind::Function, (*index).into())));
         let find_hook = |hook: &&str| functions.clone().find(|(name, _)| name == hook).map(|(_, function)| function);
         let Some(hooks) = HOOK_NAMES.iter().map(find_hook).collect() else { return Self::default() };
+        let has_revision_2 = find_hook(&"revision:2").is_some();
+        let python_names = if has_revision_2 { PYTHON_FUNCTION_NAMES } else { "" };
         let is_builtin = |function: &crate::bytecode::Function| {
             !function.name.contains(['.', '<'])
                 && !function.name.starts_with('_')
                 && function.lines.iter().all(|line| *line == 0)
+                && python_names.split_whitespace().all(|name| name != function.name)
         };
-        let mut runtime =
-            Self { hooks, builtin_flags: program.functions.iter().map(is_builtin).collect(), ..Self::default() };
+        let mut runtime = Self {
+            has_revision_2,
+            hooks,
+            builtin_flags: program.functions.iter().map(is_builtin).collect(),
+            ..Self::default()
+        };
         for (name, function) in functions.filter(|(name, _)| REGISTRY.get_builtin(get_builtin_value(name)).is_none()) {
             if let Some(builtin) = name.strip_prefix("overload:") {
                 runtime.overloads.insert(get_builtin_value(builtin), function);

@@ -5,6 +5,7 @@
 
 mod folding;
 mod packing;
+mod pruning;
 
 use std::collections::VecDeque;
 

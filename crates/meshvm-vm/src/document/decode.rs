@@ -84,12 +84,18 @@ impl Heap {
     }
 
     pub(crate) fn decode_list(&mut self, list: Value) -> Result<Block> {
+        if let Some(items) = self.expand_runs(self.find_list_body(list).unwrap_or(list))? {
+            return Ok(Block { length: self.read_fields::<1>(list)?[0].to_usize(), ..items });
+        }
         let items = self.decode_children(list)?;
         self.set_list_storage(list, items.length, items)?;
         Ok(items)
     }
 
     pub(crate) fn decode_dict(&mut self, dict: Value) -> Result<()> {
+        if self.expand_runs(dict)?.is_some() {
+            return Ok(());
+        }
         self.input.record_dict_use(self.read_fields::<2>(dict)?[1].to_span());
         let entries = self.decode_children(dict)?;
         // A key that is not a str could be a dict, whose hash would decode it in turn.

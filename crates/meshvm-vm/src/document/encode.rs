@@ -5,7 +5,7 @@ use meshvm_document::{
 };
 
 use crate::bytecode::Conversion;
-use crate::fault::{Result, exception, new_corruption_error};
+use crate::fault::{Result, exception, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::library;
 use crate::objects::Number;
@@ -90,6 +90,12 @@ impl Encoder<'_> {
 
     #[cold]
     fn write_wrapped_value(&mut self, instance: Value, depth: usize) -> Result<()> {
+        if self.heap.overrides_json_content(instance)? {
+            return Err(unsupported!(
+                "{} overrides items() or __iter__(), so it cannot be stored or returned; use dict(value.items()) or list(value)",
+                self.heap.get_type_name(instance)
+            ));
+        }
         self.write_value(self.heap.unwrap_instance(instance), depth)
     }
 

@@ -71,7 +71,7 @@ pub(crate) fn is_equal(heap: &Heap, left: Value, right: Value) -> Result<bool> {
 
 /// Whether `left is right` holds for two objects at different offsets.
 pub(crate) fn is_same_singleton(heap: &Heap, left: Value, right: Value) -> Result<bool> {
-    Ok(datetime::is_same_zone(heap, left, right)? || regex::is_same_pattern(heap, left, right)?)
+    Ok(datetime::is_same_singleton(heap, left, right)? || regex::is_same_pattern(heap, left, right)?)
 }
 
 /// A number whose hash serves as that of `value`. A `Decimal` that equals an int or a float returns that number.

@@ -1,7 +1,7 @@
 //! Generators. A running generator is an ordinary frame, and a suspended one keeps its registers in the heap.
 //!
-//! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, `+=`
-//! appends it, and any other instruction is waiting for all items, which are buffered in the generator.
+//! The instruction of the frame below decides what a `Yield` does: `ForNext` takes the item, `In` tests it, `+=` and
+//! `|=` add it, and any other instruction is waiting for all items, which are buffered in the generator.
 
 use super::instruction::{expect_kind, read_operand};
 use super::{Frame, Interpreter};
@@ -129,12 +129,29 @@ impl Interpreter {
                 self.suspend_generator(module)?;
                 return self.heap.append_item(list, item);
             }
+            Instruction::Binary { operator: BinaryOperator::Or, left, right, .. }
+                if let [dict, source] =
+                    [left, right].map(|operand| read_operand(module, &self.stack[consumer.base..], operand))
+                    && dict.has_tag(Kind::Dict)
+                    && source == self.stack[frame.base - 1] =>
+            {
+                self.suspend_generator(module)?;
+                let pairs = self.heap.new_tuple(&[item])?;
+                return crate::builtins::update_dict(&mut self.heap, dict, pairs);
+            }
             _ => {
                 let generator = self.stack[frame.base - 1];
                 let [_, _, mut buffer] = self.heap.read_fields(generator)?;
                 if !buffer.has_tag(Kind::List) {
                     buffer = self.heap.new_list(&[])?;
                     self.heap.store_field(generator, BUFFER_FIELD, buffer)?;
+                }
+                if let Some(target_count) = self.count_unpacking_targets(module)
+                    && self.heap.get_item_block(buffer)?.length >= target_count
+                {
+                    self.heap.store_field(generator, BUFFER_FIELD, Value::NONE)?;
+                    self.suspend_generator(module)?;
+                    return Err(crate::subscript::new_excess_item_error(target_count));
                 }
                 self.heap.append_item(buffer, item)?;
                 self.get_frame_mut().address += 1;
@@ -146,13 +163,26 @@ impl Interpreter {
         Ok(())
     }
 
-    /// Moves the current frame, which is at a `Yield`, into its generator.
+    /// The number of targets, if the current generator runs for an `Unpack` without a starred one.
+    fn count_unpacking_targets(&self, module: &Module) -> Option<usize> {
+        let mut callers = self.frames.iter().rev().skip(1);
+        let consumer = callers.find(|frame| !module.symbols.runtime.repeats_caller(frame.function))?;
+        match module.functions[consumer.function].code.instructions[consumer.address] {
+            Instruction::Unpack { targets, starred: None, .. } => Some(targets.count.into()),
+            _ => None,
+        }
+    }
+
+    /// Moves the live registers of the current frame, which is at a `Yield`, into its generator.
     #[inline(always)]
     fn suspend_generator(&mut self, module: &Module) -> Result<()> {
         let frame = self.get_frame();
-        let (generator, register_count) = (self.stack[frame.base - 1], module.functions[frame.function].register_count);
-        let saved_registers = self.heap.modify(get_saved_registers(generator, register_count))?;
-        saved_registers.copy_from_slice(&self.stack[frame.base..frame.base + register_count]);
+        let (generator, function) = (self.stack[frame.base - 1], &module.functions[frame.function]);
+        let saved_registers = self.heap.modify(get_saved_registers(generator, function.register_count))?;
+        for (register, (saved, value)) in saved_registers.iter_mut().zip(&self.stack[frame.base..]).enumerate() {
+            let is_dead = value.is_reference() && !function.is_live_after(frame.address, register, None);
+            *saved = if is_dead { Value::UNBOUND } else { *value };
+        }
         self.heap.store_field(generator, STATUS_FIELD, Value::from_usize(frame.address + 1))?;
         self.frames.pop();
         Ok(())

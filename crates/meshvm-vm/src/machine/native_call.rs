@@ -1,10 +1,10 @@
 //! The arguments of native functions, and the calls that need no frame or host.
 
 use super::delegation::is_iterator;
-use crate::fault::{Fault, Result, exception};
+use crate::fault::{Fault, Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::module::Module;
-use crate::native::{Arguments, NATIVE_PARAMETER_COUNT_MAX};
+use crate::native::{Arguments, NATIVE_PARAMETER_COUNT_MAX, get_builtin_value};
 use crate::objects::ExceptionClass;
 use crate::registry::{Builtin, Implementation};
 use crate::signature::Keywords;
@@ -32,6 +32,9 @@ pub(super) fn bind_native_arguments(
     {
         let ((owner, name), actual) =
             (builtin.name.rsplit_once('.').unwrap_or_default(), heap.get_type_name(arguments[0]));
+        if crate::library::is_derived_type(module.registry.get_type(heap, arguments[0]), get_builtin_value(owner)) {
+            return Err(unsupported!("{}() cannot be applied to a {actual}; call its date() first", builtin.name));
+        }
         return Err(exception!(
             TypeError,
             "descriptor '{name}' for '{owner}' objects doesn't apply to a '{actual}' object"

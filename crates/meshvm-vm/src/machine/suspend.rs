@@ -178,8 +178,6 @@ impl Interpreter {
     fn clear_dead_registers(&mut self, module: &Module) {
         for (depth, frame) in self.frames.iter().enumerate() {
             let function = &module.functions[frame.function];
-            let is_live = |address: usize, register| function.liveness.is_live(address, register);
-            let handler = function.get_handler(frame.address);
             // An instruction that waits for a generator or for replies may run again, so it still needs its operands.
             let may_repeat = self.frames.get(depth + 1).is_some_and(|callee| {
                 module.functions[callee.function].code.is_generator
@@ -187,10 +185,9 @@ impl Interpreter {
             });
             for (register, value) in self.stack[frame.base..][..function.register_count].iter_mut().enumerate() {
                 let is_needed = if may_repeat {
-                    is_live(frame.address, register)
+                    function.liveness.is_live(frame.address, register)
                 } else {
-                    (register != frame.result_register && is_live(frame.address + 1, register))
-                        || handler.is_some_and(|handler| is_live(handler.target as usize, register))
+                    function.is_live_after(frame.address, register, Some(frame.result_register))
                 };
                 if !is_needed {
                     *value = Value::UNBOUND;
@@ -202,6 +199,11 @@ impl Interpreter {
     /// Measures what is reachable, and compacts the heap if garbage dominates or the input can be dropped.
     fn take_census(&mut self, module: &Module, must_compact: bool) -> Result<()> {
         let (image_start, stack_length) = (module.shared_words.len(), self.get_stack_length(module));
+        // Pruning traverses the module's objects too, which is not worthwhile if they are most of the work.
+        let has_patches = !self.heap.patches.list.is_empty();
+        if must_compact || (has_patches && self.get_image_length(module) > image_start) {
+            self.heap.prune_objects(&self.stack[..stack_length], must_compact)?;
+        }
         let options = CopyOptions { trims_capacity: must_compact, packs_dicts: true, ..CopyOptions::default() };
         let mut roots = self.copy_all_objects(module, options)?;
         let is_near_limit = (self.collector.get_end() - image_start + stack_length) * WORD_BYTES > STATE_BYTES_MAX / 2;

@@ -109,6 +109,13 @@ impl Function {
         Some(operands::get_operands(instruction).writes.to_range().next().unwrap_or(self.register_count))
     }
 
+    /// Whether `register` may be read after the instruction at `address` has raised, or has assigned `result_register`.
+    #[inline]
+    pub(crate) fn is_live_after(&self, address: usize, register: usize, result_register: Option<usize>) -> bool {
+        (Some(register) != result_register && self.liveness.is_live(address + 1, register))
+            || self.get_handler(address).is_some_and(|handler| self.liveness.is_live(handler.target as usize, register))
+    }
+
     pub(crate) fn get_handler(&self, address: usize) -> Option<&Handler> {
         self.liveness.get_handler(&self.code, address)
     }

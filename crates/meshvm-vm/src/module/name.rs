@@ -1,6 +1,7 @@
 //! The names of functions and exception classes in bytecode, such as `package/rates.py:Rate.apply`.
 
 use crate::heap::Heap;
+use crate::limits::QUALIFIED_NAME_BYTES_MAX;
 use crate::registry::REGISTRY;
 use crate::value::{Kind, Value};
 
@@ -13,7 +14,9 @@ pub(crate) struct QualifiedName<'a> {
 }
 
 impl<'a> QualifiedName<'a> {
+    /// This is not charged, so it keeps only the end of a name that exceeds the compiler's limit.
     pub(crate) fn parse(name: &'a str) -> Self {
+        let name = &name[name.ceil_char_boundary(name.len().saturating_sub(2 * QUALIFIED_NAME_BYTES_MAX))..];
         name.rsplit_once(':').map_or(Self { file: None, path: name }, |(file, path)| Self { file: Some(file), path })
     }
 

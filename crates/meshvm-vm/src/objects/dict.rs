@@ -1,6 +1,7 @@
 //! Dicts and sets: entries in insertion order, searched linearly when few and through a hash index otherwise.
 //!
-//! A set is a dict whose values are zero. A removed entry has an unbound key until the next resize.
+//! A set is a dict whose values are zero. A removed entry has an unbound key until the next resize. If the first entry
+//! is removed, its value is a number of leading entries that all are.
 //!
 //! At a hop, the collector *packs* each small dict with str keys: it keeps only its values, and shares the tuple of its
 //! keys with similar dicts. Adding or removing a key unpacks it.
@@ -148,7 +149,7 @@ impl Heap {
             return Some([get_word(keys)?, get_word(values)?]);
         }
         let entries = Block { offset: storage.to_block().offset, length: get_used_entry_words(counts) };
-        self.words.get(entries.to_range())?.as_chunks().0.get(index).copied()
+        self.words.get(entries.to_range())?.as_chunks().0.get(index).copied().filter(|_| storage.has_tag(Kind::Storage))
     }
 
     fn replace_storage(&mut self, dict: Value, entries: Block, index: Value) -> Result<()> {
@@ -179,7 +180,7 @@ impl Heap {
 
     /// A value that changes when a key is added or removed.
     pub(crate) fn get_dict_version(&mut self, dict: Value) -> Result<Value> {
-        if self.read_fields::<2>(dict)?[ENTRIES_FIELD].has_tag(Kind::Document) {
+        if matches!(self.read_fields::<2>(dict)?[ENTRIES_FIELD].kind(), Kind::Document | Kind::Tuple) {
             self.decode_dict(dict)?;
         }
         Ok(self.read_fields::<1>(dict)?[COUNTS_FIELD])
@@ -455,21 +456,29 @@ impl Heap {
         if !is_key_new && let Some(offset) = self.find_entry(table, key, 0)? {
             return self.store(offset + 1, value);
         }
-        let capacity = table.entries.length / 2;
-        if table.used_count >= capacity || (table.index != Value::ZERO && self.read_index(table, 0)? >= capacity) {
+        if table.used_count >= table.entries.length / 2 || self.is_index_full(table)? {
             let entries = self.allocate(2 * (2 * table.length).max(4))?;
             let length = self.copy_entries(dict, entries)?;
             self.discard_entries(dict)?;
             self.set_entries(dict, entries, length)?;
             table = self.get_table(dict)?;
         }
+        self.write_entry(table, table.used_count, key, value)?;
+        self.set_counts(dict, table.length + 1, table.used_count + 1)
+    }
+
+    fn is_index_full(&self, table: Table) -> Result<bool> {
+        Ok(table.index != Value::ZERO && self.read_index(table, 0)? >= table.entries.length / 2)
+    }
+
+    #[inline(always)]
+    fn write_entry(&mut self, table: Table, entry_index: usize, key: Value, value: Value) -> Result<()> {
         if table.index != Value::ZERO {
             let hash = self.hash_value(key)?;
-            self.insert_bucket(table, hash, table.used_count)?;
+            self.insert_bucket(table, hash, entry_index)?;
         }
-        self.store(table.entries.offset + 2 * table.used_count, key)?;
-        self.store(table.entries.offset + 2 * table.used_count + 1, value)?;
-        self.set_counts(dict, table.length + 1, table.used_count + 1)
+        self.store(table.entries.offset + 2 * entry_index, key)?;
+        self.store(table.entries.offset + 2 * entry_index + 1, value)
     }
 
     pub(crate) fn add_set_item(&mut self, set: Value, item: Value) -> Result<()> {
@@ -528,7 +537,40 @@ impl Heap {
         self.store(offset, Value::UNBOUND)?;
         self.store(offset + 1, Value::ZERO)?;
         self.set_counts(dict, table.length.saturating_sub(1), table.used_count)?;
+        self.count_leading_removals(table)?;
         Ok(Some(value))
+    }
+
+    /// Counts the removed entries at the start of `table`, and stores the count in the first of them.
+    fn count_leading_removals(&mut self, table: Table) -> Result<usize> {
+        let entries = self.read(Block { length: 2 * table.used_count, ..table.entries })?.as_chunks().0;
+        let Some(&[Value::UNBOUND, known_count]) = entries.first() else { return Ok(0) };
+        let unchecked = entries.get(known_count.to_usize()..).ok_or_else(new_corruption_error)?;
+        let added_count = unchecked.iter().take_while(|[key, _]| *key == Value::UNBOUND).count();
+        self.charge(added_count)?;
+        let count = known_count.to_usize() + added_count;
+        self.store(table.entries.offset + 1, Value::from_usize(count)).map(|()| count)
+    }
+
+    /// Inserts `key`, which has just been removed, before all other keys, in amortized constant time.
+    pub(crate) fn prepend_entry(&mut self, dict: Value, key: Value, value: Value) -> Result<()> {
+        let (mut table, mut inserted_entries) = (self.get_table(dict)?, vec![(key, value)]);
+        let (length, mut free_count) = (table.length + 1, self.count_leading_removals(table)?);
+        if free_count == 0 || self.is_index_full(table)? {
+            inserted_entries.extend(self.collect_entries(dict)?);
+            free_count = 2 * inserted_entries.len();
+            let entries = self.allocate(2 * (free_count + inserted_entries.len()))?;
+            self.modify(entries)?.iter_mut().step_by(2).take(free_count).for_each(|key| *key = Value::UNBOUND);
+            self.discard_entries(dict)?;
+            self.set_entries(dict, entries, 0)?;
+            table = Table { used_count: free_count, ..self.get_table(dict)? };
+        }
+        free_count -= inserted_entries.len();
+        self.store(table.entries.offset + 1, Value::from_usize(free_count))?;
+        for (entry_index, (key, value)) in (free_count..).zip(inserted_entries) {
+            self.write_entry(table, entry_index, key, value)?;
+        }
+        self.set_counts(dict, length, table.used_count)
     }
 
     /// Removes and returns the entry that was added last.

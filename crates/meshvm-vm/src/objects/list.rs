@@ -147,7 +147,7 @@ impl Heap {
     }
 
     #[inline]
-    pub(super) fn find_list_body(&self, list: Value) -> Option<Value> {
+    pub(crate) fn find_list_body(&self, list: Value) -> Option<Value> {
         self.try_read_fields(list).map(|[_, body]| body).filter(|body| body.has_tag(Kind::List))
     }
 

@@ -30,4 +30,4 @@ pub(crate) use number::Number;
 pub(crate) use origin::{Origin, Precedence};
 pub(crate) use range::IntRange;
 pub(crate) use record::{INDEXED_BYTES, RecordWriter};
-pub(crate) use types::{get_kind_name, is_set_like};
+pub(crate) use types::{get_kind_name, is_set_like, is_type};

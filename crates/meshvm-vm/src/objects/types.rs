@@ -49,6 +49,11 @@ pub(crate) fn is_set_like(value: Value) -> bool {
     matches!(value.kind(), Kind::Set | Kind::FrozenSet | Kind::DictKeys | Kind::DictItems)
 }
 
+/// Whether `value` is a type or a class.
+pub(crate) fn is_type(value: Value) -> bool {
+    matches!(value.kind(), Kind::ExceptionClass | Kind::Class) || crate::registry::get_type_value_name(value).is_some()
+}
+
 impl Heap {
     /// `type(value).__name__`.
     pub(crate) fn get_type_name(&self, value: Value) -> &str {

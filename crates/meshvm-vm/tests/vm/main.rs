@@ -9,8 +9,11 @@ mod limits;
 mod mutation;
 mod random_heaps;
 mod records;
+mod resource_bounds;
 mod snapshots;
 mod support;
+mod unreadable_state;
+mod unsupported;
 mod verifier;
 
 use support::{Runner, format_result};

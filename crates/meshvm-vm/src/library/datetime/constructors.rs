@@ -2,11 +2,12 @@
 
 use chrono::NaiveDate;
 
+use super::operators::get_wide_int;
 use super::temporal::{
     DAY, DELTA_DAYS_MAX, ORDINAL_MAX, SECOND, Temporal, Time, UNIX_EPOCH, convert_ordinal, create_date,
     create_week_date, get_date_fields,
 };
-use super::{define_natives, directives, iso, new_temporal, read_temporal};
+use super::{define_natives, directives, iso, new_constant, new_temporal, read_temporal};
 use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::format::format_value_repr;
@@ -89,16 +90,16 @@ pub(super) const NATIVES: &[Native] = define_natives! {
     [date] ".fromtimestamp"("timestamp, /") => allocate!(|_, _| require_zone(Time::default()).map(Temporal::Time)),
 
     [timezone] ".utc"("@constant") => allocate!(|_, _| Ok(Temporal::Zone(0))),
-    [date] ".min"("@constant") => allocate!(|_, _| convert_ordinal(1).map(Temporal::Date)),
-    [date] ".max"("@constant") => allocate!(|_, _| convert_ordinal(ORDINAL_MAX).map(Temporal::Date)),
-    [time] ".min"("@constant") => allocate!(|_, _| Ok(Temporal::Time(Time::default()))),
-    [time] ".max"("@constant") => allocate!(|_, _| Ok(Temporal::Time(Time::from_microseconds(DAY - 1, None)))),
-    [datetime] ".min"("@constant") => allocate!(|_, _| Temporal::create_datetime(DAY, Time::default())),
-    [datetime] ".max"("@constant") => allocate!(|_, _| {
-        Temporal::create_datetime((ORDINAL_MAX + 1) * DAY - 1, Time::default())
-    }),
-    [timedelta] ".min"("@constant") => allocate!(|_, _| Ok(Temporal::Delta(-DELTA_DAYS_MAX * DAY))),
-    [timedelta] ".max"("@constant") => allocate!(|_, _| Ok(Temporal::Delta((DELTA_DAYS_MAX + 1) * DAY - 1))),
+    [date] ".min"("@constant") => |heap, _| new_constant(heap, Temporal::Date(convert_ordinal(1)?)),
+    [date] ".max"("@constant") => |heap, _| new_constant(heap, Temporal::Date(convert_ordinal(ORDINAL_MAX)?)),
+    [time] ".min"("@constant") => |heap, _| new_constant(heap, Temporal::Time(Time::default())),
+    [time] ".max"("@constant") => |heap, _| new_constant(heap, Temporal::Time(Time::from_microseconds(DAY - 1, None))),
+    [datetime] ".min"("@constant") => |heap, _| new_constant(heap, Temporal::create_datetime(DAY, Time::default())?),
+    [datetime] ".max"("@constant") => |heap, _| {
+        new_constant(heap, Temporal::create_datetime((ORDINAL_MAX + 1) * DAY - 1, Time::default())?)
+    },
+    [timedelta] ".min"("@constant") => |heap, _| new_constant(heap, Temporal::Delta(-DELTA_DAYS_MAX * DAY)),
+    [timedelta] ".max"("@constant") => |heap, _| new_constant(heap, Temporal::Delta((DELTA_DAYS_MAX + 1) * DAY - 1)),
 };
 
 fn attach_midnight(date: NaiveDate) -> Temporal {
@@ -185,9 +186,12 @@ fn sum_delta_fields(
     for (name, value, unit) in fields {
         match heap.get_number(value) {
             Some(Number::Int(int)) => total += i128::from(int) * unit,
+            None if value.has_tag(Kind::BigInt) => total += get_wide_int(heap, value)? * unit,
             Some(Number::Float(float)) => {
                 let rest = float.fract() * unit as f64;
-                total += i128::from(truncate_float(float)?) * unit + rest as i128;
+                let is_in_range = float.abs() < ((DELTA_DAYS_MAX + 1) * DAY) as f64;
+                let whole = if is_in_range { float as i128 } else { truncate_float(float)?.into() };
+                total += whole * unit + rest as i128;
                 fraction += rest.fract();
             }
             None if value == Value::UNBOUND => {}

@@ -1,7 +1,8 @@
 //! The `datetime` and `zoneinfo` modules. There is no clock and no local time zone.
 //!
 //! An object is `[type, days, microseconds, offset]`: an ordinal or the days of a `timedelta`, the rest of the last
-//! day, and the offset in seconds or `None`. A region or `None`, and the fold, follow if there is either.
+//! day, and the offset in seconds or `None`. A region or `None`, and the fold, follow if there is either, and in
+//! the constants `min` and `max`, which this distinguishes from equal values.
 
 mod constructors;
 mod directives;
@@ -15,7 +16,7 @@ pub(super) use operators::{apply_binary, change_sign, compare};
 use region::{LOOKUP_GAS, Region};
 use temporal::{DAY, Temporal, Time, convert_ordinal};
 
-use crate::fault::{Result, new_corruption_error};
+use crate::fault::{Result, new_corruption_error, unsupported};
 use crate::heap::Heap;
 use crate::native::{Native, get_builtin_value};
 use crate::value::{Kind, Value};
@@ -109,10 +110,24 @@ pub(super) fn new_utc(heap: &mut Heap) -> Result<Value> {
     new_temporal(heap, Temporal::Zone(0))
 }
 
-/// Whether both are UTC or the same `ZoneInfo`, of which CPython has one object each.
-pub(super) fn is_same_zone(heap: &Heap, left: Value, right: Value) -> Result<bool> {
-    let left = read_temporal(heap, left)?;
-    Ok(matches!(left, Some(Temporal::Zone(0) | Temporal::Region(_))) && left == read_temporal(heap, right)?)
+/// The fields after the offset in `min` and `max`.
+const CONSTANT_SUFFIX: [Value; 2] = [Value::NONE, Value::FALSE];
+
+fn new_constant(heap: &mut Heap, temporal: Temporal) -> Result<Value> {
+    let value = new_temporal(heap, temporal)?;
+    heap.new_object(Kind::Extension, &[&heap.read_fields::<4>(value)?[..], &CONSTANT_SUFFIX].concat())
+}
+
+/// Whether both are UTC, the same `ZoneInfo` or the same constant, of which CPython has one object each.
+pub(super) fn is_same_singleton(heap: &Heap, left: Value, right: Value) -> Result<bool> {
+    let is_constant = |value: Value| heap.read(value.to_block()).map(|fields| fields.ends_with(&CONSTANT_SUFFIX));
+    match read_temporal(heap, left)? {
+        temporal if temporal.is_none() || temporal != read_temporal(heap, right)? => Ok(false),
+        Some(Temporal::Zone(0) | Temporal::Region(_)) => Ok(true),
+        // `tzinfo` creates a new object, where CPython returns the original one.
+        Some(Temporal::Zone(_)) => Err(unsupported!("a timezone other than UTC has no identity; compare it with ==")),
+        _ => Ok(is_constant(left)? && is_constant(right)?),
+    }
 }
 
 pub(super) fn is_zero_delta(heap: &Heap, value: Value) -> Result<bool> {

@@ -8,13 +8,13 @@ use num_integer::Integer;
 use super::temporal::{DAY, Temporal, convert_ordinal};
 use super::{new_temporal, read_temporal};
 use crate::bytecode::BinaryOperator;
-use crate::fault::{Result, exception};
+use crate::fault::{Result, exception, unsupported};
 use crate::heap::Heap;
 use crate::library::extension::SignChange;
 use crate::library::number::methods::require_finite_ratio;
 use crate::library::number::{divide_rounding_to_even, divide_rounding_to_float};
 use crate::objects::Number;
-use crate::value::Value;
+use crate::value::{Kind, Value};
 
 pub(crate) fn apply_binary(
     heap: &mut Heap,
@@ -25,7 +25,7 @@ pub(crate) fn apply_binary(
     use BinaryOperator::{Add, Divide, FloorDivide, Modulo, Multiply, Subtract};
     use Temporal::{Date, DateTime, Delta};
     heap.charge(10)?;
-    let number = heap.get_number(left).or(heap.get_number(right));
+    let number = [left, right].into_iter().find(|operand| operand.is_number());
     let result = match (operator, read_temporal(heap, left)?, read_temporal(heap, right)?, number) {
         (Add, Some(base @ (Date(_) | DateTime(..) | Delta(_))), Some(Delta(delta)), _)
         | (Add, Some(Delta(delta)), Some(base @ (Date(_) | DateTime(..))), _) => shift(base, delta)?,
@@ -39,15 +39,15 @@ pub(crate) fn apply_binary(
             Delta(left.subtract(right))
         }
         (Multiply, Some(Delta(delta)), _, Some(factor)) | (Multiply, _, Some(Delta(delta)), Some(factor)) => {
-            let (mantissa, exponent) = decompose(factor)?;
+            let (mantissa, exponent) = decompose(heap, factor)?;
             scale(delta.checked_mul(mantissa), 1, exponent)?
         }
         (Divide, Some(Delta(delta)), _, Some(divisor)) => {
-            let (mantissa, exponent) = decompose(divisor)?;
+            let (mantissa, exponent) = decompose(heap, divisor)?;
             scale(Some(delta * mantissa.signum()), require_divisor(mantissa)?.abs(), -exponent)?
         }
-        (FloorDivide, Some(Delta(delta)), _, Some(Number::Int(divisor))) => {
-            Temporal::create_delta(Integer::div_floor(&delta, &require_divisor(divisor.into())?))?
+        (FloorDivide, Some(Delta(delta)), _, Some(divisor)) if divisor.kind() != Kind::Float => {
+            Temporal::create_delta(Integer::div_floor(&delta, &require_divisor(decompose(heap, divisor)?.0)?))?
         }
         (Divide, Some(Delta(_)), Some(Delta(0)), _) => return Err(exception!(ZeroDivisionError, "division by zero")),
         (Divide, Some(Delta(left)), Some(Delta(right)), _) => {
@@ -84,11 +84,19 @@ fn shift(base: Temporal, microseconds: i128) -> Result<Temporal> {
     }
 }
 
+/// The value of a `BigInt`, if sums of that many weeks fit in 128 bits as microseconds.
+pub(super) fn get_wide_int(heap: &Heap, value: Value) -> Result<i128> {
+    const BITS_MAX: u32 = 80;
+    let int = i128::try_from(heap.get_big_int(value)?).ok().filter(|int| int.unsigned_abs() >> BITS_MAX == 0);
+    int.ok_or_else(|| unsupported!("an operand or a component of a timedelta must fit in {BITS_MAX} bits"))
+}
+
 /// Returns the `mantissa` and `exponent` for which `number == mantissa * 2**exponent`.
-fn decompose(number: Number) -> Result<(i128, i32)> {
-    match number {
-        Number::Int(int) => Ok((int.into(), 0)),
-        Number::Float(float) => {
+fn decompose(heap: &Heap, number: Value) -> Result<(i128, i32)> {
+    match heap.get_number(number) {
+        None => Ok((get_wide_int(heap, number)?, 0)),
+        Some(Number::Int(int)) => Ok((int.into(), 0)),
+        Some(Number::Float(float)) => {
             let (fraction, exponent) = libm::frexp(require_finite_ratio(float)?);
             Ok((libm::ldexp(fraction, 53) as i128, exponent - 53))
         }

@@ -1,5 +1,6 @@
 //! The `zoneinfo` module: the time zones of the IANA database that is compiled into the VM.
 
+use std::ops::RangeInclusive;
 use std::sync::{LazyLock, OnceLock};
 
 use jiff::tz::{AmbiguousOffset, TimeZone};
@@ -13,6 +14,16 @@ use crate::value::Value;
 
 /// The gas of finding the offset of a region at some time.
 pub(super) const LOOKUP_GAS: usize = 60;
+/// Where the IANA database has a negative `dst()`. The compiled form swaps standard and daylight saving time instead.
+const NEGATIVE_SAVING_YEARS: [(&str, RangeInclusive<i16>); 7] = [
+    ("Europe/Dublin", 1971..=9999),
+    ("Eire", 1971..=9999),
+    ("Africa/Casablanca", 2018..=9999),
+    ("Africa/El_Aaiun", 2018..=9999),
+    ("Africa/Windhoek", 1994..=2017),
+    ("Europe/Prague", 1946..=1947),
+    ("Europe/Bratislava", 1946..=1947),
+];
 
 #[derive(Debug)]
 struct Entry {
@@ -106,7 +117,11 @@ impl Region {
     pub(super) fn find_daylight_saving(self, local_time: i128, is_folded: bool) -> Result<i32> {
         let (zone, instant) = (self.load_zone(), self.find_instant_of_rule(local_time, is_folded));
         let current = zone.to_offset_info(instant);
-        if current.dst().is_std() {
+        let new_error = || unsupported!("dst() is not known for {} at that time; use utcoffset()", self.0.name);
+        let year = zone.to_datetime(instant).year();
+        if NEGATIVE_SAVING_YEARS.iter().any(|(name, years)| *name == self.0.name && years.contains(&year)) {
+            return Err(new_error());
+        } else if current.dst().is_std() {
             return Ok(0);
         }
         let next = zone.following(instant).next();
@@ -117,7 +132,7 @@ impl Region {
             {
                 Ok(current.offset().seconds() - next.offset().seconds())
             }
-            _ => Err(unsupported!("dst() is not known for {} at that time; use utcoffset()", self.0.name)),
+            _ => Err(new_error()),
         }
     }
 }

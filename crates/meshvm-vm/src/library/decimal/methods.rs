@@ -2,7 +2,8 @@
 
 use super::conversion::{convert_to_decimal, rescale};
 use super::{
-    Context, Decimal, Rounding, SmallDecimal, compute, estimate_series_gas, new_decimal, read_decimal, read_operand,
+    Context, Decimal, EXPONENT_MAX, PRECISION, Rounding, SmallDecimal, compute, estimate_series_gas, new_decimal,
+    read_decimal, read_operand,
 };
 use crate::fault::{Result, exception};
 use crate::heap::Heap;
@@ -24,7 +25,14 @@ pub(crate) const NATIVES: &[Native] = define_methods! {
     "to_integral"("self, /, rounding=") => round_to_integral,
     "normalize"("self, /") => |heap, arguments| apply_unary(heap, arguments, Context::reduce),
     "sqrt"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::sqrt),
-    "exp"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::exp),
+    "exp"("self, /") => |heap, arguments| {
+        apply_series(heap, arguments, |context, number| {
+            let is_finite = number.is_finite();
+            context.exp(number);
+            // After an early underflow, decNumber leaves another exponent than the smallest.
+            if is_finite && number.is_zero() { number.set_exponent(1 - EXPONENT_MAX as i32 - PRECISION as i32) }
+        })
+    },
     "ln"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::ln),
     "log10"("self, /") => |heap, arguments| apply_series(heap, arguments, Context::log10),
     "copy_negate"("self, /") => |heap, arguments| apply_unary(heap, arguments, Context::neg),

@@ -10,7 +10,7 @@ use crate::library::text::unicode;
 use crate::limits::NESTING_MAX;
 use crate::module::QualifiedName;
 use crate::objects::{ExceptionClass, Number};
-use crate::value::{Kind, Value};
+use crate::value::{Block, Kind, Value};
 
 /// Appends `str(value)` (also for `Conversion::None`), `repr(value)` or `ascii(value)` to `output`.
 pub(crate) fn write_value(heap: &mut Heap, value: Value, conversion: Conversion, output: &mut String) -> Result<()> {
@@ -164,12 +164,16 @@ impl Writer<'_> {
     }
 
     fn write_container(&mut self, value: Value) -> Result<()> {
-        let items = match value.kind() {
-            Kind::Dict => self.heap.collect_entries(value)?.into_iter().flat_map(<[Value; 2]>::from).collect(),
-            Kind::Exception => self.heap.collect_items(self.heap.get_exception_parts(value)?.1)?,
-            _ => self.heap.collect_items(value)?,
-        };
-        let (is_named, opening, closing) = match (value.kind(), items.len()) {
+        // A sequence is not copied, because every level of the nesting may be an exception with the same arguments.
+        let source = if value.has_tag(Kind::Exception) { self.heap.get_exception_parts(value)?.1 } else { value };
+        let (mut block, mut items) = (Block::default(), Vec::new());
+        match source.kind() {
+            Kind::List | Kind::Tuple => block = self.heap.get_item_block(source)?,
+            Kind::Dict => items.extend(self.heap.collect_entries(value)?.into_iter().flat_map(<[Value; 2]>::from)),
+            _ => items = self.heap.collect_items(value)?,
+        }
+        let item_count = block.length + items.len();
+        let (is_named, opening, closing) = match (value.kind(), item_count) {
             (Kind::List, _) => (false, "[", "]"),
             (Kind::Tuple, 1) => (false, "(", ",)"),
             (Kind::Tuple, _) => (false, "(", ")"),
@@ -183,7 +187,8 @@ impl Writer<'_> {
             self.heap.append_to_buffer(self.output, name.rsplit('.').next().unwrap_or(name))?;
         }
         self.write(opening)?;
-        for (index, item) in items.into_iter().enumerate() {
+        for index in 0..item_count {
+            let item = items.get(index).copied().map_or_else(|| self.heap.load(block.offset + index), Ok)?;
             if index > 0 {
                 self.write(if value.has_tag(Kind::Dict) && index % 2 == 1 { ": " } else { ", " })?;
             }

@@ -67,6 +67,9 @@ struct Encoder<'a> {
 
 impl Encoder<'_> {
     fn write_value(&mut self, value: Value) -> Result<()> {
+        if self.heap.overrides_json_content(value)? {
+            return Err(Fault::NeedsFallback.into());
+        }
         let value = self.heap.unwrap_instance(value);
         match value.kind() {
             Kind::Str => self.write_string(value),

@@ -68,6 +68,7 @@ fn read_offsets(heap: &Heap, found: Value) -> Result<&[Value]> {
 /// The byte range of the group with a number or a name; `None` if it did not participate.
 fn find_range(heap: &Heap, found: Value, group: Value) -> Result<Option<Range<usize>>> {
     heap.charge(6)?;
+    let group = heap.unwrap_instance(group);
     let index = match (group.kind(), heap.get_number(group)) {
         (Kind::Unbound, _) => Some(0),
         (Kind::Str, _) => {

@@ -231,7 +231,9 @@ fn split_around_matches(heap: &mut Heap, &[pattern, subject, count, ..]: &Argume
 
 /// Returns the new text and the number of substitutions.
 fn substitute(heap: &mut Heap, &[pattern, replacement, subject, count, ..]: &Arguments) -> Result<[Value; 2]> {
-    if matches!(replacement.kind(), Kind::Function | Kind::Closure | Kind::Builtin | Kind::BoundMethod) {
+    if matches!(replacement.kind(), Kind::Function | Kind::Closure | Kind::Builtin | Kind::BoundMethod | Kind::Class)
+        || heap.find_special(replacement, "__call__")?.is_some()
+    {
         return Err(Fault::NeedsFallback.into());
     }
     let template = Template::parse(heap, heap.get_str(replacement)?, &*load_pattern(heap, pattern, true)?)?;

@@ -225,6 +225,10 @@ impl Heap {
             let entry_index = if is_reversed { position.wrapping_sub(1) } else { position };
             let Some([key, value]) = self.get_entry(self.read_fields(table)?, entry_index) else { return Ok(None) };
             position = if is_reversed { entry_index } else { entry_index + 1 };
+            if (entry_index, key, is_reversed) == (0, Value::UNBOUND, false) {
+                // Skips the leading removed entries; see `objects::dict`.
+                position = position.max(value.to_usize());
+            }
             let item = match table.kind() {
                 _ if key == Value::UNBOUND => continue,
                 Kind::DictValues => value,

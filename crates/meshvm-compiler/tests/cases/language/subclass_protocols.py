@@ -1,0 +1,138 @@
+"""The library and the syntax respect what a class defines."""
+
+import copy
+import json
+import operator
+import re
+import statistics
+from collections import Counter, OrderedDict, defaultdict, deque
+from dataclasses import InitVar as Parameter
+from dataclasses import asdict, dataclass
+from datetime import date, datetime, time, timedelta
+from enum import Enum, IntEnum, StrEnum
+from functools import partial
+from typing import ClassVar as Constant
+
+Rate = Constant[int]
+
+
+def test_extreme_dates_are_singletons():
+    identities = [(kind.min is kind.min, kind.max is kind.max) for kind in (date, datetime, time, timedelta)]
+    return identities, date.min is date.max, time() is time.min, {time(): 1}[time.min], datetime.max.fold
+
+
+def test_enum_of_library_functions():
+    class Operation(Enum):
+        GREATER = operator.gt
+        MINIMUM = min
+        MEAN = statistics.mean
+
+    return [member.name for member in Operation]
+
+
+def test_instance_key_that_equals_an_int():
+    class ParcelId:
+        def __init__(self, number):
+            self.number = number
+
+        def __eq__(self, other):
+            return self.number == other
+
+        def __hash__(self):
+            return hash(self.number)
+
+    numbers = (-1, -1.0, -2, 2**61 - 1, 2**61 + 5, 2**63 - 1, -(2**63), 2**70)
+    return [(ParcelId(number) in {number}, number in {ParcelId(number), *range(20)}) for number in numbers]
+
+
+def test_json_calls_overridden_methods():
+    class Redacted(dict):
+        def items(self):
+            return [(key, "***") for key in self]
+
+    class Positive(list):
+        def __iter__(self):
+            return (item for item in self[:] if item > 0)
+
+    return json.dumps([Redacted(card="4111"), Positive([1, -1])], sort_keys=True)
+
+
+def test_copy_calls_overridden_methods():
+    results = []
+    for base in dict, OrderedDict, defaultdict, Counter:
+
+        class Doubled(base):
+            def __setitem__(self, key, value):
+                super().__setitem__(key, 2 * value)
+
+        original = Doubled()
+        original["a"] = 1
+        results.append((copy.copy(original)["a"], copy.deepcopy([original])[0]["a"]))
+
+    class Negated(list):
+        def append(self, item):
+            super().append(-item)
+
+    return results, copy.copy(Negated([1])), copy.deepcopy(Negated([1]))
+
+
+def test_library_containers_have_no_attribute_dict():
+    return [hasattr(value, "__dict__") for value in (deque(), defaultdict(int), OrderedDict(), Counter())]
+
+
+def test_aliases_of_dataclass_annotations():
+    @dataclass
+    class Parcel:
+        weight: int = 1
+        fee: Constant[int] = 2
+        rate: Rate = 3
+        unit: Parameter[str] = "kg"
+
+    return asdict(Parcel())
+
+
+def test_chained_comparison_returns_the_result_of_a_method():
+    class Column:
+        def __lt__(self, other):
+            return "condition"
+
+        def __gt__(self, other):
+            return []
+
+    return Column() < Column() < 9, Column() > Column() < 9, 1 < 2 < 3, 2 < 1 < 3
+
+
+def test_unpacking_an_instance_stops_at_the_first_excess_item():
+    class Repeater:
+        count = 0
+
+        def __iter__(self):
+            while self.count < 9:
+                self.count += 1
+                yield 0
+
+    repeater = Repeater()
+    try:
+        _, _ = repeater
+    except ValueError:
+        return repeater.count
+
+
+def test_regular_expressions_accept_instances():
+    class Index(IntEnum):
+        FIRST = 1
+
+    class Name(StrEnum):
+        CODE = "code"
+
+    found = re.match("(?P<code>a)", "a")
+    return re.sub("a", partial(lambda text, found: text, "b"), "aa"), found.group(Index.FIRST), found[Name.CODE]
+
+
+def test_raise_from_none_clears_the_cause():
+    error = ValueError()
+    error.__cause__ = KeyError()
+    try:
+        raise error from None
+    except ValueError:
+        return error.__cause__

@@ -1,0 +1,108 @@
+//! Undoing the decoding of the rows of a large request, in a state that would otherwise exceed its limit.
+//!
+//! The storage of a *collapsed* list or dict is a tuple of its words, in which a `Document` stands for a run of consecutive
+//! values of the input. The next access expands it to the same words again.
+
+use meshvm_document::Reader;
+
+use crate::fault::{Result, new_corruption_error};
+use crate::heap::Heap;
+use crate::objects::get_used_entry_words;
+use crate::value::{Block, Kind, Span, Value};
+
+const STORAGE_FIELD: usize = 1;
+
+/// Whether the bytes of the input between `first` and `second` are the encodings of `words`: nothing, or one str.
+fn is_continuation(first: Span, words: &[Value], second: Span) -> bool {
+    let end = first.offset + first.length;
+    match *words {
+        [] => end == second.offset,
+        [text] if text.has_tag(Kind::Str) => {
+            let Span { offset, length, is_in_input, .. } = text.to_span();
+            // With the shortest header, the str cannot be a slice of a longer one.
+            let header_bytes = if length < 32 { 1 } else { 2 };
+            is_in_input && offset == end + header_bytes && offset + length == second.offset
+        }
+        _ => false,
+    }
+}
+
+impl Heap {
+    /// The encoding of `value`, if it is a list or dict of the input that has not been decoded.
+    fn find_input_encoding(&self, value: Value) -> Option<Span> {
+        match (value.kind(), self.words.get(value.to_block().to_range())?) {
+            (Kind::List, &[_, encoding]) | (Kind::Dict, &[_, encoding, Value::ZERO]) => {
+                Some(encoding.to_span()).filter(|span| encoding.has_tag(Kind::Document) && span.is_in_input)
+            }
+            _ => None,
+        }
+    }
+
+    fn count_used_words(&self, container: Value) -> Result<usize> {
+        let [counts] = self.read_fields(container)?;
+        Ok(if container.has_tag(Kind::List) { counts.to_usize() } else { get_used_entry_words(counts) })
+    }
+
+    /// Collapses the decoded `container`. Only an item that `is_unshared` can lose its identity.
+    pub(crate) fn collapse_runs(&mut self, container: Value, is_unshared: impl Fn(Value) -> bool) -> Result<()> {
+        let offset = self.read_fields::<2>(container)?[STORAGE_FIELD].to_block().offset;
+        let used_block = Block { offset, length: self.count_used_words(container)? };
+        let (mut words, mut run_index) = (Vec::<Value>::new(), None);
+        let words_per_item = if container.has_tag(Kind::List) { 1 } else { 2 };
+        for &word in self.read(used_block)? {
+            let Some(mut run) = self.find_input_encoding(word).filter(|_| is_unshared(word)) else {
+                words.push(word);
+                continue;
+            };
+            if let Some(index) = run_index
+                && let previous = Value::to_span(words[index])
+                && words.len() - index == words_per_item
+                && is_continuation(previous, &words[index + 1..], run)
+            {
+                run = Span { length: run.offset + run.length - previous.offset, ..previous };
+                words.truncate(index);
+            }
+            run_index = Some(words.len());
+            words.push(Value::from_span(Kind::Document, run));
+        }
+        if words.len() == used_block.length || offset < self.patches.shared_length {
+            return Ok(());
+        }
+        let block = Block { offset, length: words.len() };
+        self.modify(block)?.copy_from_slice(&words);
+        self.store_field(container, STORAGE_FIELD, Value::from_block(Kind::Tuple, block))
+    }
+
+    /// Returns the new storage of `container`, or `None` if it is not collapsed.
+    pub(super) fn expand_runs(&mut self, container: Value) -> Result<Option<Block>> {
+        let [_, collapsed] = self.read_fields(container)?;
+        if !collapsed.has_tag(Kind::Tuple) {
+            return Ok(None);
+        }
+        let storage = self.allocate(self.count_used_words(container)?)?;
+        self.charge(3 * storage.length)?;
+        let mut free_offsets = storage.to_range();
+        for offset in collapsed.to_block().to_range().take(storage.length) {
+            let word = self.load(offset)?;
+            if word.has_tag(Kind::Document) {
+                self.decode_run(word.to_span(), &mut free_offsets)?;
+            } else if let Some(destination) = free_offsets.next() {
+                self.words[destination] = word;
+            }
+        }
+        self.store_field(container, STORAGE_FIELD, Value::from_block(Kind::Storage, storage))?;
+        Ok(Some(storage))
+    }
+
+    /// Decodes the values of `run` into the next of `free_offsets`.
+    fn decode_run(&mut self, mut run: Span, free_offsets: &mut std::ops::Range<usize>) -> Result<()> {
+        while run.length > 0 {
+            let mut reader = Reader::new(self.try_read_span(run).ok_or_else(new_corruption_error)?);
+            self.charge(reader.skip_value().map_err(|_| new_corruption_error())?.item_count)?;
+            let (length, destination) = (reader.offset(), free_offsets.next().ok_or_else(new_corruption_error)?);
+            self.words[destination] = self.decode_document(Span { length, ..run })?;
+            run = Span { offset: run.offset + length, length: run.length - length, ..run };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+# B118: compiling 500 KB of source took gigabytes
+
+Found by the independent test of the language. One `POST /v1/check` with an identifier of 200 KB took a node past 2 GiB.
+
+Cause: the compiler copies a name for each construct that it qualifies or encloses. Measuring other sources showed two more
+ways: `P + P` on 100,000 lines folded to 477 MB, and 168,000 `with` items expanded to 1,169 MiB before the limit on bytecode applied.
+
+Fix: limits, checked before lowering, on a name (512 bytes), a qualified name (8 KiB; 16 MiB together) and the number of
+constructs that expand (32,768). Folded strs are limited to 32 MiB together.
+
+Test: `source_that_would_multiply_in_memory_is_refused`.
+
+Cost: a generated program beyond these limits is refused. One within them can still take a few hundred megabytes for a second.
