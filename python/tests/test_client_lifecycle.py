@@ -97,7 +97,9 @@ def test_unread_run_is_launched_before_the_interpreter_exits(client: Client, add
     wait_until(lambda: get_count(client, "unread") == len(inputs))
     (job_id,) = list_job_ids(client) - earlier_job_ids
     assert client.get_job(job_id).get_status()["is_launch_complete"]
-    assert len(list(client.run(program, inputs))) == get_count(client, "unread") == len(inputs)
+    with pytest.raises(MeshvmError, match=job_id):
+        _ = client.run(program, inputs)
+    assert len(list(client.run(program, inputs, job_id=job_id))) == get_count(client, "unread") == len(inputs)
 
 
 def test_errors_are_raised_if_sigchld_is_ignored(client: Client, tmp_path: Path) -> None:

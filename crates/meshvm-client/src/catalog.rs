@@ -1,6 +1,6 @@
 //! The job catalog on the metadata shard, and the recognition of interrupted jobs.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
@@ -11,6 +11,7 @@ use meshvm_protocol::{
 use rand::Rng;
 use tokio::time::sleep;
 
+use crate::launcher::RunState;
 use crate::{Client, ClientError, Result};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
@@ -56,7 +57,9 @@ impl Client {
 
     /// Returns the records of the retries of `job`, oldest first.
     pub(crate) async fn get_retries(&self, job: &JobRecord) -> Result<Vec<JobRecord>> {
-        try_join_all(job.retries.iter().map(|link| self.get_job(&link.name))).await
+        let retries = try_join_all(job.retries.iter().map(|link| self.get_job(&link.name))).await?;
+        // A deleted retry shows that `job` is outdated.
+        if job.phase < JobPhase::Deleting { retries.into_iter().map(refuse_deleted).collect() } else { Ok(retries) }
     }
 
     /// Returns the jobs and retries that are not deleted, oldest first.
@@ -79,15 +82,36 @@ impl Client {
 
     /// Waits until heartbeats show that a client is working on `job`, or their absence that none is.
     pub(crate) async fn has_live_client(&self, job: &JobRecord) -> Result<bool> {
+        // One heartbeat proves nothing: it may have been in flight when its client died.
+        let is_alive = |current: &JobRecord| {
+            current.heartbeat_count > job.heartbeat_count + 1 || current.run_phase != job.run_phase
+        };
+        Ok(self.watch_job(&job.name, is_alive).await?.is_some())
+    }
+
+    /// Like `has_live_client`, but ignores the clients that only wait for results.
+    pub(crate) async fn has_live_launcher(&self, job: &JobRecord) -> Result<bool> {
+        let is_alive = |current: &JobRecord| {
+            current.launch_heartbeat_count > job.launch_heartbeat_count + 1
+                || current.open_submission_count != job.open_submission_count
+        };
+        Ok(self.watch_job(&job.name, is_alive).await?.is_some())
+    }
+
+    /// Returns the record of `job_id` if it satisfies `condition` within `SILENT_POLL_COUNT` polls.
+    pub(crate) async fn watch_job(
+        &self,
+        job_id: &str,
+        condition: impl Fn(&JobRecord) -> bool,
+    ) -> Result<Option<JobRecord>> {
         for _ in 0..SILENT_POLL_COUNT {
             sleep(JOB_POLL_INTERVAL).await;
-            let current = self.get_job(&job.name).await?;
-            // One heartbeat proves nothing: it may have been in flight when its client died.
-            if current.heartbeat_count > job.heartbeat_count + 1 || current.run_phase != job.run_phase {
-                return Ok(true);
+            let job = self.get_job(job_id).await?;
+            if condition(&job) {
+                return Ok(Some(job));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     async fn request_job(&self, request: ShardRequest) -> Result<JobRecord> {
@@ -98,16 +122,13 @@ impl Client {
     }
 
     /// Shows that a client is working on `job_id`, until the job is deleted, unreachable or taken from `owner`.
-    pub(crate) async fn send_heartbeats(
-        &self,
-        job_id: &str,
-        owner: Option<u64>,
-        is_cancelled: &AtomicBool,
-    ) -> ClientError {
+    pub(crate) async fn send_heartbeats(&self, job_id: &str, owner: Option<u64>, run: &RunState) -> ClientError {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
-            let job = self.update_job(job_id, JobEvent::Heartbeat).await.and_then(refuse_deleted);
-            is_cancelled.fetch_or(job.as_ref().is_ok_and(|job| job.phase == JobPhase::Cancelled), Ordering::Relaxed);
+            let event =
+                if run.is_submission_closed.load(Relaxed) { JobEvent::Heartbeat } else { JobEvent::LaunchHeartbeat };
+            let job = self.update_job(job_id, event).await.and_then(refuse_deleted);
+            run.is_cancelled.fetch_or(job.as_ref().is_ok_and(|job| job.phase == JobPhase::Cancelled), Relaxed);
             if let Err(error) = job.and_then(|job| check_owner(job, owner)) {
                 return error;
             }

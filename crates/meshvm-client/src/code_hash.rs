@@ -5,10 +5,14 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use meshvm_protocol::JobDefinition;
-use meshvm_vm::bytecode::{Constant, Instruction, MAGIC, Program};
+use meshvm_protocol::{JobDefinition, JobNumber};
+use meshvm_vm::bytecode::{Constant, Function, Handler, Instruction, MAGIC, Parameter, ParameterDefault, Program};
 use serde_json::{Value, json};
 use twox_hash::XxHash3_128;
+
+use crate::program_file::compile_source;
+use crate::task_stream::run_blocking;
+use crate::{Client, Result};
 
 /// The numeric fields of instructions that are not indexes into a table of the program.
 const LOCAL_FIELDS: [&str; 15] = [
@@ -42,10 +46,29 @@ pub(crate) fn compute_code_hash(module: &Bytes) -> u128 {
     hash
 }
 
-/// Whether the definitions differ at most in what the code hash ignores.
-pub(crate) fn are_equivalent(first: &JobDefinition, second: &JobDefinition) -> bool {
-    *first == JobDefinition { module: first.module.clone(), ..second.clone() }
-        && compute_code_hash(&first.module) == compute_code_hash(&second.module)
+impl Client {
+    /// Whether `submitted` differs from `stored`, the definition of `job`, at most in what the code hash ignores and in
+    /// its compiler.
+    pub(crate) async fn are_equivalent(
+        &self,
+        job: JobNumber,
+        stored: &JobDefinition,
+        submitted: &JobDefinition,
+    ) -> Result<bool> {
+        let code_hash = compute_code_hash(&submitted.module);
+        Ok(*stored == JobDefinition { module: stored.module.clone(), ..submitted.clone() }
+            && (compute_code_hash(&stored.module) == code_hash
+                || self.compare_source(job, code_hash).await? == Some(true)))
+    }
+
+    /// Whether this compiler gives the source of `job` the hash `code_hash`; `None` if the source is not stored.
+    pub(crate) async fn compare_source(&self, job: JobNumber, code_hash: u128) -> Result<Option<bool>> {
+        let Some(source) = self.find_source(job).await? else { return Ok(None) };
+        run_blocking(move || {
+            Ok(Some(compile_source(&source, None).is_ok_and(|module| compute_code_hash(&module.into()) == code_hash)))
+        })
+        .await
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -62,15 +85,18 @@ struct Traversal {
     numbers: HashMap<Item, usize>,
 }
 
-/// Returns `None` if the program has an invalid index, or an instruction with a field of unknown meaning.
+/// Returns `None` if the program has an invalid index, or an instruction with a field of unknown meaning. The patterns
+/// here and below are exhaustive, so that a new field or variant of the bytecode cannot be omitted.
 fn hash_program(program: &Program) -> Option<u128> {
-    let (mut traversal, mut hasher) = (Traversal::default(), XxHash3_128::with_seed(program.is_atomic.into()));
+    // Fallbacks are library functions, which are linked for the builtins that the code names.
+    let Program { constants, global_names, functions, fallbacks: _, is_atomic } = program;
+    let (mut traversal, mut hasher) = (Traversal::default(), XxHash3_128::with_seed((*is_atomic).into()));
     let mut next_number = traversal.number_item(Item::Function(0));
     while let Some(&item) = traversal.items.get(next_number) {
         let description = match item {
-            Item::Constant(index) => traversal.describe_constant(program.constants.get(index)?),
-            Item::Global(index) => json!({"global": program.global_names.get(index)?}),
-            Item::Function(index) => traversal.describe_function(program, index)?,
+            Item::Constant(index) => traversal.describe_constant(constants.get(index)?),
+            Item::Global(index) => json!({"global": global_names.get(index)?}),
+            Item::Function(index) => traversal.describe_function(functions.get(index)?, index)?,
         };
         hasher.write(description.to_string().as_bytes());
         next_number += 1;
@@ -92,23 +118,57 @@ impl Traversal {
             Constant::Tuple(items) => json!({"tuple": items.iter().map(number_constant).collect::<Vec<_>>()}),
             Constant::ExceptionClass { name, base } => json!({"class": name, "base": number_constant(base)}),
             &Constant::Function(index) => json!({"function": self.number_item(Item::Function(index.into()))}),
-            // JSON cannot distinguish the infinities.
-            scalar => json!(format!("{scalar:?}")),
+            Constant::Float(number) => json!({"float": number.to_bits()}),
+            Constant::None
+            | Constant::Bool(_)
+            | Constant::Int(_)
+            | Constant::BigInt(_)
+            | Constant::Str(_)
+            | Constant::Bytes(_)
+            | Constant::Builtin(_) => json!(constant),
         }
     }
 
-    fn describe_function(&mut self, program: &Program, index: usize) -> Option<Value> {
-        let function = program.functions.get(index)?;
-        if index > 0 && function.lines.iter().all(|&line| line == 0) {
-            return Some(json!({"prelude": function.name}));
+    fn describe_parameter(&mut self, Parameter { name, default }: &Parameter) -> Value {
+        match *default {
+            ParameterDefault::Constant(index) => json!([name, self.number_item(Item::Constant(index.into()))]),
+            ParameterDefault::Required | ParameterDefault::Computed => json!([name, default]),
         }
-        let mut description = json!(function);
-        description["lines"].take();
-        // Earlier compilers did not qualify the names of nested functions.
-        description["name"] = json!(function.name.rsplit('.').next());
+    }
+
+    fn describe_function(&mut self, function: &Function, index: usize) -> Option<Value> {
+        let Function {
+            name,
+            parameters,
+            positional_only_count,
+            positional_count,
+            has_variadic_positional,
+            has_variadic_keyword,
+            capture_count,
+            register_count,
+            is_generator,
+            instructions,
+            lines,
+            handlers,
+        } = function;
+        if index > 0 && lines.iter().all(|&line| line == 0) {
+            return Some(json!({"prelude": name}));
+        }
+        let parameters: Vec<_> = parameters.iter().map(|parameter| self.describe_parameter(parameter)).collect();
+        let describe_handler = |&Handler { start, end, target, exception }| (start, end, target, exception);
+        let mut description = json!({
+            // Earlier compilers did not qualify the names of nested functions.
+            "name": name.rsplit('.').next(),
+            "file": name.split_once(':').map(|(file, _)| file),
+            "parameters": parameters,
+            "counts": [positional_only_count, positional_count, capture_count, register_count],
+            "flags": [has_variadic_positional, has_variadic_keyword, is_generator],
+            "instructions": instructions,
+            "handlers": Vec::from_iter(handlers.iter().map(describe_handler)),
+        });
         // Nor did they append an unreachable return to a final raise.
-        if let [.., Instruction::Raise { .. }, Instruction::Return { .. }] = function.instructions[..]
-            && function.lines.last() == Some(&0)
+        if let [.., Instruction::Raise { .. }, Instruction::Return { .. }] = instructions[..]
+            && lines.last() == Some(&0)
         {
             description["instructions"].as_array_mut()?.pop();
         }

@@ -128,6 +128,10 @@ impl Client {
         // First, so that the counts of a complete job include all its launches.
         let incomplete_submission = self.find_incomplete_submission(job).await?;
         let shards = self.get_progress_by_shard(job.number).await?;
+        if job.phase < JobPhase::Deleting {
+            // A purged shard reports no programs, which must not pass for a complete answer.
+            refuse_deleted(self.get_job(&job.name).await?)?;
+        }
         let launched_count = count_launches(&shards);
         // In format version 1, launches beyond the recorded count are the only trace of an interrupted batch.
         let has_unrecorded_launches = job.submission_count == 0 && job.program_count < Some(launched_count);
@@ -141,6 +145,11 @@ impl Client {
         }
         let is_launch_complete = incomplete_submission.is_none() && !has_unrecorded_launches;
         Ok(JobSnapshot { shards, is_launch_complete, unknown_count, incomplete_submission })
+    }
+
+    pub(crate) async fn has_unfinished_programs(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<bool> {
+        let numbers: Vec<_> = retries.iter().chain([job]).map(|record| record.number).collect();
+        Ok(self.count_unfinished_programs(&numbers).await? > 0)
     }
 
     async fn describe_lock_waits(
@@ -168,28 +177,33 @@ impl Client {
         for link in job.retries.iter().rev() {
             Box::pin(self.cancel_job(&link.name)).await?;
         }
-        let request = ShardRequest::CancelJob { job: job.number };
-        self.collect_progress(self.map().data_shards().collect(), request).await?;
+        self.cancel_on_shards(job.number).await?;
         self.get_job_status(job_id).await
+    }
+
+    pub(crate) async fn cancel_on_shards(&self, job: JobNumber) -> Result<()> {
+        self.collect_progress(self.map().data_shards().collect(), ShardRequest::CancelJob { job }).await.map(drop)
     }
 
     /// Cancels the job, waits for its programs to end, and removes its launches, results and retries. If it is
     /// interrupted, another call completes it.
     pub async fn delete_job(&self, job_id: &str) -> Result<()> {
-        refuse_retry(&self.get_job(job_id).await?)?;
-        self.delete_job_after(job_id, JobEvent::Advance(JobPhase::Deleting)).await.map(drop)
+        let job = self.get_job(job_id).await?;
+        refuse_retry(&job)?;
+        if job.history == HistoryState::Undoing && job.phase < JobPhase::Deleting {
+            tracing::warn!("the undo of job {job_id} is incomplete, so some records keep its writes");
+        }
+        self.complete_deletion(&self.update_job(job_id, JobEvent::Advance(JobPhase::Deleting)).await?).await
     }
 
-    /// Returns false if `event` has not begun the deletion.
-    pub(crate) async fn delete_job_after(&self, job_id: &str, event: JobEvent) -> Result<bool> {
-        let job = self.update_job(job_id, event).await?;
+    pub(crate) async fn complete_deletion(&self, job: &JobRecord) -> Result<()> {
         if job.phase == JobPhase::Deleting {
             for link in &job.retries {
                 self.purge_job(&self.update_job(&link.name, JobEvent::Advance(JobPhase::Deleting)).await?).await?;
             }
-            self.purge_job(&job).await?;
+            self.purge_job(job).await?;
         }
-        Ok(job.phase >= JobPhase::Deleting)
+        Ok(())
     }
 
     async fn purge_job(&self, record: &JobRecord) -> Result<()> {

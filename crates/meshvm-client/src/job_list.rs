@@ -222,18 +222,18 @@ impl Lister<'_> {
 
     /// Returns the counts of `job` without its retries, and whether a client is launching its programs.
     async fn read_counts(&self, job: &JobRecord) -> Result<(JobCounts, bool)> {
-        if let Some(counts) = &job.cached_counts {
+        if let Some(counts) = job.cached_counts.as_ref().filter(|counts| counts.is_launch_complete) {
             return Ok((counts.clone(), false));
         }
         let mut counts = self.query_homes(job).await?;
-        if !counts.is_launch_complete {
-            if self.client.has_live_client(job).await? {
+        if !counts.is_launch_complete && job.cached_counts.is_none() {
+            if self.client.has_live_launcher(job).await? {
                 return Ok((counts, true));
             }
             // The last launches of a client may arrive after its death.
             counts = self.query_homes(job).await?;
         }
-        if !counts.has_unfinished_programs() && !job.accepts_calls {
+        if !counts.has_unfinished_programs() && !job.accepts_calls && job.cached_counts.as_ref() != Some(&counts) {
             let event = JobEvent::CacheCounts { heartbeat_count: job.heartbeat_count, counts: counts.clone().into() };
             // Without the cache, the next list only takes longer.
             let _ = self.client.update_job(&job.name, event).await;

@@ -1,10 +1,10 @@
 //! The results of a job that any client launched.
 
 use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use meshvm_protocol::{BATCH_BYTES, JobNumber, JobProgress, JobRecord, ShardId};
+use meshvm_protocol::{BATCH_BYTES, JobNumber, JobPhase, JobProgress, JobRecord, ShardId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
@@ -37,6 +37,24 @@ impl JobResults {
     }
 }
 
+/// The programs of a job that have no result, and will get none unless a user acts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingResults {
+    pub is_launch_interrupted: bool,
+    pub abandoned_count: u64,
+}
+
+impl MissingResults {
+    /// Returns `None` if no result is missing.
+    pub fn describe_cause(&self, job_id: &str) -> Option<String> {
+        if let count @ 1.. = self.abandoned_count {
+            return Some(format!("a recovery has abandoned {count} programs of job {job_id:?} without a result"));
+        }
+        self.is_launch_interrupted
+            .then(|| format!("the launch of job {job_id:?} was interrupted: repeat it to run every program"))
+    }
+}
+
 fn count_final_results(shards: &[(ShardId, JobProgress)]) -> u64 {
     shards.iter().map(|(_, progress)| progress.get_final_result_count()).sum()
 }
@@ -54,8 +72,6 @@ impl Client {
             retries.push((retry, snapshot));
         }
         let snapshot = self.read_job_snapshot(&job).await?;
-        // A purged shard reports no programs, which must not pass for a complete answer.
-        refuse_deleted(self.get_job(&job.name).await?)?;
         let program_count = count_final_results(&snapshot.shards).saturating_sub(unknown_count);
         is_launch_complete &= snapshot.is_launch_complete;
         unknown_count += snapshot.unknown_count;
@@ -65,6 +81,20 @@ impl Client {
             self.stream_latest_results(retries.into_iter().chain([(job, snapshot)]).collect())
         };
         Ok(JobResults { is_launch_complete, program_count, unknown_count, counts: ResultCounts::default(), batches })
+    }
+
+    /// Does not wait for running programs, nor for the launches of a live client.
+    pub async fn find_missing_results(&self, job_id: &str) -> Result<MissingResults> {
+        let (job, mut missing) = (refuse_deleted(self.get_job(job_id).await?)?, MissingResults::default());
+        for record in self.get_retries(&job).await?.into_iter().chain([job]) {
+            let snapshot = self.read_job_snapshot(&record).await?;
+            missing.abandoned_count += snapshot.unknown_count;
+            if !snapshot.is_launch_complete && !snapshot.is_abandoned() {
+                missing.is_launch_interrupted |=
+                    record.phase != JobPhase::Open || !self.has_live_launcher(&record).await?;
+            }
+        }
+        Ok(missing)
     }
 
     /// Reads the latest result of each id among those that the homes have stored now.
@@ -107,21 +137,26 @@ impl Client {
     }
 
     /// Waits for `own_batches`, the results of a run of `job`, and sends the latest result of each of their ids instead.
-    /// If `job` is a retry, it sends those of all ids of the retried job.
+    /// If `job` is a retry, it sends those of all ids of the retried job, and sets `missing`.
     pub(crate) async fn send_latest_results(
         self,
         job: JobRecord,
         mut own_batches: mpsc::Receiver<ResultBatch>,
         output: mpsc::Sender<ResultBatch>,
+        missing: Arc<OnceLock<MissingResults>>,
     ) -> Result<()> {
         let mut ids = HashSet::new();
         while let Some(batch) = own_batches.recv().await {
             ids.extend(batch.programs.into_iter().map(|program| program.program_id));
         }
-        if ids.is_empty() {
+        if ids.is_empty() && job.retried_job.is_none() {
             return Ok(());
         }
         let mut results = self.open_results(job.retried_job.as_ref().unwrap_or(&job.name)).await?;
+        if job.retried_job.is_some() {
+            let (is_launch_interrupted, abandoned_count) = (!results.is_launch_complete, results.unknown_count);
+            missing.get_or_init(|| MissingResults { is_launch_interrupted, abandoned_count });
+        }
         while let Some(batch) = results.next_batch().await? {
             let batch = batch.select_programs(|program| job.retried_job.is_some() || ids.contains(&program.program_id));
             if output.send(batch).await.is_err() {
@@ -180,7 +215,8 @@ impl Client {
         while (job.program_count.is_none() || job.open_submission_count > 0) && silent_poll_count < SILENT_POLL_COUNT {
             sleep(JOB_POLL_INTERVAL).await;
             let current = refuse_deleted(self.get_job(job_id).await?)?;
-            silent_poll_count = if current.heartbeat_count == job.heartbeat_count { silent_poll_count + 1 } else { 0 };
+            let is_silent = current.launch_heartbeat_count == job.launch_heartbeat_count;
+            silent_poll_count = if is_silent { silent_poll_count + 1 } else { 0 };
             job = current;
         }
         Ok(job)

@@ -1,14 +1,22 @@
 //! Deleting old jobs, on request or by the cluster's retention setting.
 
+use std::collections::HashMap;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::{Span, SpanRelativeTo};
-use meshvm_protocol::{JobEvent, ReplicaRole, Response, RunPhase, ShardId, ShardRequest};
+use meshvm_protocol::{
+    HistoryState, JobCounts, JobEvent, JobPhase, JobRecord, ReplicaRole, RequestError, Response, RetentionSetting,
+    RunPhase, ShardId, ShardRequest,
+};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use crate::task_stream::unwrap_task;
 use crate::{Client, ClientError, ClientOptions, JobFilter, JobListing, JobOutcome, Result, query_node_status};
 
 const CONCURRENT_DELETION_COUNT: usize = 8;
@@ -48,6 +56,12 @@ impl FromStr for Retention {
     }
 }
 
+impl From<RetentionSetting> for Retention {
+    fn from(setting: RetentionSetting) -> Self {
+        Self { retention_seconds: setting.duration.and_then(|duration| duration.as_secs().try_into().ok()) }
+    }
+}
+
 impl JobListing {
     /// Whether a repeated command or a service may still need the job. Without its record, a run without a job id would
     /// apply every write again.
@@ -60,41 +74,62 @@ impl JobListing {
 
 impl Client {
     pub async fn get_retention(&self) -> Result<Retention> {
-        self.request_retention(ShardRequest::GetRetention).await
+        Ok(self.request_retention(ShardRequest::GetRetention).await?.into())
     }
 
+    /// Fails if another client sets another retention meanwhile. Trying again could revert a later change.
     pub async fn set_retention(&self, retention: Retention) -> Result<Retention> {
         let duration = retention.retention_seconds.map(|seconds| Duration::from_secs(seconds.get()));
-        self.request_retention(ShardRequest::SetRetention(duration)).await
+        let version = self.request_retention(ShardRequest::GetRetention).await?.version + 1;
+        let stored = self.request_retention(ShardRequest::SetRetention(RetentionSetting { duration, version })).await?;
+        if stored.duration != duration {
+            let current = stored.duration.map_or("off".to_owned(), |duration| format!("{duration:?}"));
+            return Err(ClientError::InvalidArgument(format!(
+                "another request has set the retention to {current} meanwhile; repeat this one to replace that"
+            )));
+        }
+        Ok(retention)
     }
 
-    async fn request_retention(&self, request: ShardRequest) -> Result<Retention> {
+    async fn request_retention(&self, request: ShardRequest) -> Result<RetentionSetting> {
         match self.send_request(ShardId::METADATA, request).await? {
-            Response::Retention(duration) => {
-                Ok(Retention { retention_seconds: duration.and_then(|duration| duration.as_secs().try_into().ok()) })
-            }
+            Response::Retention(setting) => Ok(setting),
             _ => Err(ClientError::unexpected_response("the retention setting")),
         }
     }
 
-    /// Returns the matching jobs that are not running, oldest first. Those that may be continued are included only if
-    /// `filter` names their outcome.
+    /// Returns the matching jobs that are not running, and that no undo or other job needs, oldest first. Those that may
+    /// be continued are included only if `filter` names their outcome.
     pub async fn list_expired_jobs(&self, filter: &JobFilter) -> Result<Vec<JobListing>> {
         if filter.older_than.is_none() {
             return Err(ClientError::InvalidArgument("deleting several jobs requires older_than".to_owned()));
         }
-        let mut jobs: Vec<_> = self.stream_jobs(filter, None).try_collect().await?;
+        let jobs: Vec<_> = self.stream_jobs(filter, None).try_collect().await?;
         if let Some(job) = jobs.iter().find(|job| job.outcome == JobOutcome::Unavailable) {
             let causes = format!("a shard has not reported on job {:?}; see `meshvm cluster status`", job.id);
             return Err(ClientError::Unreachable { causes });
         }
-        jobs.retain(|job| match job.outcome {
-            JobOutcome::Running => false,
-            JobOutcome::Deleting => true,
-            _ => !filter.outcome.is_empty() || !job.may_be_continued(),
-        });
-        jobs.reverse();
-        Ok(jobs)
+        let mut expired_jobs = Vec::new();
+        for job in jobs.into_iter().rev() {
+            let is_expired = match job.outcome {
+                JobOutcome::Running => false,
+                JobOutcome::Deleting => true,
+                _ => (!filter.outcome.is_empty() || !job.may_be_continued()) && !self.is_needed(&job).await?,
+            };
+            expired_jobs.extend(is_expired.then_some(job));
+        }
+        Ok(expired_jobs)
+    }
+
+    /// Whether unfinished programs, an undo or another job need `job`.
+    async fn is_needed(&self, job: &JobListing) -> Result<bool> {
+        for name in job.record.iter_dependent_jobs() {
+            if self.get_job(name).await?.needs_inputs() {
+                return Ok(true);
+            }
+        }
+        Ok(job.record.history == HistoryState::Undoing
+            || job.counts.as_ref().is_some_and(JobCounts::has_unfinished_programs))
     }
 
     /// Deletes those of `jobs` on which no client has worked since they were listed, and returns their ids. A dry run
@@ -104,39 +139,93 @@ impl Client {
             return Ok(jobs.into_iter().map(|job| job.id).collect());
         }
         let deletions = stream::iter(jobs).map(|job| async move {
-            let event = JobEvent::Expire { heartbeat_count: job.record.heartbeat_count };
-            Result::<_>::Ok(Vec::from_iter(self.delete_job_after(&job.id, event).await?.then_some(job.id)))
+            let Some(record) = self.expire_job(&job, None).await? else { return Ok(Vec::new()) };
+            self.complete_deletion(&record).await.map(|()| vec![job.id])
         });
         deletions.buffered(CONCURRENT_DELETION_COUNT).try_concat().await
+    }
+
+    /// Begins the deletion of `job` and returns its record, unless the listing is outdated.
+    async fn expire_job(&self, job: &JobListing, retention_version: Option<u64>) -> Result<Option<JobRecord>> {
+        // A late launch sends no heartbeat.
+        if job.counts.as_ref().is_some_and(|counts| !counts.is_launch_complete) {
+            match self.get_job_status(&job.id).await {
+                Ok(status) if Some(&status.counts) != job.counts.as_ref() => return Ok(None),
+                Ok(_) | Err(ClientError::Refused(RequestError::JobDeleted)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let event = JobEvent::Expire { heartbeat_count: job.record.heartbeat_count, retention_version };
+        Ok(Some(self.update_job(&job.id, event).await?).filter(|record| record.phase >= JobPhase::Deleting))
     }
 }
 
 /// Runs for ever beside the node at `node_address`, and deletes expired jobs while that node leads the metadata shard.
 /// Deletions are idempotent, so it is harmless if two nodes do that at once.
 pub async fn enforce_retention(node_address: String, options: ClientOptions) {
-    let mut last_sweep_at = None;
+    let mut sweeper = Sweeper {
+        last_sweep_at: None,
+        purges: JoinSet::new(),
+        purges_by_job: HashMap::new(),
+        purge_permits: Arc::new(Semaphore::new(CONCURRENT_DELETION_COUNT)),
+    };
     loop {
         sleep(CHECK_INTERVAL).await;
-        if let Err(error) = sweep_if_due(&node_address, &options, &mut last_sweep_at).await {
+        if let Err(error) = sweeper.sweep_if_due(&node_address, &options).await {
             tracing::debug!("cannot enforce the job retention: {error}");
         }
     }
 }
 
-async fn sweep_if_due(node_address: &str, options: &ClientOptions, last_sweep_at: &mut Option<Instant>) -> Result<()> {
-    let replicas = query_node_status(node_address, options).await?.replicas;
-    if !replicas.iter().any(|replica| (replica.shard, replica.role) == (ShardId::METADATA, ReplicaRole::Leader)) {
-        return Ok(());
-    }
-    let client = Client::connect(&[node_address.to_owned()], options.clone()).await?;
-    let Some(seconds) = client.get_retention().await?.retention_seconds else { return Ok(()) };
-    let retention = Duration::from_secs(seconds.get());
-    if last_sweep_at.is_none_or(|time| time.elapsed() >= retention / SWEEPS_PER_RETENTION) {
-        let jobs = client.list_expired_jobs(&JobFilter { older_than: Some(retention), ..Default::default() }).await?;
-        for job_id in client.delete_expired_jobs(jobs, false).await? {
-            tracing::info!("deleted job {job_id:?}, which was older than the retention of {seconds} s");
+struct Sweeper {
+    last_sweep_at: Option<Instant>,
+    /// A purge may take any time, so no sweep waits for one.
+    purges: JoinSet<Result<()>>,
+    purges_by_job: HashMap<String, AbortHandle>,
+    purge_permits: Arc<Semaphore>,
+}
+
+impl Sweeper {
+    async fn sweep_if_due(&mut self, node_address: &str, options: &ClientOptions) -> Result<()> {
+        while let Some(outcome) = self.purges.try_join_next() {
+            if let Err(error) = unwrap_task(outcome) {
+                tracing::debug!("cannot purge an expired job: {error}");
+                self.last_sweep_at = None;
+            }
         }
-        *last_sweep_at = Some(Instant::now());
+        self.purges_by_job.retain(|_, purge| !purge.is_finished());
+        let replicas = query_node_status(node_address, options).await?.replicas;
+        if !replicas.iter().any(|replica| (replica.shard, replica.role) == (ShardId::METADATA, ReplicaRole::Leader)) {
+            return Ok(());
+        }
+        let client = &Client::connect(&[node_address.to_owned()], options.clone()).await?;
+        let RetentionSetting { duration, version } = client.request_retention(ShardRequest::GetRetention).await?;
+        let Some(retention) = duration else { return Ok(()) };
+        if self.last_sweep_at.is_none_or(|time| time.elapsed() >= retention / SWEEPS_PER_RETENTION) {
+            let mut jobs = client.list_expired_jobs(&JobFilter { older_than: duration, ..Default::default() }).await?;
+            jobs.retain(|job| !self.purges_by_job.contains_key(&job.id));
+            let records = stream::iter(jobs).map(|job| async move { client.expire_job(&job, Some(version)).await });
+            let mut records = records.buffered(CONCURRENT_DELETION_COUNT);
+            while let Some(record) = records.try_next().await? {
+                record.into_iter().for_each(|job| self.spawn_purge(client.clone(), job, retention));
+            }
+            self.last_sweep_at = Some(Instant::now());
+        }
+        Ok(())
     }
-    Ok(())
+
+    fn spawn_purge(&mut self, client: Client, job: JobRecord, retention: Duration) {
+        let (job_id, permits) = (job.name.clone(), self.purge_permits.clone());
+        let purge = self.purges.spawn(async move {
+            let _permit = permits.acquire().await;
+            Box::pin(client.complete_deletion(&job)).await?;
+            tracing::info!(
+                "deleted job {:?}, which was older than the retention of {} s",
+                job.name,
+                retention.as_secs()
+            );
+            Ok(())
+        });
+        self.purges_by_job.insert(job_id, purge);
+    }
 }

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 
-use meshvm_protocol::{JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RetryClaim, RunPhase, Status};
+use meshvm_protocol::{
+    JobDefinition, JobPhase, JobRecord, JobSource, NAME_BYTES_MAX, RequestError, RetryClaim, RunPhase, Status,
+};
 
 use crate::catalog::{generate_job_id, refuse_deleted, refuse_retry};
-use crate::code_hash::are_equivalent;
 use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, RunOptions, RunPlan};
 
 /// For a retry as an independent job.
@@ -59,7 +60,8 @@ pub struct JobRetry {
 #[derive(Default)]
 struct Failures {
     statuses: BTreeMap<String, Status>,
-    partial_write_count: u64,
+    /// Those of `statuses` for which the latest program or an earlier one has left writes.
+    written_ids: HashSet<String>,
     unknown_count: u64,
 }
 
@@ -75,7 +77,7 @@ impl Failures {
     }
 
     fn confirm_retry(&self, job_id: &str, may_repeat_writes: bool) -> Result<()> {
-        let Self { partial_write_count, unknown_count, .. } = *self;
+        let (partial_write_count, unknown_count) = (self.written_ids.len(), self.unknown_count);
         if partial_write_count > 0 && !may_repeat_writes {
             return refuse(format!(
                 "{partial_write_count} of the programs of job {job_id} ended early after writing, and a retry would \
@@ -117,7 +119,12 @@ impl Client {
         failures.confirm_retry(&job.name, retry.may_repeat_writes)?;
         let inputs = inputs.select_programs(failures.statuses.into_keys().collect())?;
         self.check_retained_inputs(&job, &inputs).await?;
-        let claim = RetryClaim { job_name: job.name, earlier_retry_count: retries.len(), replaced_counts: None };
+        let claim = RetryClaim {
+            job_name: job.name,
+            earlier_retry_count: retries.len(),
+            replaced_counts: None,
+            has_partial_writes: !failures.written_ids.is_empty(),
+        };
         Ok(RetrySelection { inputs, unknown_count: failures.unknown_count, claim })
     }
 
@@ -132,13 +139,33 @@ impl Client {
     }
 
     /// Whether `job` has unlaunched programs, and no recovery has abandoned it.
-    async fn is_resumable(&self, job: &JobRecord) -> Result<bool> {
+    pub(crate) async fn is_resumable(&self, job: &JobRecord) -> Result<bool> {
         let snapshot = self.read_job_snapshot(job).await?;
         Ok(!snapshot.is_launch_complete && !snapshot.is_abandoned())
     }
 
     /// Without `waits`, the programs that are running are left out, unless they are cancelled and so about to end.
     async fn find_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
+        let mut failures = self.read_failures(job, retries, waits).await?;
+        let (mut names, mut visited_names) = (job.writing_predecessors.clone(), HashSet::new());
+        while let Some(name) = names.pop() {
+            let predecessor = self.get_job(&name).await?;
+            if predecessor.phase >= JobPhase::Deleting {
+                // Only its results showed which programs had written.
+                failures.written_ids.extend(failures.statuses.keys().cloned());
+            } else if visited_names.insert(name) {
+                let earlier = self.read_failures(&predecessor, &self.get_retries(&predecessor).await?, false).await?;
+                failures
+                    .written_ids
+                    .extend(earlier.written_ids.into_iter().filter(|id| failures.statuses.contains_key(id)));
+                names.extend(predecessor.writing_predecessors);
+            }
+        }
+        Ok(failures)
+    }
+
+    /// Like `find_failures`, but without the writes of other jobs.
+    async fn read_failures(&self, job: &JobRecord, retries: &[JobRecord], waits: bool) -> Result<Failures> {
         let (mut failures, mut replaced_ids) = (Failures::default(), HashSet::new());
         for record in retries.iter().rev().chain([job]) {
             let mut snapshot = self.read_job_snapshot(record).await?;
@@ -151,15 +178,15 @@ impl Client {
                 .retain(|(_, shard)| shard.finished_counts.get(&Status::Completed) != Some(&shard.launched_count));
             let mut batches = self.stream_results(record.number, snapshot.shards);
             while let Some(batch) = batches.next().await? {
-                for program in batch.programs.into_iter().filter(|program| !replaced_ids.contains(&program.program_id))
-                {
+                for program in batch.programs {
                     match program.outcome.status {
+                        _ if replaced_ids.contains(&program.program_id) => {}
                         Status::Completed => {}
                         Status::Unknown => failures.unknown_count += 1,
-                        status => {
-                            failures.partial_write_count += u64::from(program.has_partial_writes());
-                            failures.statuses.insert(program.program_id, status);
-                        }
+                        status => _ = failures.statuses.insert(program.program_id.clone(), status),
+                    }
+                    if program.has_partial_writes() && failures.statuses.contains_key(&program.program_id) {
+                        failures.written_ids.insert(program.program_id);
                     }
                 }
             }
@@ -173,8 +200,11 @@ impl Client {
     /// Plans the run that resumes the job's interrupted retry, or else begins the next. Returns `None` if no program
     /// needs one.
     pub async fn plan_retry(&self, request: &JobRetry) -> Result<Option<RunPlan>> {
-        let job = refuse_deleted(self.get_job(&request.job_id).await?)?;
+        let mut job = refuse_deleted(self.get_job(&request.job_id).await?)?;
         refuse_retry(&job)?;
+        if !request.options.is_detached || job.phase == JobPhase::Cancelled {
+            job = self.wait_until_launched(&job.name).await?;
+        }
         self.refuse_version_1_retry(&job, None).await?;
         let retries = self.get_retries(&job).await?;
         let index = request.number.map(|number| number.get() - 1);
@@ -193,10 +223,10 @@ impl Client {
             let is_cancelled = base.phase == JobPhase::Cancelled;
             let is_unfinished = base.run_phase == RunPhase::Working && !is_cancelled && !snapshot.is_abandoned();
             let is_repeat = numbered_retry.is_some() || (is_unfinished && index.is_none());
-            if is_repeat && are_equivalent(&stored, &definition) {
+            if is_repeat && self.are_equivalent(base.number, &stored, &definition).await? {
                 return plan_resumption(request.options.clone()).await.map(Some);
             } else if numbered_retry.is_some() {
-                return Err(meshvm_protocol::RequestError::JobConflict(base.name.clone()).into());
+                return Err(RequestError::JobConflict(base.name.clone()).into());
             } else if !snapshot.is_launch_complete && is_unfinished {
                 return refuse(format!(
                     "retry {} has not launched all its programs; resume it with `meshvm job retry {1}`, or end it with \
@@ -226,6 +256,7 @@ impl Client {
             job_name: job.name,
             earlier_retry_count: retries.len(),
             replaced_counts: Some(replaced_counts),
+            has_partial_writes: false,
         };
         let options = RunOptions { job_id, source, retry_claim: Some(claim), ..request.options.clone() };
         Ok(Some(RunPlan { definition, inputs, options }))
@@ -253,7 +284,12 @@ impl Client {
             ids.extend(failures.statuses.into_keys());
         }
         let replaced_counts = Some(replaced_counts);
-        let claim = RetryClaim { job_name: job.name.clone(), earlier_retry_count: index, replaced_counts };
+        let claim = RetryClaim {
+            job_name: job.name.clone(),
+            earlier_retry_count: index,
+            replaced_counts,
+            has_partial_writes: false,
+        };
         let options = RunOptions { job_id: Some(retries[index].name.clone()), retry_claim: Some(claim), ..options };
         Ok(RunPlan { definition, inputs: Inputs::from_retained(job.number).select_programs(ids)?, options })
     }

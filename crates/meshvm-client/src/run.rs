@@ -1,8 +1,8 @@
 //! Running a job: one program for each input, and one result for each program.
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshvm_protocol::{
@@ -18,7 +18,7 @@ use crate::launcher::{RunState, run_shard};
 use crate::retry::RetrySelection;
 use crate::submission::RecordedSubmission;
 use crate::throttle::Throttle;
-use crate::{Client, ClientError, Inputs, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
+use crate::{Client, ClientError, Inputs, MissingResults, Result, ResultBatch, ResultCounts, RetryOptions, TaskStream};
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -33,6 +33,8 @@ pub struct RunOptions {
     pub submitter: Option<String>,
     /// Makes a run over no partition a success.
     pub allows_empty: bool,
+    /// The job whose results are the inputs. It does not expire while this run may be repeated.
+    pub input_job: Option<String>,
     /// Set by `Client::plan_retry`.
     pub retry_claim: Option<RetryClaim>,
     /// Launches only the inputs that failed in an earlier job. `job_id` then defaults to that job's id and `-retry`.
@@ -68,10 +70,10 @@ pub struct RunSummary {
     pub program_count: u64,
     /// The programs that the cluster did not have before.
     pub new_count: u64,
-    /// For a retry, the programs of the earlier job that were left out because their outcome is unknown.
+    /// The programs that have no result, or that a retry has left out, because their outcome is unknown.
     pub unknown_count: u64,
     #[serde(skip)]
-    is_retried_job_interrupted: bool,
+    pub missing_results: MissingResults,
     #[serde(flatten)]
     pub counts: ResultCounts,
     /// Since the reading of the inputs began, like the next two.
@@ -85,7 +87,7 @@ pub struct RunSummary {
 
 impl RunSummary {
     pub fn is_success(&self) -> bool {
-        self.unknown_count == 0 && !self.is_retried_job_interrupted && self.counts.is_all_completed()
+        self.unknown_count == 0 && !self.missing_results.is_launch_interrupted && self.counts.is_all_completed()
     }
 }
 
@@ -95,12 +97,10 @@ pub struct JobRun {
     /// Whether a run without a job id has taken over an interrupted job.
     pub is_resumed: bool,
     pub program_count: u64,
-    /// Whether this is a retry of a job that has unlaunched programs, and so cannot succeed.
-    pub is_retried_job_interrupted: bool,
+    is_detached: bool,
     unknown_count: u64,
-    /// `None` if the run names its job.
-    owner: Option<u64>,
-    final_phase: RunPhase,
+    missing_results: Arc<OnceLock<MissingResults>>,
+    ending: RunEnding,
     state: Arc<RunState>,
     batches: TaskStream<ResultBatch>,
     /// Yields no item and ends only in an error.
@@ -108,6 +108,43 @@ pub struct JobRun {
     counts: ResultCounts,
     latencies: LatencySample,
     started_at: Instant,
+}
+
+/// The commits that record what a run has reported to its caller.
+#[derive(Clone)]
+pub struct RunEnding {
+    client: Client,
+    job_id: String,
+    /// `None` if the run names its job.
+    owner: Option<u64>,
+    is_retry: bool,
+    final_phase: RunPhase,
+}
+
+impl RunEnding {
+    /// Whether the same command executes programs again once the run is released.
+    pub fn is_release_irreversible(&self) -> bool {
+        self.owner.is_some() || self.is_retry
+    }
+
+    /// Lets the same run resume the job although `confirm_delivery` may have succeeded. The caller must report a failure.
+    pub async fn revoke_delivery(&self) -> Result<()> {
+        let Some(owner) = self.owner else { return Ok(()) };
+        self.client.update_job(&self.job_id, JobEvent::RevokeDelivery { owner }).await.map(drop)
+    }
+
+    /// Ends a run whose programs are all launched, and whose caller reads no result. The same run may be its repeat or a
+    /// new job, so it is refused. A retry ends as if it were detached.
+    pub async fn discard_results(&self) -> Result<()> {
+        if self.is_release_irreversible() {
+            self.advance_phase(if self.is_retry { RunPhase::Detached } else { RunPhase::Delivered }).await?;
+        }
+        Ok(())
+    }
+
+    async fn advance_phase(&self, phase: RunPhase) -> Result<JobRecord> {
+        self.client.update_job(&self.job_id, JobEvent::AdvanceRun { owner: self.owner, phase }).await
+    }
 }
 
 impl Client {
@@ -130,17 +167,8 @@ impl Client {
         }
         let (started_at, run_id) = (Instant::now() - inputs.read_duration, rand::random());
         let launch_client = self.prepare_fan_out(inputs.count_programs().unwrap_or(u64::MAX));
-        let RecordedSubmission { job, definition, key, ids, is_resumed } =
+        let RecordedSubmission { job, definition, key, ids, is_resumed, is_partial } =
             Box::pin(self.record_submission(run_id, definition, &inputs, &options)).await?;
-        let is_retried_job_interrupted = match &job.retried_job {
-            Some(job_id) => self.find_incomplete_submission(&self.get_job(job_id).await?).await?.is_some(),
-            None => false,
-        };
-        if is_retried_job_interrupted {
-            tracing::warn!(
-                "launching the retried job was interrupted, so programs are missing; repeat its `meshvm run`"
-            );
-        }
         if is_resumed {
             tracing::warn!("resuming job {}, which was interrupted", job.name);
         }
@@ -163,20 +191,21 @@ impl Client {
             is_cancelled: Default::default(),
         });
         let heartbeat_state = state.clone();
-        heartbeats
-            .spawn(async move { Err(client.send_heartbeats(&job_id, owner, &heartbeat_state.is_cancelled).await) });
+        heartbeats.spawn(async move { Err(client.send_heartbeats(&job_id, owner, &heartbeat_state).await) });
         let type_causes = inputs.get_type_causes();
         let launches = match inputs.partition_prefix() {
             Some(_) => self.stream_recorded_partitions(&job.name, ids),
             None => inputs.into_launches(self),
         };
         let (mut sender, mut batches) = TaskStream::new();
-        if job.retried_job.is_some() || !job.retries.is_empty() {
+        let (is_retry, missing_results) = (job.retried_job.is_some(), Arc::new(OnceLock::new()));
+        if !options.is_detached && (is_retry || !job.retries.is_empty()) {
             let (own_sender, own_batches) = mpsc::channel(1);
             batches.spawn(self.clone().send_latest_results(
                 job.clone(),
                 own_batches,
                 std::mem::replace(&mut sender, own_sender),
+                missing_results.clone(),
             ));
         }
         batches.spawn(launch_inputs(
@@ -188,17 +217,19 @@ impl Client {
         ));
         batches.spawn(close_when_launched(state.clone(), job.clone(), key, ids.program_count));
 
-        // Only a run without a job id releases finished detached jobs. A service that names all its jobs and has no
-        // program file would accumulate them.
-        let stays_unreleased = options.is_detached && (owner.is_some() || options.get_file_name().is_some());
+        let final_phase = match (is_partial, options.is_detached) {
+            (true, _) => RunPhase::Working,
+            (false, true) => RunPhase::Detached,
+            (false, false) => RunPhase::Released,
+        };
         Ok(JobRun {
+            ending: RunEnding { client: self.clone(), job_id: job.name.clone(), owner, is_retry, final_phase },
             job,
             is_resumed,
-            is_retried_job_interrupted,
             program_count: ids.program_count,
+            is_detached: options.is_detached,
             unknown_count,
-            owner,
-            final_phase: if stays_unreleased { RunPhase::Detached } else { RunPhase::Released },
+            missing_results,
             state,
             batches,
             heartbeats,
@@ -268,17 +299,17 @@ impl JobRun {
     /// Decides whether the run has succeeded. After an error, the same run resumes this job or is refused. After
     /// success, it starts a new job or is refused. So it neither repeats a failed run nor counts a job twice.
     pub async fn confirm_delivery(&self) -> Result<()> {
-        if self.owner.is_none() {
+        if self.ending.owner.is_none() {
             return Ok(());
         }
-        check_owner(self.advance_phase(RunPhase::Delivered).await?, self.owner)
+        check_owner(self.ending.advance_phase(RunPhase::Delivered).await?, self.ending.owner)
     }
 
     /// After `confirm_delivery`, lets the same run start a new job. The caller must report success whatever happens, so
     /// a failure, or an `interruption` that is ready first, only logs a warning.
     pub async fn release(&self, interruption: impl Future<Output = ()>) {
         let is_released = tokio::select! {
-            job = self.advance_phase(self.final_phase) => job.is_ok(),
+            job = self.ending.advance_phase(self.ending.final_phase) => job.is_ok(),
             () = interruption => false,
         };
         if !is_released {
@@ -290,13 +321,21 @@ impl JobRun {
         }
     }
 
-    async fn advance_phase(&self, phase: RunPhase) -> Result<JobRecord> {
-        self.state.client.update_job(&self.job.name, JobEvent::AdvanceRun { owner: self.owner, phase }).await
+    pub fn get_ending(&self) -> &RunEnding {
+        &self.ending
     }
 
     /// Waits for the end of the run, discarding unread results.
     pub async fn summarize(&mut self) -> Result<RunSummary> {
         while self.next_batch().await?.is_some() {}
+        let missing_results = match (&self.job.retried_job, self.is_detached) {
+            (Some(job_id), true) => self.ending.client.find_missing_results(job_id).await?,
+            (None, true) => MissingResults::default(),
+            (_, false) => self.missing_results.get().copied().unwrap_or(MissingResults {
+                is_launch_interrupted: false,
+                abandoned_count: self.program_count.saturating_sub(self.counts.result_count),
+            }),
+        };
         let times = *self.state.acknowledgement_times.lock().unwrap();
         Ok(RunSummary {
             first_acknowledgement_seconds: times.map(|(first, _)| (first - self.started_at).as_secs_f64()),
@@ -304,10 +343,10 @@ impl JobRun {
             latency_p50_ms: find_percentile_ms(&mut self.latencies.latencies, 50),
             latency_p99_ms: find_percentile_ms(&mut self.latencies.latencies, 99),
             job_id: self.get_job_id().to_owned(),
-            is_retried_job_interrupted: self.is_retried_job_interrupted,
+            missing_results,
             program_count: self.program_count,
             new_count: self.state.new_count.load(Relaxed),
-            unknown_count: self.unknown_count,
+            unknown_count: self.unknown_count + missing_results.abandoned_count,
             counts: self.counts.clone(),
             elapsed_seconds: self.started_at.elapsed().as_secs_f64(),
         })
@@ -340,8 +379,10 @@ async fn launch_inputs(
     while let Some(launches) = chunks.next().await? {
         let mut launches = launches.into_iter();
         while launches.len() > 0 {
-            // No program of a cancelled job runs. The remaining launches only give each input its result.
-            throttle.take_if(|_| state.is_cancelled.load(Relaxed));
+            if throttle.take_if(|_| state.is_cancelled.load(Relaxed)).is_some() {
+                // Once every shard has the cancellation, the remaining launches only give each input its result.
+                state.client.cancel_on_shards(state.job).await?;
+            }
             let admitted_count = match &mut throttle {
                 Some(throttle) => throttle.admit_launches(launches.len()).await,
                 None => launches.len(),

@@ -4,9 +4,12 @@ use std::num::{NonZeroU32, NonZeroUsize};
 
 use axum::Json;
 use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use meshvm_client::{CallOptions, Client, DefinitionArguments, Inputs, JobRetry, RetryOptions, RunOptions, RunPlan};
+use meshvm_client::{
+    CallOptions, Client, DefinitionArguments, Inputs, JobRetry, MissingResults, RetryOptions, RunOptions, RunPlan,
+};
 use meshvm_compiler::{Modules, collect_modules, compile_with_modules};
 use meshvm_protocol::{JobSource, Placement};
 use serde::Deserialize;
@@ -144,7 +147,7 @@ pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result
 fn parse_launch(body: &[u8]) -> Result<(JobSource, DefinitionArguments, InputOrigin, RunOptions), ApiError> {
     let request: LaunchRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let arguments = request.get_definition();
-    let origin = match (request.inputs, request.partitions, request.inputs_from, request.retry_failed.clone()) {
+    let origin = match (request.inputs, request.partitions, request.inputs_from.clone(), request.retry_failed.clone()) {
         (Some(rows), None, None, None) => {
             InputOrigin::Request(Inputs::from_json(rows.into_iter().map(|row| (row.id, row.input.get())))?)
         }
@@ -160,6 +163,7 @@ fn parse_launch(body: &[u8]) -> Result<(JobSource, DefinitionArguments, InputOri
     let options = RunOptions {
         job_id: Some(request.job_id),
         allows_empty: request.allow_empty,
+        input_job: request.inputs_from,
         retry: request.retry_failed.map(|job_id| RetryOptions { job_id, may_repeat_writes: request.repeat_writes }),
         is_detached: true,
         rate: request.rate,
@@ -172,7 +176,24 @@ async fn launch_programs(client: &Client, plan: RunPlan) -> Result<Json<Value>, 
     let run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
     let job_id = run.get_job_id().to_owned();
     let summary = run.finish().await.map_err(|error| ApiError::from(error).with_field("job_id", job_id.clone()))?;
-    Ok(Json(json!({"job_id": job_id, "program_count": summary.program_count, "new_count": summary.new_count})))
+    refuse_interrupted_job(summary.missing_results, &job_id)?;
+    Ok(describe_launch(&job_id, summary.program_count, summary.new_count, summary.unknown_count))
+}
+
+/// A retry cannot launch the programs that an interrupted request has left out, because their inputs are not stored.
+fn refuse_interrupted_job(missing: MissingResults, job_id: &str) -> Result<(), ApiError> {
+    let cause = MissingResults { abandoned_count: 0, ..missing }.describe_cause(job_id);
+    cause.map_or(Ok(()), |cause| {
+        Err(ApiError::new(StatusCode::CONFLICT, "conflict", cause).with_field("job_id", job_id))
+    })
+}
+
+fn describe_launch(job_id: &str, program_count: u64, new_count: u64, unknown_count: u64) -> Json<Value> {
+    let mut body = json!({"job_id": job_id, "program_count": program_count, "new_count": new_count});
+    if unknown_count > 0 {
+        body["unknown_count"] = unknown_count.into();
+    }
+    Json(body)
 }
 
 pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request) -> Result<Json<Value>, ApiError> {
@@ -198,7 +219,10 @@ pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request)
     let options = RunOptions { submitter, ..retry.options };
     match client.plan_retry(&JobRetry { job_id: job_id.clone(), options, ..retry }).await? {
         Some(plan) => launch_programs(client, plan).await,
-        None => Ok(Json(json!({"job_id": job_id, "program_count": 0, "new_count": 0}))),
+        None => {
+            let missing = client.find_missing_results(&job_id).await?;
+            refuse_interrupted_job(missing, &job_id).map(|()| describe_launch(&job_id, 0, 0, missing.abandoned_count))
+        }
     }
 }
 

@@ -90,7 +90,9 @@ impl JobEvent {
         match self {
             Self::Heartbeat
             | Self::AdvanceRun { .. }
-            | Self::Finished { .. }
+            | Self::LaunchHeartbeat
+            | Self::RevokeDelivery { .. }
+            | Self::Finished(_)
             | Self::AcceptCalls
             | Self::AdvanceHistory(_)
             | Self::CacheCounts { .. }

@@ -4,10 +4,12 @@
 //! launched. Runs with the same set share one submission, so repeating a command adds nothing to the catalog.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::format::deserialize_since;
 use crate::{BATCH_BYTES, JobDefinition, JobNumber, RequestError, Status, pack, unpack};
 
 /// The maximum length of an [`IdBlock`], packed or unpacked. Clients close a block at `BATCH_BYTES`.
@@ -48,9 +50,27 @@ pub struct JobRecord {
     pub separate_retry: Option<String>,
     /// Calls launch programs without the catalog, so such a job is never known to be finished.
     pub accepts_calls: bool,
-    /// What the homes had when no program was running. Every heartbeat clears it.
+    /// What the homes had when no program was running. Every heartbeat clears it. If the launch was incomplete, it shows
+    /// only that no client is launching, because a launch may arrive at its home at any later time.
     pub cached_counts: Option<JobCounts>,
     pub history: HistoryState,
+    /// Advances while a client is launching programs of the job.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub launch_heartbeat_count: u64,
+    /// Includes every job that [needs](Self::needs_inputs) this job's results as its inputs.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub result_consumers: Vec<String>,
+    /// The jobs whose `separate_retry` this is, if some of the retried programs had written.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub writing_predecessors: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionSetting {
+    /// How long a finished job is kept; `None` is for ever.
+    pub duration: Option<Duration>,
+    /// Counts the changes, so that a late request cannot act on a later setting.
+    pub version: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -135,12 +155,23 @@ pub struct JobSource {
     pub parameters: Option<String>,
 }
 
-/// Two jobs have the same program if either field is equal.
+/// Two jobs have the same program if their file names or their code hashes are equal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramIdentity {
     pub file_name: Option<String>,
     /// A hash of the bytecode that ignores line numbers.
     pub code_hash: u128,
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub hash_version: u8,
+}
+
+impl ProgramIdentity {
+    /// Rises with each release in which the same source may have another `code_hash`.
+    pub const HASH_VERSION: u8 = 1;
+
+    pub fn has_current_hash(&self) -> bool {
+        self.hash_version == Self::HASH_VERSION
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -172,15 +203,20 @@ pub enum RunPhase {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobEvent {
     Heartbeat,
-    /// Raises `run_phase`, unless `owner` is given and is no longer the job's owner.
+    /// The heartbeat of a client that has programs left to launch.
+    LaunchHeartbeat,
+    /// Raises `run_phase`, unless `owner` is given and is no longer the job's owner. One run does not know whether the
+    /// programs of others have ended, so a job that has such programs gets no further than `Detached`.
     AdvanceRun {
         owner: Option<u64>,
         phase: RunPhase,
     },
-    /// Every program of the first `submission_count` submissions has a result. Releases a detached job without others.
-    Finished {
-        submission_count: u64,
+    /// Returns from `Delivered` to `Working`, because the run `owner` will report no success.
+    RevokeDelivery {
+        owner: u64,
     },
+    /// Every program of this version of the job has a result. Releases a detached job that has no others.
+    Finished(JobVersion),
     /// Moves to this phase unless the job is already past it.
     Advance(JobPhase),
     AcceptCalls,
@@ -189,38 +225,46 @@ pub enum JobEvent {
         heartbeat_count: u64,
         counts: Box<JobCounts>,
     },
-    /// Moves to `JobPhase::Deleting`, under the same condition.
+    /// Moves to `JobPhase::Deleting`, under the same condition, and unless an undo or another job needs the job.
     Expire {
         heartbeat_count: u64,
+        /// That of the `RetentionSetting` by which the job has expired, which must still be in effect.
+        retention_version: Option<u64>,
     },
     /// Raises `history`, unless it is `Missing`.
     AdvanceHistory(HistoryState),
 }
 
-/// A job's number and its `submission_count`, which together determine its program ids.
+/// A job's number, and a count that rises with each submission and retry, and with the first call.
 pub type JobVersion = (JobNumber, u64);
 
 impl JobRecord {
     pub fn apply_event(&mut self, event: JobEvent) {
         match event {
-            JobEvent::Heartbeat | JobEvent::AcceptCalls => {
+            JobEvent::Heartbeat | JobEvent::LaunchHeartbeat | JobEvent::AcceptCalls => {
+                self.launch_heartbeat_count += u64::from(event == JobEvent::LaunchHeartbeat);
                 self.accepts_calls |= event == JobEvent::AcceptCalls;
                 self.heartbeat_count += 1;
                 self.cached_counts = None;
             }
-            JobEvent::CacheCounts { heartbeat_count, .. } | JobEvent::Expire { heartbeat_count }
+            JobEvent::CacheCounts { heartbeat_count, .. } | JobEvent::Expire { heartbeat_count, .. }
                 if heartbeat_count != self.heartbeat_count => {}
             JobEvent::CacheCounts { counts, .. } => self.cached_counts = Some(*counts),
+            JobEvent::Expire { .. } if self.history == HistoryState::Undoing => {}
             JobEvent::Expire { .. } => self.phase = self.phase.max(JobPhase::Deleting),
             JobEvent::AdvanceRun { owner, phase } if self.accepts_owner(owner) => {
-                self.run_phase = self.run_phase.max(phase)
+                let is_shared = self.has_other_launches() || !self.retries.is_empty();
+                self.run_phase = self.run_phase.max(if is_shared { phase.min(RunPhase::Detached) } else { phase })
             }
-            JobEvent::Finished { submission_count }
-                if (self.run_phase, self.submission_count) == (RunPhase::Detached, submission_count) =>
+            JobEvent::RevokeDelivery { owner }
+                if (self.run_phase, self.owner) == (RunPhase::Delivered, Some(owner)) =>
             {
+                self.run_phase = RunPhase::Working
+            }
+            JobEvent::Finished(version) if (self.run_phase, self.get_version()) == (RunPhase::Detached, version) => {
                 self.run_phase = RunPhase::Released
             }
-            JobEvent::AdvanceRun { .. } | JobEvent::Finished { .. } => {}
+            JobEvent::AdvanceRun { .. } | JobEvent::RevokeDelivery { .. } | JobEvent::Finished(_) => {}
             JobEvent::AdvanceHistory(_) if self.history == HistoryState::Missing => {}
             JobEvent::AdvanceHistory(state) => self.history = self.history.max(state),
             JobEvent::Advance(phase) => self.phase = self.phase.max(phase),
@@ -239,9 +283,24 @@ impl JobRecord {
     /// Whether the job may be running or interrupted.
     pub fn is_unreleased(&self) -> bool {
         self.phase < JobPhase::Deleting
-            && self.retried_job.is_none()
             && !self.is_closed_by_undo()
-            && (self.run_phase < RunPhase::Released || self.open_submission_count > 0)
+            && (self.run_phase < RunPhase::Released || self.open_submission_count > 0 || self.accepts_calls)
+    }
+
+    /// Whether the job may have a program of a run with this `single_input_hash`.
+    pub fn may_have_input(&self, single_input_hash: Option<[u8; 16]>) -> bool {
+        self.accepts_calls
+            || self.single_input_hash.zip(single_input_hash).is_none_or(|(stored, submitted)| stored == submitted)
+    }
+
+    /// Whether a run of the job is working or interrupted, so that its repeat would read its inputs again.
+    pub fn needs_inputs(&self) -> bool {
+        self.is_unreleased() && (self.run_phase < RunPhase::Detached || self.open_submission_count > 0)
+    }
+
+    /// Yields the names of the jobs whose inputs may come from this one.
+    pub fn iter_dependent_jobs(&self) -> impl Iterator<Item = &String> {
+        self.separate_retry.iter().chain(&self.result_consumers)
     }
 
     /// Whether the homes may have programs that are not in the first submission.
@@ -250,7 +309,7 @@ impl JobRecord {
     }
 
     pub fn get_version(&self) -> JobVersion {
-        (self.number, self.submission_count)
+        (self.number, self.submission_count + self.retries.len() as u64 + u64::from(self.accepts_calls))
     }
 
     /// Returns the submission that `opening` adds to the job.
@@ -259,7 +318,7 @@ impl JobRecord {
         self.submission_count += 1;
         self.open_submission_count += 1;
         self.single_input_hash = opening.single_input_hash.filter(|_| index == 0);
-        if self.run_phase > RunPhase::Working {
+        if self.run_phase >= RunPhase::Detached {
             // The job has already counted for its owner, so no run without a job id may resume it.
             (self.run_phase, self.owner) = (RunPhase::Working, None);
         }
@@ -358,6 +417,8 @@ pub struct SubmissionOpening {
     pub source: Option<JobSource>,
     pub submitter: Option<String>,
     pub retry_claim: Option<RetryClaim>,
+    /// The job whose results are the inputs.
+    pub input_job: Option<String>,
 }
 
 /// Claims the unsuccessful programs of another job. Of two simultaneous retries of that job, one is refused.
@@ -368,6 +429,8 @@ pub struct RetryClaim {
     pub earlier_retry_count: usize,
     /// See [`RetryLink`]. `None` makes the retry an independent job.
     pub replaced_counts: Option<BTreeMap<Status, u64>>,
+    /// For an independent job, whether some of the programs had written.
+    pub has_partial_writes: bool,
 }
 
 /// The conditions under which a run without a job id creates or resumes a job.
@@ -384,8 +447,8 @@ pub struct JobClaim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SubmissionRequest {
     /// Creates the job and the submission unless they exist, and returns `Submission`. If the claim lacks unreleased
-    /// jobs of the same program, it changes nothing and returns them as `Jobs`. If another run has resumed or ended the
-    /// claimed job, it changes nothing and returns `Job`.
+    /// jobs of the same program, or the latest claimed one, it changes nothing and returns them as `Jobs`. If another
+    /// run has resumed or ended the claimed job, it changes nothing and returns `Job`.
     Open(Box<SubmissionOpening>),
     /// Has no effect if the submission has its ids. Returns `Submission`.
     RecordIds(SubmissionKey, IdUpload),

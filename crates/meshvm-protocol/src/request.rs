@@ -80,8 +80,8 @@ pub enum ShardRequest {
     },
     /// Metadata shard. Returns `Retention`.
     GetRetention,
-    /// Metadata shard. Returns `Retention`.
-    SetRetention(Option<Duration>),
+    /// Metadata shard. Has no effect unless `version` follows that of the stored setting. Returns `Retention`.
+    SetRetention(crate::RetentionSetting),
     /// Metadata shard.
     Submission {
         job_name: String,
@@ -294,8 +294,7 @@ pub enum Response {
     IdBlock(IdBlock),
     JobDefinition(Option<JobDefinition>),
     JobSource(Option<JobSource>),
-    /// How long a finished job is kept; `None` is for ever.
-    Retention(Option<Duration>),
+    Retention(crate::RetentionSetting),
     /// Pairs of a program id and the hash of its input.
     Launches(Vec<(String, [u8; 16])>),
     Launched {

@@ -1,9 +1,11 @@
 //! A command that runs in the background, and hands its output to Python one event at a time.
 
 use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshvm_client::OutputFile;
+use meshvm_client::{OutputFile, RunEnding};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use serde::Serialize;
@@ -13,6 +15,9 @@ use tokio::task::{JoinHandle, block_in_place};
 use crate::process::{Process, ProcessLocal, wait_for};
 
 pyo3::import_exception!(meshvm, MeshvmError);
+
+/// Ctrl-C must not wait for an unavailable cluster. Without the revocation, the same call is refused.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
     MeshvmError::new_err(format!("{:#}", error.into()))
@@ -29,9 +34,22 @@ enum Event {
 /// An event, and the channel that confirms that Python has handled it.
 type Delivery = (Event, oneshot::Sender<()>);
 
+/// How far a run has come.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum RunStage {
+    Working,
+    /// The cluster may have recorded the delivery of its results.
+    Confirming,
+    /// Python's confirmation of the current event releases it.
+    AwaitingRelease,
+}
+
+/// `None` unless the command has started a run.
+type SharedRun = Arc<Mutex<Option<(RunEnding, RunStage)>>>;
+
 /// The command's end of a call. A send returns only when Python asks for the next event, so a command never takes rows
 /// for delivered that a crash of the caller could still lose.
-pub(crate) struct Output(mpsc::Sender<Delivery>);
+pub(crate) struct Output(mpsc::Sender<Delivery>, SharedRun);
 
 impl Output {
     pub(crate) fn open_sink(&self, path: Option<&Path>) -> Result<RowSink<'_>> {
@@ -50,10 +68,14 @@ impl Output {
     pub(crate) fn create_end_check(&self) -> impl FnOnce() -> bool + Send + 'static {
         let (sender, runtime) = (self.0.downgrade(), tokio::runtime::Handle::current());
         move || {
-            sender
-                .upgrade()
-                .is_some_and(|sender| runtime.block_on(Self(sender).send_event(Event::Rows(Vec::new()))).is_ok())
+            sender.upgrade().is_some_and(|sender| {
+                runtime.block_on(Self(sender, SharedRun::default()).send_event(Event::Rows(Vec::new()))).is_ok()
+            })
         }
+    }
+
+    pub(crate) fn set_run_stage(&self, ending: &RunEnding, stage: RunStage) {
+        *self.1.lock().unwrap() = Some((ending.clone(), stage));
     }
 
     /// Returns when Python has closed or dropped the call.
@@ -104,6 +126,7 @@ struct Running {
     task: JoinHandle<Result<()>>,
     deliveries: mpsc::Receiver<Delivery>,
     confirmation: Option<oneshot::Sender<()>>,
+    run: SharedRun,
 }
 
 impl Running {
@@ -127,8 +150,15 @@ impl Call {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         let (sender, deliveries) = mpsc::channel(1);
-        let task = Process::get_current(py)?.runtime.spawn(command(Output(sender)));
-        Ok(Self(ProcessLocal::new(State::Running(Running { task, deliveries, confirmation: None }))))
+        let run = SharedRun::default();
+        let task = Process::get_current(py)?.runtime.spawn(command(Output(sender, run.clone())));
+        Ok(Self(ProcessLocal::new(State::Running(Running { task, deliveries, confirmation: None, run }))))
+    }
+
+    /// Returns the command's run if it has reached `stage`.
+    fn find_run(&mut self, stage: RunStage) -> Option<RunEnding> {
+        let State::Running(running) = self.0.get_mut()? else { return None };
+        running.run.lock().unwrap().as_ref().filter(|run| run.1 >= stage).map(|run| run.0.clone())
     }
 
     /// Waits until the command has failed for its truncated input, and notes in `error` what it has done.
@@ -174,15 +204,34 @@ impl Call {
         outcome.map_err(convert_error)
     }
 
+    /// Whether the command has succeeded, and the next `read_event` would release its run.
+    fn awaits_release(&mut self) -> bool {
+        self.find_run(RunStage::AwaitingRelease).is_some()
+    }
+
+    /// Ends a run whose programs are all launched, and whose results Python will not read.
+    fn discard_results(&mut self, py: Python<'_>) -> PyResult<()> {
+        let Some(run) = self.find_run(RunStage::Working) else { return Ok(()) };
+        self.close(py)?;
+        let task = Process::get_current(py)?.runtime.spawn(async move { run.discard_results().await });
+        wait_for(py, task)?.map_err(convert_error)?.map_err(convert_error)
+    }
+
     /// Stops the command and waits for its end. Dropping the call stops it without waiting.
     fn close(&mut self, py: Python<'_>) -> PyResult<()> {
+        let confirmed_run = self.find_run(RunStage::Confirming);
         if let Some(state @ State::Running(_)) = self.0.get_mut()
-            && let State::Running(Running { task, deliveries, confirmation }) = std::mem::replace(state, State::Closed)
+            && let State::Running(Running { task, deliveries, confirmation, .. }) =
+                std::mem::replace(state, State::Closed)
         {
             drop((deliveries, confirmation));
             if !task.is_finished() {
                 let _ = wait_for(py, task)?;
             }
+        }
+        if let Some(run) = confirmed_run {
+            let revocation = async move { tokio::time::timeout(REVOCATION_TIMEOUT, run.revoke_delivery()).await };
+            let _ = wait_for(py, Process::get_current(py)?.runtime.spawn(revocation))?;
         }
         Ok(())
     }

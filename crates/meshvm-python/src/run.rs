@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use meshvm_client::{Client, JobRun, ResultCounts, RetryArguments, RunCommandArguments, RunPlan, Source};
+use anyhow::{Result, anyhow};
+use meshvm_client::{
+    Client, JobRun, MissingResults, ResultCounts, RetryArguments, RunCommandArguments, RunPlan, RunSummary, Source,
+};
 use serde_json::json;
 
-use crate::call::{Output, RowSink};
+use crate::call::{Output, RowSink, RunStage};
 use crate::commands::send_results;
 use crate::connection::Connection;
 
@@ -47,24 +49,36 @@ pub(crate) async fn retry_job(arguments: RetryArguments, client: &Client, output
     let summary = json!({"job_id": arguments.id, "program_count": 0, "new_count": 0, "unknown_count": 0});
     output.send_summary(summary).await?;
     output.send_summary(json!({"is_launch_complete": true})).await?;
-    if arguments.detach { Ok(()) } else { send_results(client, &arguments.id, &[], sink, output).await }
+    if arguments.detach {
+        return check_missing_results(client.find_missing_results(&arguments.id).await?, &arguments.id);
+    }
+    send_results(client, &arguments.id, &[], sink, output).await
+}
+
+fn check_missing_results(missing: MissingResults, job_id: &str) -> Result<()> {
+    missing.describe_cause(job_id).map_or(Ok(()), |cause| Err(anyhow!(cause)))
 }
 
 async fn execute_plan(client: &Client, plan: RunPlan, sink: RowSink<'_>, output: &Output) -> Result<()> {
     let mut run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
-    deliver_results(&mut run, sink, output).await.map_err(|error| {
+    let summary = deliver_results(&mut run, sink, output).await.map_err(|error| {
         match run.describe_interruption(error.downcast_ref()) {
             Some(description) => error.context(description),
             None => error,
         }
     })?;
+    let outcome = check_missing_results(summary.missing_results, &summary.job_id);
+    if outcome.is_ok() && run.get_ending().is_release_irreversible() {
+        output.set_run_stage(run.get_ending(), RunStage::AwaitingRelease);
+        output.send_summary(json!({})).await?;
+    }
     run.release(std::future::pending()).await;
-    ensure!(!run.is_retried_job_interrupted, "the launch of job {:?} was interrupted: repeat it", run.get_job_id());
-    Ok(())
+    outcome
 }
 
 /// Succeeds only if Python has handled every result and the cluster has recorded that.
-async fn deliver_results(run: &mut JobRun, mut sink: RowSink<'_>, output: &Output) -> Result<()> {
+async fn deliver_results(run: &mut JobRun, mut sink: RowSink<'_>, output: &Output) -> Result<RunSummary> {
+    output.set_run_stage(run.get_ending(), RunStage::Working);
     output.send_summary(json!({"job_id": run.get_job_id()})).await?;
     let mut is_launch_reported = false;
     loop {
@@ -80,6 +94,9 @@ async fn deliver_results(run: &mut JobRun, mut sink: RowSink<'_>, output: &Outpu
     sink.finish()?;
     // A reader that waits only for the launch stops here at the latest, and so confirms no result.
     output.send_summary(json!({"is_launch_complete": true})).await?;
-    output.send_summary(run.summarize().await?).await?;
-    Ok(run.confirm_delivery().await?)
+    let summary = run.summarize().await?;
+    output.send_summary(&summary).await?;
+    output.set_run_stage(run.get_ending(), RunStage::Confirming);
+    run.confirm_delivery().await?;
+    Ok(summary)
 }

@@ -1,5 +1,17 @@
 //! The `meshvm` command line. Data goes to stdout; progress and diagnostics go to stderr.
 
+/// Shadows the standard macro in all modules. That one panics if stderr has no reader, which would abort the command.
+macro_rules! eprint {
+    ($($argument:tt)*) => {{
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($argument)*));
+    }};
+}
+
+/// See `eprint`.
+macro_rules! eprintln {
+    ($($argument:tt)*) => { eprint!("{}\n", format_args!($($argument)*)) };
+}
+
 mod allocator;
 mod benchmark;
 mod commands;

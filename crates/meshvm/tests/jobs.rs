@@ -6,6 +6,8 @@ mod calls;
 mod isolation;
 #[path = "jobs/later_launches.rs"]
 mod later_launches;
+#[path = "jobs/lifecycle/mod.rs"]
+mod lifecycle;
 #[path = "jobs/listing.rs"]
 mod listing;
 #[path = "jobs/pipelines.rs"]

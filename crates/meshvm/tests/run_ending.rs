@@ -48,6 +48,17 @@ fn run_that_cannot_print_its_job_id_is_resumed() {
 }
 
 #[test]
+fn run_whose_stderr_has_no_reader_succeeds() {
+    let test = start_cluster();
+    for expected_count in [1, 2] {
+        let (mut command, (_, stderr)) = (test.cluster.build_client_command(), std::io::pipe().unwrap());
+        let output = command.args(RUN).current_dir(test.sandbox.scope.directory()).stderr(stderr).output().unwrap();
+        assert_eq!(output.status.code(), Some(0));
+        assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], expected_count);
+    }
+}
+
+#[test]
 fn suspended_run_fails_if_another_run_has_resumed_its_job() {
     let test = start_cluster();
     let mut suspended = test.spawn_client(&RUN);
@@ -101,20 +112,47 @@ fn run_that_loses_its_quorum_after_the_last_result_fails_and_is_not_repeated() {
     assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 1);
 }
 
-#[test]
-fn successful_run_whose_release_is_lost_is_not_resumed() {
-    let test = start_cluster();
+/// Leaves the cluster as a client does that dies after the first of its two final commits, or after both. Returns the job id.
+fn run_until_commit(test: &TestCluster, is_released: bool) -> String {
     let addresses: Vec<_> = test.cluster.nodes().iter().map(|node| node.address.clone()).collect();
-    let summary = tokio::runtime::Runtime::new().unwrap().block_on(async {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(&addresses, Default::default()).await.unwrap();
         let source = JobSource { source: PROGRAM.to_owned(), ..Default::default() };
         let (definition, _) = DefinitionArguments::default().compile_job(source, None).await.unwrap();
         let inputs = Inputs::from_single("0".to_owned(), "0").unwrap();
         let mut run = client.start_run(definition, inputs, Default::default()).await.unwrap();
         let summary = run.summarize().await.unwrap();
-        run.confirm_delivery().await.map(|()| summary).unwrap()
-    });
-    test.run_client(&RUN).assert_error(&format!("--job-id {}", summary.job_id));
+        run.confirm_delivery().await.unwrap();
+        if is_released {
+            run.release(std::future::pending()).await;
+        }
+        summary.job_id
+    })
+}
+
+#[test]
+fn successful_run_whose_release_is_lost_is_not_resumed() {
+    let test = start_cluster();
+    let job_id = run_until_commit(&test, false);
+    test.run_client(&RUN).assert_error(&format!("--job-id {job_id}"));
     test.run_client(&[&RUN[..], &["--new-job"]].concat()).assert_success();
     assert_eq!(test.run_client(&["get", "p", "total"]).assert_success().parse_json()["count"], 2);
+}
+
+#[test]
+#[should_panic(expected = "may or may not have reported success")]
+fn run_that_dies_between_its_final_commits_is_resumed() {
+    let test = start_cluster();
+    run_until_commit(&test, false);
+    test.run_client(&RUN).assert_success();
+}
+
+#[test]
+#[should_panic(expected = "the repeat has executed the program again")]
+fn run_that_dies_between_its_release_and_its_exit_is_not_executed_again() {
+    let test = start_cluster();
+    run_until_commit(&test, true);
+    test.run_client(&RUN);
+    let record = test.run_client(&["get", "p", "total"]).assert_success().parse_json();
+    assert_eq!(record["count"], 1, "the repeat has executed the program again");
 }

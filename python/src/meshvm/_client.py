@@ -27,6 +27,7 @@ from meshvm._options import (
     format_duration,
     format_options,
 )
+from meshvm._release import wait_for_releases
 from meshvm._result import Result
 from meshvm._rows import FilePath, Rows
 from meshvm._stream import CallReader, Stream
@@ -115,11 +116,8 @@ class Client:
         holds until the iteration has ended. A call that is a statement by itself waits for every result, and raises
         `MeshvmError` unless all programs have completed.
         """
-        run = Run(self, self._start_run("run", program, inputs, options))
-        # Nothing could end such a run later, so the next identical call would resume it and execute nothing.
-        if _is_return_value_discarded(sys._getframe().f_back):
-            _check_success(run.wait())
-        return run
+        is_discarded = _is_return_value_discarded(sys._getframe().f_back)
+        return _create_run(self, self._start_run("run", program, inputs, options), is_discarded)
 
     def dry_run(self, program: FilePath, inputs: Inputs = None, **options: Unpack[DryRunOptions]) -> Stream[Result]:
         """Run each program against the current records, and stream its result with `writes`. No write is applied."""
@@ -130,7 +128,8 @@ class Client:
 
         A call with the same `job_id` launches only what is missing. Without `job_id`, the job is chosen as by `run`.
         """
-        return Job(self, self._start_run("launch", program, inputs, options).read_summary()["job_id"])
+        reader = self._start_run("launch", program, inputs, options)
+        return reader.finish(lambda: Job(self, reader.read_summary()["job_id"]))
 
     def get_job(self, job_id: str) -> "Job":
         """Return a handle for the job `job_id`, without checking that it exists."""
@@ -205,9 +204,11 @@ class Client:
             "gateways": int(count) if (count := get_variable("MESHVM_GATEWAYS")) else None,
         }
         arguments = [command, *format_options(options), "--", *(os.fspath(operand) for operand in operands)]
-        reader = CallReader(self._connections.start_call(settings, arguments, rows))
+        if command in ("run", "retry-job", "delete-jobs"):
+            wait_for_releases(get_variable("MESHVM_ADDRESS"))
+        reader = CallReader(self._connections.start_call(settings, arguments, rows), get_variable("MESHVM_ADDRESS"))
         if options.get("output") is not None:
-            reader.read_summary()
+            reader.read_summary("result_count")
         return reader
 
 
@@ -217,7 +218,7 @@ class Run(Stream[Result]):
     def __init__(self, client: Client, reader: CallReader) -> None:
         super().__init__(reader, Result.from_json)
         self.job = Job(client, reader.read_summary("job_id")["job_id"])
-        self._finalizer = weakref.finalize(self, _complete_launch, reader, os.getpid())
+        self._finalizer = weakref.finalize(self, _complete_launch, reader, os.getpid(), _get_exception_ids())
 
     def _begin_reading(self) -> CallReader:
         self._finalizer.detach()
@@ -248,10 +249,8 @@ class Job:
         It is resumed and ended like `Client.run`.
         """
         operands = [self.id] if program is None else [self.id, program]
-        run = Run(self.client, self.client._start_call("retry-job", *operands, options=options))
-        if _is_return_value_discarded(sys._getframe().f_back):
-            _check_success(run.wait())
-        return run
+        is_discarded = _is_return_value_discarded(sys._getframe().f_back)
+        return _create_run(self.client, self.client._start_call("retry-job", *operands, options=options), is_discarded)
 
     def get_source(self) -> dict[str, Any]:
         """Return the output of `meshvm job source --json`: `file_name`, `source`, `modules` and `parameters`."""
@@ -298,15 +297,32 @@ def _is_return_value_discarded(caller: FrameType | None) -> bool:
     return next(following, None) == "POP_TOP"
 
 
-def _check_success(summary: dict[str, Any]) -> None:
+def _create_run(client: Client, reader: CallReader, is_discarded: bool) -> Run:
+    """Also end the run if its results are in a file, or if the caller discards them."""
+    run = Run(client, reader)
+    if not is_discarded:
+        return run._begin_reading().finish(lambda: run) if "result_count" in reader.summary else run
+    if error := run._begin_reading().finish(lambda: _find_failures(reader.read_summary())):
+        raise error
+    return run
+
+
+def _find_failures(summary: dict[str, Any]) -> MeshvmError | None:
     counts = {"unknown": summary["unknown_count"], **summary["status_counts"], "completed": 0}
-    if failures := ", ".join(f"{count} {status}" for status, count in counts.items() if count):
-        raise MeshvmError(f"programs of job {summary['job_id']!r} did not complete: {failures}")
+    failures = ", ".join(f"{count} {status}" for status, count in counts.items() if count)
+    return MeshvmError(f"programs of job {summary['job_id']!r} did not complete: {failures}") if failures else None
 
 
-def _complete_launch(reader: CallReader, process_id: int) -> None:
+def _get_exception_ids() -> set[int]:
+    """Identify the exception that is being handled, and the last uncaught one."""
+    return {id(error) for error in (sys.exception(), getattr(sys, "last_value", None)) if error is not None}
+
+
+def _complete_launch(reader: CallReader, process_id: int, earlier_exception_ids: set[int]) -> None:
     """Runs when an unread `Run` is dropped, or when the interpreter exits."""
-    if os.getpid() == process_id and "result_count" not in reader.summary:
+    if os.getpid() == process_id:
         job_id = reader.read_summary("is_launch_complete")["job_id"]
-        message = "job %s is launched, but its results were not read: the same call resumes it and executes nothing"
-        logging.getLogger("meshvm").warning(message, job_id)
+        logging.getLogger("meshvm").warning("job %s is launched, but its results were not read", job_id)
+        # After a crash, the same call is a repeat and resumes the job.
+        if _get_exception_ids() <= earlier_exception_ids:
+            reader.call.discard_results()

@@ -16,7 +16,6 @@ Duration = str | timedelta
 """Text has a unit, as in `"90s"`, `"12h"` or `"30d"`."""
 JobOutcome = Literal["running", "completed", "failed", "cancelled", "interrupted", "deleting", "unavailable"]
 
-JSON_OPTIONS = {"input", "parameters"}
 RENAMED_OPTIONS = {"column_types": "column_type"}
 
 
@@ -112,7 +111,7 @@ def format_options(options: Mapping[str, Any]) -> list[str]:
     arguments = []
     for name, value in options.items():
         option = "--" + RENAMED_OPTIONS.get(name, name).replace("_", "-")
-        if name in JSON_OPTIONS:
+        if name == "input" or (name == "parameters" and value is not None):
             arguments.append(f"{option}={json.dumps(value)}")
         elif value is True:
             arguments.append(option)

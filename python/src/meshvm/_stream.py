@@ -1,12 +1,15 @@
 """The output of a call."""
 
 import json
+import threading
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import closing
 from itertools import islice
+from queue import SimpleQueue
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from meshvm._release import ReleaseThread
 from meshvm._result import Result
 
 if TYPE_CHECKING:
@@ -16,21 +19,31 @@ if TYPE_CHECKING:
     from meshvm import _native
 
 Item = TypeVar("Item")
+Value = TypeVar("Value")
 
 # Lines that are parsed together share the overhead of `json.loads`, and their keys.
 _LOOKAHEAD_LINE_COUNT = 63
 
 
+class _FrameToken:
+    """A local variable whose destruction shows that its function has returned."""
+
+
 class CallReader:
     """Separates the events of a call into blocks of JSON Lines and a summary."""
 
-    def __init__(self, call: "_native.Call") -> None:
+    def __init__(self, call: "_native.Call", address: str) -> None:
         self.call = call
         self.summary: dict[str, Any] = {}
         self.lines: deque[bytes] = deque()
+        self._address = address
+        # While it is set, `call` belongs to a `ReleaseThread`.
+        self._return_notifier: weakref.ref[_FrameToken] | None = None
 
     def read_event(self) -> bool:
         """Add the next event to `lines` or `summary`. Return `False` if the call has succeeded instead."""
+        if self._return_notifier or self.call.awaits_release():
+            return False
         try:
             event = self.call.read_event()
             if isinstance(event, bytes):
@@ -50,6 +63,35 @@ class CallReader:
             self.lines.clear()
         return self.summary
 
+    def finish(self, create_value: Callable[[], Value]) -> Value:
+        """Return `create_value()` once the call has succeeded, and release its run after this function has returned.
+
+        Callers must pass the value to the user without any further call or loop. CPython runs signal handlers and
+        switches threads only there, so neither an interruption nor the release can come between the two returns.
+        """
+        decisions: SimpleQueue[object] = SimpleQueue()
+        token = _FrameToken()
+        try:
+            value = create_value()
+            self.read_summary()
+            if not self._return_notifier and self.call.awaits_release():
+                if threading.main_thread().is_alive():
+                    ReleaseThread(self.call, self._address, decisions).start()
+                    self._return_notifier = weakref.ref(token, decisions.put)
+                else:
+                    # An interpreter that is exiting may neither start a thread nor wait for it.
+                    self.call.read_event()
+        except BaseException:
+            decisions.put(None)
+            self.close()
+            raise
+        return value
+
+    def close(self) -> None:
+        self.lines.clear()
+        if not self._return_notifier:
+            self.call.close()
+
 
 class Stream(Iterator[Item]):
     """An iterator over records or results. Closing or dropping it stops the call, and so does Ctrl-C while it waits."""
@@ -61,42 +103,47 @@ class Stream(Iterator[Item]):
 
     def __next__(self) -> Item:
         reader = self._begin_reading()
-        while not reader.lines:
-            if not reader.read_event():
-                raise StopIteration
+        try:
+            while not reader.lines and reader.read_event():
+                pass
+        except BaseException:
+            reader.close()
+            raise
+        if not reader.lines:
+            raise reader.finish(StopIteration)
         return self._convert_row(self._parse_line(reader.lines.popleft()))
 
     def to_arrow(self) -> "pyarrow.Table":
         """Wait for the unread items, and return them with a column for each member of a record or result."""
-        import pyarrow
+        import pyarrow  # noqa: F401 (a missing library leaves the iterator usable)
 
-        from meshvm._native import TableBuilder
-
-        reader, builder = self._begin_reading(), TableBuilder(has_results=self._convert_row == Result.from_json)
-        with closing(self):
-            # A run stays resumable until the table exists.
-            while reader.lines or ("result_count" not in reader.summary and reader.read_event()):
-                builder.write_lines(b"\n".join([*reader.lines, b""]))
-                reader.lines.clear()
-            table = pyarrow.RecordBatchReader.from_stream(builder).read_all()
-            self.wait()
-        return table
+        return self._begin_reading().finish(self._read_table)
 
     def to_pandas(self) -> "pandas.DataFrame":
         """Return `to_arrow()` as a DataFrame. Its Arrow dtypes keep ints exact in columns with missing values."""
         import pandas
 
-        return self.to_arrow().to_pandas(types_mapper=pandas.ArrowDtype)
+        return self._begin_reading().finish(lambda: self._read_table().to_pandas(types_mapper=pandas.ArrowDtype))
 
     def wait(self) -> dict[str, Any]:
         """Discard the unread items, wait for the end of the call, and return its summary."""
-        return self._begin_reading().read_summary()
+        return self._begin_reading().finish(self._reader.read_summary)
 
     def close(self) -> None:
         """Stop the call. Programs that are launched continue, and their job can be resumed."""
-        reader = self._begin_reading()
-        reader.lines.clear()
-        reader.call.close()
+        self._begin_reading().close()
+
+    def _read_table(self) -> "pyarrow.Table":
+        import pyarrow
+
+        from meshvm._native import TableBuilder
+
+        reader, builder = self._reader, TableBuilder(has_results=self._convert_row == Result.from_json)
+        # A run stays resumable until the table exists.
+        while reader.lines or ("result_count" not in reader.summary and reader.read_event()):
+            builder.write_lines(b"\n".join([*reader.lines, b""]))
+            reader.lines.clear()
+        return pyarrow.RecordBatchReader.from_stream(builder).read_all()
 
     def _parse_line(self, line: bytes) -> Any:
         if (row := self._rows_by_line.pop(line, None)) is None:

@@ -57,6 +57,7 @@ impl RunArguments {
             is_new_job: self.new_job,
             source: Some(source),
             allows_empty: self.allow_empty,
+            input_job: self.inputs_from.clone(),
             retry: self.retry_failed.clone().map(|job_id| RetryOptions { job_id, may_repeat_writes }),
             is_detached: self.detach,
             rate: self.rate,

@@ -9,15 +9,15 @@ mod overlap;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshvm_protocol::{
-    IdList, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError, Response, ShardId, ShardRequest,
-    Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
+    IdList, JobClaim, JobDefinition, JobRecord, ProgramIdentity, RequestError, Response, RunPhase, ShardId,
+    ShardRequest, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
 
 use self::id_lists::IdUploader;
 use self::overlap::Comparison;
 pub use self::overlap::OverlapReason;
 use crate::catalog::{generate_job_id, get_unix_time_ms};
-use crate::code_hash::{are_equivalent, compute_code_hash};
+use crate::code_hash::compute_code_hash;
 use crate::partitions::PartitionLister;
 use crate::{Client, ClientError, Inputs, Result, RunOptions};
 
@@ -30,6 +30,9 @@ pub(crate) struct RecordedSubmission {
     pub(crate) ids: IdList,
     /// Whether a run without a job id has taken over an interrupted job.
     pub(crate) is_resumed: bool,
+    /// Whether the run names the job of an unfinished run without a job id, and lacks some of its ids. It must then leave
+    /// the job unreleased, or the repeat of that run would execute those programs again.
+    pub(crate) is_partial: bool,
 }
 
 impl Client {
@@ -45,7 +48,11 @@ impl Client {
         let code_hash = compute_code_hash(&definition.module);
         let opening = SubmissionOpening {
             definition,
-            program: ProgramIdentity { file_name: options.get_file_name().map(str::to_owned), code_hash },
+            program: ProgramIdentity {
+                file_name: options.get_file_name().map(str::to_owned),
+                code_hash,
+                hash_version: ProgramIdentity::HASH_VERSION,
+            },
             created_at_ms: get_unix_time_ms(),
             key,
             partition_prefix: inputs.partition_prefix().map(str::to_owned),
@@ -57,6 +64,7 @@ impl Client {
             source: options.source.clone(),
             submitter: options.submitter.clone(),
             retry_claim: options.retry_claim.clone(),
+            input_job: options.input_job.clone(),
         };
         let mut opener = Opener { client: self, run_id, inputs, opening, uploader: None, interrupted_job: None };
         opener.prepare_ids(options.job_id.as_deref()).await?;
@@ -69,8 +77,11 @@ impl Client {
             (job, submission) = expect_submission(self.request_submission(&job.name, request).await?)?;
         }
         let ids = submission.ids.ok_or_else(|| ClientError::unexpected_response("a submission with ids"))?;
+        let has_other_owner = options.job_id.is_some() && job.owner.is_some() && job.run_phase < RunPhase::Detached;
+        let comparison = Comparison { client: self, opening: &opener.opening, inputs };
+        let is_partial = has_other_owner && !comparison.covers_first_submission(&job).await?;
         let (definition, is_resumed) = (opener.opening.definition, opener.interrupted_job.is_some());
-        Ok(RecordedSubmission { job, definition, key, ids, is_resumed })
+        Ok(RecordedSubmission { job, definition, key, ids, is_resumed, is_partial })
     }
 
     /// Returns `None` if the job already has its set of partitions.
@@ -163,8 +174,11 @@ impl Opener<'_> {
         if !matches!(response, Err(ClientError::Refused(RequestError::JobConflict(_)))) {
             return response;
         }
-        match self.client.find_definition(self.client.get_job(job_id).await?.number).await? {
-            Some(stored) if are_equivalent(&stored, &self.opening.definition) => self.opening.definition = stored,
+        let job = self.client.get_job(job_id).await?.number;
+        match self.client.find_definition(job).await? {
+            Some(stored) if self.client.are_equivalent(job, &stored, &self.opening.definition).await? => {
+                self.opening.definition = stored
+            }
             Some(_) => return response,
             None => self.opening.is_job_empty = true,
         }
@@ -174,8 +188,8 @@ impl Opener<'_> {
     /// Creates a job or resumes an interrupted one. The catalog accepts the claim only if the run has compared itself
     /// with every unreleased job of its program, so of two simultaneous runs one sees the other.
     async fn claim_job(&mut self, is_new_job: bool) -> Result<Response> {
-        let (new_job_id, definition) = (generate_job_id(), &self.opening.definition.clone());
-        let comparison = Comparison { client: self.client, definition, inputs: self.inputs, key: self.opening.key };
+        let (new_job_id, opening) = (generate_job_id(), &self.opening.clone());
+        let comparison = Comparison { client: self.client, opening, inputs: self.inputs };
         let mut checked_jobs = BTreeMap::new();
         loop {
             self.opening.claim = Some(JobClaim {

@@ -3,13 +3,12 @@
 
 use futures_util::{StreamExt, stream};
 use meshvm_protocol::{
-    IdList, JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, RunPhase, Submission, SubmissionKey,
+    IdList, JobDefinition, JobEvent, JobPhase, JobRecord, RequestError, RunPhase, Submission, SubmissionOpening,
     SubmissionRequest,
 };
 use tokio::time::sleep;
 
 use crate::catalog::{JOB_POLL_INTERVAL, SILENT_POLL_COUNT};
-use crate::code_hash::{are_equivalent, compute_code_hash};
 use crate::{Client, ClientError, Inputs, Result};
 
 const CONCURRENT_COMPARISON_COUNT: usize = 16;
@@ -19,11 +18,13 @@ const CONCURRENT_COMPARISON_COUNT: usize = 16;
 pub enum OverlapReason {
     #[error("is still running")]
     Running,
+    #[error("is still running, or has an interrupted retry")]
+    Retried,
     #[error("was cancelled before its run ended")]
     Cancelled,
     #[error("was interrupted, and was started with a job id")]
     Named,
-    #[error("has delivered its results, but its run may or may not have reported success")]
+    #[error("had a run that may or may not have reported success, or whose results were not read")]
     Delivered,
     #[error("is one of several such jobs that are running or interrupted")]
     Ambiguous,
@@ -59,18 +60,10 @@ impl Overlap {
     }
 }
 
-/// How the inputs that a job has launched relate to the run's inputs with the same ids.
-#[derive(Default)]
-struct InputComparison {
-    has_equal_input: bool,
-    differing_id: Option<String>,
-}
-
 pub(super) struct Comparison<'a> {
     pub(super) client: &'a Client,
-    pub(super) definition: &'a JobDefinition,
+    pub(super) opening: &'a SubmissionOpening,
     pub(super) inputs: &'a Inputs,
-    pub(super) key: SubmissionKey,
 }
 
 impl Comparison<'_> {
@@ -80,7 +73,8 @@ impl Comparison<'_> {
         jobs: Vec<JobRecord>,
         has_selected_job: bool,
     ) -> Result<Option<(JobRecord, JobDefinition)>> {
-        let comparisons = jobs.into_iter().map(|job| async move { (self.compare_job(&job).await, job) });
+        let comparisons =
+            jobs.into_iter().map(|mut job| async move { (self.compare_after_release(&mut job).await, job) });
         let mut comparisons = stream::iter(comparisons.collect::<Vec<_>>()).buffered(CONCURRENT_COMPARISON_COUNT);
         let mut selection = None;
         while let Some((overlap, job)) = comparisons.next().await {
@@ -99,11 +93,45 @@ impl Comparison<'_> {
         self.check_resumable(&job, overlap).await.map(|definition| Some((job, definition)))
     }
 
+    /// Whether the run has every id of the run that has created `job`.
+    pub(super) async fn covers_first_submission(&self, job: &JobRecord) -> Result<bool> {
+        let mut overlap = Overlap::default();
+        for is_closed in [false, true] {
+            for submission in self.client.list_submissions(job, is_closed).await? {
+                if submission.index == 0 {
+                    self.compare_submission(job, &submission, &mut overlap).await?;
+                }
+            }
+        }
+        if job.program.is_none() {
+            overlap.add_ids(self.client.list_launches(job.number).await?.keys(), self.inputs);
+        }
+        Ok(!overlap.has_other_ids)
+    }
+
+    /// A library releases its job only after its call has returned, so the next call gives it the time for that.
+    async fn compare_after_release(&self, job: &mut JobRecord) -> Result<Overlap> {
+        let overlap = self.compare_job(job).await?;
+        let is_decided = |job: &JobRecord| job.run_phase != RunPhase::Delivered;
+        if overlap.has_shared_ids
+            && !is_decided(job)
+            && let Some(current) = self.client.watch_job(&job.name, is_decided).await?
+        {
+            *job = current;
+            return self.compare_job(job).await;
+        }
+        Ok(overlap)
+    }
+
     async fn compare_job(&self, job: &JobRecord) -> Result<Overlap> {
         let mut overlap = Overlap::default();
-        if job.run_phase == RunPhase::Detached
+        if !job.is_unreleased() || !job.may_have_input(self.opening.single_input_hash) {
+            return Ok(overlap);
+        }
+        let retries = self.client.get_retries(job).await?;
+        if job.run_phase >= RunPhase::Detached
             && job.open_submission_count == 0
-            && self.release_if_finished(job).await?
+            && self.release_if_finished(job, &retries).await?
         {
             return Ok(overlap);
         }
@@ -113,28 +141,37 @@ impl Comparison<'_> {
                 self.compare_submission(job, &submission, &mut overlap).await?;
             }
         }
-        if job.program.is_none() {
+        if job.program.is_none() || (job.accepts_calls && self.inputs.partition_prefix().is_some()) {
             overlap.add_ids(self.client.list_launches(job.number).await?.keys(), self.inputs);
-            overlap.has_shared_ids = overlap.has_shared_ids && self.may_have_same_program(job).await?;
+        } else if job.accepts_calls {
+            let ids = self.inputs.iter_ids().cloned().collect();
+            overlap.add_ids(self.client.find_launches(job.number, ids).await?.keys(), self.inputs);
         }
+        overlap.has_shared_ids = overlap.has_shared_ids && self.may_have_same_program(job, &retries).await?;
         if overlap.has_shared_ids && self.inputs.single_input_hash().is_some() {
-            overlap.has_shared_ids = self.compare_inputs(job).await?.differing_id.is_none();
+            overlap.has_shared_ids = self.find_differing_input(job).await?.is_none();
         }
         Ok(overlap)
     }
 
     /// No client waits for a detached job, so the next run of its program removes it from the unreleased jobs.
-    async fn release_if_finished(&self, job: &JobRecord) -> Result<bool> {
-        let shards = self.client.get_progress_by_shard(job.number).await?;
-        if shards.iter().any(|(_, progress)| progress.finished_count() < progress.get_final_result_count()) {
+    async fn release_if_finished(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<bool> {
+        for retry in retries {
+            if self.client.is_resumable(retry).await? {
+                return Ok(false);
+            }
+        }
+        if self.client.has_unfinished_programs(job, retries).await? {
             return Ok(false);
         }
-        let event = JobEvent::Finished { submission_count: job.submission_count };
-        self.client.update_job(&job.name, event).await.map(|_| true)
+        for record in retries.iter().chain([job]).filter(|record| record.run_phase == RunPhase::Detached) {
+            self.client.update_job(&record.name, JobEvent::Finished(record.get_version())).await?;
+        }
+        Ok(true)
     }
 
     async fn compare_submission(&self, job: &JobRecord, submission: &Submission, overlap: &mut Overlap) -> Result<()> {
-        if submission.key == self.key {
+        if submission.key == self.opening.key {
             overlap.has_shared_ids |= self.inputs.count_programs() != Some(0);
             return Ok(());
         }
@@ -169,29 +206,35 @@ impl Comparison<'_> {
         Ok(ids)
     }
 
-    /// A job of format version 1 has no file name, so an equal input must stand in for it.
-    async fn may_have_same_program(&self, job: &JobRecord) -> Result<bool> {
-        let code_hash = self.client.find_definition(job.number).await?.map(|stored| compute_code_hash(&stored.module));
-        Ok(code_hash == Some(compute_code_hash(&self.definition.module))
-            || self.inputs.partition_prefix().is_some()
-            || self.compare_inputs(job).await?.has_equal_input)
+    /// A job of format version 1 has neither a file name nor a source, so it may have any program.
+    async fn may_have_same_program(&self, job: &JobRecord, retries: &[JobRecord]) -> Result<bool> {
+        let submitted = &self.opening.program;
+        for record in retries.iter().chain([job]) {
+            let Some(stored) = &record.program else { return Ok(true) };
+            if stored.code_hash == submitted.code_hash
+                || (stored.file_name.is_some() && stored.file_name == submitted.file_name)
+                || (!stored.has_current_hash()
+                    && self.client.compare_source(record.number, submitted.code_hash).await? != Some(false))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    async fn compare_inputs(&self, job: &JobRecord) -> Result<InputComparison> {
-        let mut comparison = InputComparison::default();
+    /// Returns the id of a program that `job` has launched with another input.
+    async fn find_differing_input(&self, job: &JobRecord) -> Result<Option<String>> {
         let mut chunks = self.inputs.clone().into_launches(self.client);
         while let Some(launches) = chunks.next().await? {
             let ids = launches.iter().map(|launch| launch.program_id.clone()).collect();
             let input_hashes = self.client.find_launches(job.number, ids).await?;
             for launch in launches {
-                match input_hashes.get(&launch.program_id) {
-                    Some(&hash) if hash == launch.input_hash => comparison.has_equal_input = true,
-                    Some(_) => _ = comparison.differing_id.get_or_insert(launch.program_id),
-                    None => {}
+                if input_hashes.get(&launch.program_id).is_some_and(|&hash| hash != launch.input_hash) {
+                    return Ok(Some(launch.program_id));
                 }
             }
         }
-        Ok(comparison)
+        Ok(None)
     }
 
     /// Returns the job's definition if the run may resume it.
@@ -201,19 +244,21 @@ impl Comparison<'_> {
             return refuse(OverlapReason::Cancelled);
         } else if job.run_phase == RunPhase::Delivered {
             return refuse(OverlapReason::Delivered);
-        } else if job.run_phase == RunPhase::Detached || self.client.has_live_client(job).await? {
+        } else if job.run_phase >= RunPhase::Detached && job.open_submission_count == 0 {
+            return refuse(if job.retries.is_empty() { OverlapReason::Running } else { OverlapReason::Retried });
+        } else if self.client.has_live_client(job).await? {
             return refuse(OverlapReason::Running);
-        } else if job.owner.is_none() || job.run_phase == RunPhase::Released {
+        } else if job.owner.is_none() || job.run_phase >= RunPhase::Detached {
             return refuse(OverlapReason::Named);
         } else if overlap.has_other_ids {
             return refuse(OverlapReason::OtherIds);
         }
-        let stored = self.client.find_definition(job.number).await?;
-        let Some(stored) = stored.filter(|stored| are_equivalent(stored, self.definition)) else {
-            return refuse(OverlapReason::OtherDefinition);
+        let stored = match self.client.find_definition(job.number).await? {
+            Some(stored) if self.client.are_equivalent(job.number, &stored, &self.opening.definition).await? => stored,
+            _ => return refuse(OverlapReason::OtherDefinition),
         };
         if self.inputs.partition_prefix().is_none()
-            && let Some(id) = self.compare_inputs(job).await?.differing_id
+            && let Some(id) = self.find_differing_input(job).await?
         {
             return refuse(OverlapReason::OtherInput(id));
         }

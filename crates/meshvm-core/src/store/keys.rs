@@ -68,6 +68,8 @@ enum Space {
     RetainsInputs = 42,
     /// Job: the latest Unix time, in microseconds, of its restored results, which are not in the order of their times.
     RestoredResultTime = 43,
+    /// A bucket of commands: the name of the job that the latest of their runs without a job id has claimed.
+    LatestClaim = 47,
     /// Job: its `HomeJob` when it last had no unfinished program. An entry in the ledger takes precedence.
     FinishedJob = 48,
     /// `HistoryPosition`, and after a restore a hash: a block of the history (see `state::history`).
@@ -350,6 +352,10 @@ pub(crate) fn list_catalog_prefixes(job: JobNumber) -> [Key; 4] {
 
 pub(crate) fn encode_unreleased_job(program_hash: u128, job_name: &str) -> Key {
     join(Space::UnreleasedJob, &[&program_hash.to_be_bytes(), job_name.as_bytes()])
+}
+
+pub(crate) fn encode_latest_claim(bucket: u16) -> Key {
+    join(Space::LatestClaim, &[&bucket.to_be_bytes()])
 }
 
 pub(crate) fn get_undeleted_job_prefix() -> Key {

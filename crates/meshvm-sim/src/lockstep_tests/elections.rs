@@ -166,7 +166,8 @@ fn disk_of_another_history_is_detected_behind_an_equal_entry() {
     let old_images = cluster.copy_disks();
     let [(lost_images, lost_entry), (_, last_entry)] = [1, 2].map(|days| {
         [FIRST_LEADER, CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
-        let retention = ShardRequest::SetRetention(Some(Duration::from_secs(days * 86_400)));
+        let duration = Some(Duration::from_secs(days * 86_400));
+        let retention = ShardRequest::SetRetention(meshvm_protocol::RetentionSetting { duration, version: 1 });
         for request in [retention, ShardRequest::GetRetention, ShardRequest::GetRetention] {
             cluster.run_for(Duration::from_secs(3), |_, _, _| true);
             let request = Request::Shard(ShardId::METADATA, request);

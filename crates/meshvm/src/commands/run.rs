@@ -67,6 +67,7 @@ pub(super) async fn execute_plan(
 /// no catchable signal gives an exit status that would make a caller repeat the command.
 async fn complete_run(mut run: JobRun, is_detached: bool, options: &GlobalOptions) -> Result<ExitCode> {
     let summary = run.summarize().await?;
+    summary.missing_results.describe_cause(&summary.job_id).inspect(|cause| tracing::warn!("{cause}"));
     print_summary(&summary, is_detached, options)?;
     run.confirm_delivery().await.map_err(|error| explain_interruption(error.into(), &run))?;
     let (mut terminations, mut interrupts) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -4,8 +4,10 @@
 
 use std::path::Path;
 
+use meshvm_admin::ClusterOptions;
+
 use crate::RestoredCluster;
-use crate::support::Finished;
+use crate::support::{Finished, TestCluster};
 
 const PROGRAM_COUNT: usize = 40;
 
@@ -24,6 +26,39 @@ fn jobs_of_format_version_1_are_resumed_after_a_backup_and_a_restore() {
     let source = start_cluster();
     source.run_client("backup backup").assert_success();
     check_repeated_commands(source.restore_backup());
+}
+
+#[test]
+fn job_of_format_version_1_refuses_its_ids_with_other_code_and_other_inputs() {
+    let source = start_cluster();
+    let inputs = std::fs::read_to_string(source.sandbox.get_path("unnamed.jsonl")).unwrap();
+    source.sandbox.write_file("unnamed.jsonl", inputs.replace("}}", r#", "amount": 1}}"#));
+    source.run_client("run edited.py --inputs unnamed.jsonl").assert_error("other code");
+}
+
+/// `stored_jobs_2.tar.zst` has a backup of three interrupted jobs that release 0.2.0 wrote, and their files.
+#[test]
+fn jobs_of_format_version_2_are_recognized_by_their_code() {
+    let cluster = TestCluster::start(ClusterOptions::new(3));
+    let decoder = zstd::Decoder::new(&include_bytes!("stored_jobs_2.tar.zst")[..]).unwrap();
+    tar::Archive::new(decoder).unpack(cluster.sandbox.scope.directory()).unwrap();
+    let run_client = |arguments: &str| cluster.run_client(&arguments.split_whitespace().collect::<Vec<_>>());
+    run_client("restore backup").assert_success();
+    let source = std::fs::read_to_string(cluster.sandbox.get_path("count.py")).unwrap();
+    cluster.sandbox.write_file("renamed.py", &source);
+    cluster.sandbox.write_file("count.py", source.replace("amount=1", "amount=2"));
+    cluster.sandbox.write_file("other.py", "def main(request):\n    pass");
+
+    run_client("run count.py --inputs unnamed.jsonl").assert_error("other code");
+    run_client("run other.py --inputs unnamed.jsonl").assert_success();
+    for job_id in ["named", "http"] {
+        let command = format!("run renamed.py --inputs {job_id}.jsonl");
+        run_client(&command).assert_error(&format!("--job-id {job_id}"));
+        run_client(&format!("{command} --job-id {job_id}")).assert_success();
+    }
+    run_client("run renamed.py --inputs unnamed.jsonl").assert_success();
+    let records = run_client("export").assert_success().parse_json_lines();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record["value"]["count"])), [1; 3 * PROGRAM_COUNT]);
 }
 
 fn check_repeated_commands(run_client: impl Fn(&str) -> Finished) {

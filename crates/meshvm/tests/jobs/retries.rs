@@ -168,9 +168,11 @@ fn retry_without_recorded_ids_is_resumed_with_later_failures() {
         allows_empty: false,
         source: None,
         submitter: None,
+        input_job: None,
         retry_claim: Some(RetryClaim {
             job_name: job.name,
             earlier_retry_count: 0,
+            has_partial_writes: false,
             replaced_counts: Some([(Status::Failed, 10)].into()),
         }),
     };

@@ -1,5 +1,6 @@
 //! `meshvm cluster recover`, `accept-disks` and `wait` with real processes.
 
+mod abandoned_retries;
 mod old_disks;
 mod restarts;
 #[path = "../support/mod.rs"]

@@ -161,9 +161,13 @@ async fn retry_job(client: &Client, arguments: RetryArguments, options: &GlobalO
     match plan {
         Some(plan) => super::run::execute_plan(client, plan, output, options).await,
         None if arguments.detach => {
-            let summary = serde_json::json!({"job_id": arguments.id, "program_count": 0, "new_count": 0});
+            let missing = client.find_missing_results(&arguments.id).await?;
+            let cause = missing.describe_cause(&arguments.id).inspect(|cause| tracing::warn!("{cause}"));
+            let summary = serde_json::json!({
+                "job_id": arguments.id, "program_count": 0, "new_count": 0, "unknown_count": missing.abandoned_count
+            });
             writeln!(std::io::stdout(), "{}", if options.json { summary.to_string() } else { arguments.id })?;
-            Ok(ExitCode::SUCCESS)
+            Ok(exit_code::from_success(cause.is_none()))
         }
         None => write_results(client, &arguments.id, output, &[], options).await,
     }

@@ -1,5 +1,6 @@
 //! Client requests to the metadata shard, which names and numbers jobs. It is on no hop's path.
 
+mod retention;
 mod retries;
 mod submissions;
 mod unreleased_jobs;
@@ -7,8 +8,10 @@ mod version_1;
 
 use std::ops::ControlFlow;
 
+use meshvm_protocol::format::decode_as_version;
 use meshvm_protocol::{
-    HistoryState, JobDefinition, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response, ShardRequest,
+    HistoryState, JobDefinition, JobEvent, JobNumber, JobPhase, JobRecord, NAME_BYTES_MAX, RequestError, Response,
+    ShardRequest,
 };
 use twox_hash::XxHash3_128;
 
@@ -20,7 +23,8 @@ use crate::state::Shard;
 use crate::store::{Key, Memtable, TableReader, keys};
 
 const PAGE_LENGTH: usize = 1000;
-/// Precedes a stored `JobRecord`. A record of format version 1 starts with the length of its name, which is never 0.
+/// Precedes a stored `JobRecord` twice, and one of format version 2 once. A record starts with the length of its name,
+/// which is never 0.
 const RECORD_MARKER: u8 = 0;
 
 /// Returns the writes that `request` makes, and the response to send once they are committed.
@@ -43,7 +47,10 @@ pub(crate) fn decide_catalog_request(
         ShardRequest::GetJobDefinition { job } => read_definition(job, reader)?,
         ShardRequest::UpdateJob { name, event } => {
             let mut job = catalog.get_job(name)?;
-            job.apply_event(event);
+            match event {
+                JobEvent::Expire { retention_version, .. } if !catalog.may_expire(&job, retention_version)? => {}
+                event => job.apply_event(event),
+            }
             if job.phase == JobPhase::Deleted
                 && let Some(busy_error) = catalog.delete_submissions(job.number)?
             {
@@ -56,13 +63,8 @@ pub(crate) fn decide_catalog_request(
         ShardRequest::GetJobSource { job } => {
             Response::JobSource(reader.get_inline(&keys::encode_job_source(job))?.map(decode).transpose()?)
         }
-        ShardRequest::GetRetention => {
-            Response::Retention(reader.get_inline(&keys::encode_retention())?.map_or(Ok(None), decode)?)
-        }
-        ShardRequest::SetRetention(retention) => {
-            catalog.writes.put(keys::encode_retention(), encode(&retention)[..].into());
-            Response::Retention(retention)
-        }
+        ShardRequest::GetRetention => Response::Retention(catalog.read_retention()?),
+        ShardRequest::SetRetention(setting) => Response::Retention(catalog.replace_retention(setting)?),
         ShardRequest::Submission { job_name, request } => catalog.decide_submission_request(job_name, request)?,
         _ => return Err(create_invalid_failure("the metadata shard holds only the job catalog".to_owned())),
     };
@@ -77,7 +79,8 @@ pub(crate) fn read_last_job(shard: &Shard, reader: &TableReader<'_>) -> Result<J
 
 pub(crate) fn decode_job(value: &[u8]) -> Result<JobRecord, FatalError> {
     match value {
-        [RECORD_MARKER, record @ ..] => decode(record),
+        [RECORD_MARKER, RECORD_MARKER, record @ ..] => decode(record),
+        [RECORD_MARKER, record @ ..] => decode_as_version(2, || decode(record)),
         record => version_1::decode_job(record),
     }
 }
@@ -92,7 +95,7 @@ struct Catalog<'a> {
 impl Catalog<'_> {
     fn find_job(&self, name: &str) -> Result<Option<JobRecord>, Failure> {
         check_length("the job id", name.len(), NAME_BYTES_MAX)?;
-        Ok(self.reader.get_inline(&keys::encode_catalog(name))?.map(decode_job).transpose()?)
+        Ok(self.reader.overlay([&self.writes]).get_inline(&keys::encode_catalog(name))?.map(decode_job).transpose()?)
     }
 
     fn get_job(&self, name: String) -> Result<JobRecord, Failure> {
@@ -143,7 +146,7 @@ impl Catalog<'_> {
     }
 
     fn save_job(&mut self, job: &JobRecord) -> Result<(), FatalError> {
-        self.writes.put(keys::encode_catalog(&job.name), encode(&(RECORD_MARKER, job))[..].into());
+        self.writes.put(keys::encode_catalog(&job.name), encode(&(RECORD_MARKER, RECORD_MARKER, job))[..].into());
         self.index_job(job)
     }
 
@@ -171,7 +174,7 @@ impl Catalog<'_> {
 
     fn list_jobs(&mut self, before: Option<JobNumber>) -> Result<Response, FatalError> {
         if self.reader.get(&keys::encode_job_counter())?.is_some()
-            && let Some(busy_error) = self.index_version_1_jobs()?
+            && let Some(busy_error) = self.index_earlier_jobs()?
         {
             return Ok(Response::Error(busy_error));
         }

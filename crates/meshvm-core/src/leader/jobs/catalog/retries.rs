@@ -1,6 +1,6 @@
 //! Links a retry to the job whose programs it launches again, so that no two retries take the same result.
 
-use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryClaim, RetryLink};
+use meshvm_protocol::{JobEvent, JobRecord, RETRY_COUNT_MAX, RequestError, RetryClaim, RetryLink, RunPhase};
 
 use super::Catalog;
 use crate::leader::failure::Failure;
@@ -8,7 +8,7 @@ use crate::store::keys;
 
 impl Catalog<'_> {
     /// Checks and records the `claim` with which a submission of `retry` is opened.
-    pub(super) fn claim_retry(&mut self, retry: &JobRecord, claim: Option<&RetryClaim>) -> Result<(), Failure> {
+    pub(super) fn claim_retry(&mut self, retry: &mut JobRecord, claim: Option<&RetryClaim>) -> Result<(), Failure> {
         let refuse = |message: String| Err(Failure::Confirmed(RequestError::Invalid(message)));
         let linked_job = claim.filter(|claim| claim.replaced_counts.is_some()).map(|claim| &claim.job_name);
         match &retry.retried_job {
@@ -20,10 +20,12 @@ impl Catalog<'_> {
         }
         let Some(claim) = claim else { return Ok(()) };
         let mut job = self.get_undeleted_job(claim.job_name.clone())?;
+        job.apply_event(JobEvent::Heartbeat);
+        job.run_phase = job.run_phase.min(RunPhase::Detached);
         if job.is_closed_by_undo() {
             return Err(Failure::Confirmed(RequestError::JobUndone));
         } else if job.retries.iter().any(|link| link.name == retry.name) {
-            return Ok(());
+            return Ok(self.save_job(&job)?);
         } else if job.retries.len() != claim.earlier_retry_count {
             return refuse(format!("another retry of job {:?} has started meanwhile; repeat the command", job.name));
         }
@@ -42,7 +44,9 @@ impl Catalog<'_> {
             }
             (Some(replaced_counts), None) => job.retries.push(RetryLink { name: retry.name.clone(), replaced_counts }),
         }
-        job.apply_event(JobEvent::Heartbeat);
+        if claim.has_partial_writes && !retry.writing_predecessors.contains(&job.name) {
+            retry.writing_predecessors.push(job.name.clone());
+        }
         Ok(self.save_job(&job)?)
     }
 

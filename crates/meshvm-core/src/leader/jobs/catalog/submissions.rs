@@ -79,7 +79,7 @@ impl Catalog<'_> {
             {
                 return Ok(Response::Job(job.clone().into()));
             }
-            if let Some(busy_error) = self.index_version_1_jobs()? {
+            if let Some(busy_error) = self.index_earlier_jobs()? {
                 return Ok(Response::Error(busy_error));
             }
             let unchecked_jobs = self.list_unchecked_jobs(opening, claim)?;
@@ -91,14 +91,25 @@ impl Catalog<'_> {
             Some(job) => job,
             None => self.create_submitted_job(job_name, opening)?,
         };
-        self.claim_retry(&job, opening.retry_claim.as_ref())?;
-        job.apply_event(JobEvent::Heartbeat);
-        job.owner = claim.map(|claim| claim.owner).or(job.owner);
+        self.claim_retry(&mut job, opening.retry_claim.as_ref())?;
+        if let Some(input_job) = &opening.input_job {
+            self.add_dependency(&job, input_job)?;
+        }
+        if let Some(claim) = claim {
+            job.owner = Some(claim.owner);
+            self.record_claim(opening, &job);
+        }
         let submission = self.find_submission(job.number, opening.key)?;
         if submission.is_none() && job.retried_job.is_some() && job.submission_count > 0 {
             self.discard_selection(&mut job, opening.retry_claim.as_ref())?;
         }
         let mut submission = submission.unwrap_or_else(|| job.add_submission(opening));
+        if submission.is_closed {
+            job.apply_event(JobEvent::Heartbeat);
+        } else {
+            job.apply_event(JobEvent::LaunchHeartbeat);
+            job.run_phase = job.run_phase.min(RunPhase::Detached);
+        }
         if let Some(upload) = &opening.first_upload {
             if let (None, Some(prefix), 0) = (submission.ids, &opening.partition_prefix, upload.list.program_count)
                 && !opening.allows_empty

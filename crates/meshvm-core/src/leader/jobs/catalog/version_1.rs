@@ -1,6 +1,6 @@
-//! Jobs of format version 1. They have no submissions and no program identity.
+//! Jobs of earlier releases. Those of format version 1 have no submissions and no program identity.
 
-use meshvm_protocol::{JobNumber, JobPhase, JobRecord, RequestError, RunPhase};
+use meshvm_protocol::{JobNumber, JobPhase, JobRecord, ProgramIdentity, RequestError, RunPhase};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, PAGE_LENGTH, RECORD_MARKER, limit_page};
@@ -55,8 +55,9 @@ impl Catalog<'_> {
 
     /// Adds a page of these jobs to the index of unreleased jobs. Returns a `Busy` error unless `reader` already shows
     /// the complete index.
-    pub(super) fn index_version_1_jobs(&mut self) -> Result<Option<RequestError>> {
-        let stored = self.reader.get_inline(&keys::encode_catalog_migration())?;
+    pub(super) fn index_earlier_jobs(&mut self) -> Result<Option<RequestError>> {
+        let migration_key = keys::extend(&keys::encode_catalog_migration(), &[ProgramIdentity::HASH_VERSION]);
+        let stored = self.reader.get_inline(&migration_key)?;
         let mut migration: Migration = stored.map(decode).transpose()?.unwrap_or_default();
         if migration.is_complete {
             return Ok(None);
@@ -73,13 +74,13 @@ impl Catalog<'_> {
                 if let Some(fingerprint) = fingerprint {
                     self.writes.delete(keys::encode_fingerprint(fingerprint, &name));
                 }
-                self.index_job(&decode_job(value)?)?;
             }
+            self.index_job(&super::decode_job(value)?)?;
         }
         migration.scanned_count += page.len();
         migration.is_complete = page.len() < PAGE_LENGTH;
         let must_retry = !(migration.is_complete && self.writes.is_empty());
-        self.writes.put(keys::encode_catalog_migration(), encode(&migration)[..].into());
+        self.writes.put(migration_key, encode(&migration)[..].into());
         Ok(must_retry.then(|| create_busy_error(format!("{} jobs are indexed so far", migration.scanned_count))))
     }
 }

@@ -1,0 +1,52 @@
+//! The retention setting, and what keeps an old job from expiring.
+
+use meshvm_protocol::{JobPhase, JobRecord, RetentionSetting};
+
+use super::Catalog;
+use crate::codec::{decode, decode_next, encode};
+use crate::error::FatalError;
+use crate::leader::failure::Failure;
+use crate::store::keys;
+
+impl Catalog<'_> {
+    pub(super) fn read_retention(&self) -> Result<RetentionSetting, FatalError> {
+        let Some(mut value) = self.reader.get_inline(&keys::encode_retention())? else { return Ok(Default::default()) };
+        let duration = decode_next(&mut value)?;
+        // Format version 2 stored only the duration.
+        Ok(RetentionSetting { duration, version: if value.is_empty() { 0 } else { decode(value)? } })
+    }
+
+    /// Stores `setting` if it is the successor of the stored one, and returns the one in effect.
+    pub(super) fn replace_retention(&mut self, setting: RetentionSetting) -> Result<RetentionSetting, FatalError> {
+        let stored = self.read_retention()?;
+        if setting.version != stored.version + 1 {
+            return Ok(stored);
+        }
+        self.writes.put(keys::encode_retention(), encode(&setting)[..].into());
+        Ok(setting)
+    }
+
+    /// Checks the conditions of `JobEvent::Expire` that are not in the record of `job`.
+    pub(super) fn may_expire(&self, job: &JobRecord, retention_version: Option<u64>) -> Result<bool, Failure> {
+        for name in job.iter_dependent_jobs() {
+            if self.get_job(name.clone())?.needs_inputs() {
+                return Ok(false);
+            }
+        }
+        Ok(retention_version.is_none() || retention_version == Some(self.read_retention()?.version))
+    }
+
+    /// Records that the results of the job `input_job_name` are inputs of `job`.
+    pub(super) fn add_dependency(&mut self, job: &JobRecord, input_job_name: &str) -> Result<(), Failure> {
+        let mut input_job = self.get_job(input_job_name.to_owned())?;
+        if input_job.phase >= JobPhase::Deleting || input_job.name == job.name {
+            return Ok(());
+        }
+        for name in std::mem::replace(&mut input_job.result_consumers, vec![job.name.clone()]) {
+            if name != job.name && self.get_job(name.clone())?.needs_inputs() {
+                input_job.result_consumers.push(name);
+            }
+        }
+        Ok(self.save_job(&input_job)?)
+    }
+}

@@ -1,0 +1,17 @@
+//! How a job is recognized, shared and expired.
+
+mod code_identity;
+mod expiry;
+mod late_claims;
+mod shared_jobs;
+
+use meshvm_client::Client;
+use tokio::runtime::Runtime;
+
+use crate::support::TestCluster;
+
+fn connect_client(cluster: &TestCluster) -> (Runtime, Client) {
+    let (runtime, addresses) = (Runtime::new().unwrap(), [cluster.cluster.nodes()[0].address.clone()]);
+    let client = runtime.block_on(Client::connect(&addresses, Default::default())).unwrap();
+    (runtime, client)
+}

@@ -1,0 +1,116 @@
+"""A call that has not returned is resumed or refused, and one that executes nothing is never silent."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_SECONDS, wait_until
+from test_client import COUNTER_SOURCE, build_inputs, write_program
+from test_client_lifecycle import get_count, list_job_ids, spawn_script
+
+from meshvm import Client, MeshvmError
+
+# Raises a signal when the extension module has ended the run, before the package returns to its caller.
+SIGNAL_HOOK = """
+import signal
+from meshvm._stream import CallReader
+signal.signal(signal.SIGINT, signal.default_int_handler)
+read_event = CallReader.read_event
+def read_event_and_raise_signal(reader):
+    is_last = "result_count" in reader.summary
+    has_event = read_event(reader)
+    if is_last:
+        signal.raise_signal({signal_number})
+    return has_event
+CallReader.read_event = read_event_and_raise_signal
+"""
+
+
+def run_script(address: str, statements: str) -> int:
+    with spawn_script(address, statements) as process:
+        print(process.communicate(timeout=TIMEOUT_SECONDS)[1])
+        return process.returncode
+
+
+@pytest.mark.parametrize(
+    ("call", "signal_number"),
+    [
+        ("list(client.run({}))", signal.SIGINT),
+        ("client.run({})", signal.SIGINT),
+        ("client.run({}).to_pandas()", signal.SIGINT),
+        ("client.launch({})", signal.SIGINT),
+        ("client.launch({})", signal.SIGKILL),
+        ("client.run({}).wait()", signal.SIGKILL),
+    ],
+)
+def test_call_that_ends_by_a_signal_is_not_executed_again(
+    client: Client, address: str, tmp_path: Path, call: str, signal_number: int
+) -> None:
+    program, earlier_job_ids = write_program(tmp_path, COUNTER_SOURCE), list_job_ids(client)
+    request = {"partition": tmp_path.name, "hop_count": 1}
+    statement = call.format(f"{str(program)!r}, input={request}")
+    assert run_script(address, SIGNAL_HOOK.format(signal_number=signal_number) + statement) == -signal_number
+    (job_id,) = list_job_ids(client) - earlier_job_ids
+    if signal_number == signal.SIGKILL:
+        with pytest.raises(MeshvmError, match=job_id):
+            client.run(program, input=request)
+        client.run(program, input=request, job_id=job_id)
+    else:
+        client.run(program, input=request)
+    assert get_count(client, tmp_path.name) == 1
+
+
+def test_interrupted_retry_is_not_executed_again(client: Client, address: str, tmp_path: Path) -> None:
+    source = "from meshvm import add, hop\ndef main(name):\n    hop(name)\n    add('counter', 'count', 1)\n    1 / 0"
+    client.run(write_program(tmp_path, source), input="retried", job_id="retried").wait()
+    statement = "client.get_job('retried').retry(repeat_writes=True).wait()"
+    assert run_script(address, SIGNAL_HOOK.format(signal_number=signal.SIGINT) + statement) == -signal.SIGINT
+    for expected_count in (2, 3, 4):
+        client.get_job("retried").retry(repeat_writes=True).wait()
+        assert get_count(client, "retried") == expected_count
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "launch()",
+        "import atexit; atexit.register(launch)",
+        "import multiprocessing; multiprocessing.get_context('fork').Process(target=launch).start()",
+    ],
+)
+def test_process_that_exits_after_its_call_starts_a_new_job_each_time(
+    client: Client, address: str, tmp_path: Path, statement: str
+) -> None:
+    program, request = write_program(tmp_path, COUNTER_SOURCE), {"partition": tmp_path.name, "hop_count": 1}
+    arguments = f"{str(program)!r}, input={request}, output={str(tmp_path / 'results.jsonl')!r}"
+    for expected_count in (1, 2):
+        assert run_script(address, f"launch = lambda: client.run({arguments})\n{statement}") == 0
+        assert get_count(client, tmp_path.name) == expected_count
+
+
+def test_call_after_a_dropped_iterator_is_refused(client: Client, tmp_path: Path) -> None:
+    program, request = write_program(tmp_path, COUNTER_SOURCE), {"partition": "dropped", "hop_count": 1}
+    job_id = client.run(program, input=request).job.id
+    with pytest.raises(MeshvmError, match=f"(?s)not read.*--job-id {job_id}"):
+        _ = client.run(program, input=request)
+    wait_until(lambda: get_count(client, "dropped") == 1)
+
+
+def test_retry_after_a_dropped_iterator_begins_the_next(client: Client, tmp_path: Path) -> None:
+    job = client.launch(write_program(tmp_path, "def main(request):\n    1 / 0"), input=0, job_id="dropped-retry")
+    for _ in range(2):
+        assert job.retry().job == job
+    assert len(job.get_status()["retries"]) == 2
+
+
+def test_crash_before_the_first_result_is_resumed(client: Client, address: str, tmp_path: Path) -> None:
+    program, inputs = write_program(tmp_path, COUNTER_SOURCE), list(build_inputs("crashed", [1] * 4))[1:]
+    assert run_script(address, f"results = client.run({str(program)!r}, {inputs})\n1 / 0") == 1
+    assert len(list(client.run(program, inputs))) == get_count(client, "crashed") == 3
+
+
+def test_parameters_of_none_are_those_of_the_job(client: Client, tmp_path: Path) -> None:
+    source = "from meshvm import get_parameters\ndef main(request):\n    print(get_parameters())\n    1 / 0"
+    job = client.launch(write_program(tmp_path, source), input=0, job_id="parameters", parameters=5)
+    assert [result.output for result in job.retry(parameters=None)] == ["5\n"]
+    assert client.call(job.id, id="call", input=None, parameters=None).output == "5\n"
