@@ -123,6 +123,18 @@ def test_type_with_an_unknown_meaning_is_refused(import_values):
     assert import_values(flags) == [{"flag": True}, {"flag": False}]
 
 
+def test_dicts_in_a_data_frame_keep_their_own_keys(client):
+    def import_frame(values, **options):
+        client.import_records(pandas.DataFrame({"partition": "dicts", "key": ["a", "b"], "value": values}), **options)
+        return [value for _, value in client.scan("dicts")]
+
+    values = [{"scans": [{"city": "Kiel"}, {"dock": 1}]}, None]
+    assert import_frame(values) == values
+    import_frame([{"grams": 1, "status": "ok"}] * 2)
+    merged_values = import_frame([{"grams": 5}, {"status": "lost"}], merge=True)
+    assert merged_values == [{"grams": 5, "status": "ok"}, {"grams": 1, "status": "lost"}]
+
+
 def test_polars_columns_without_a_value_are_imported(import_values):
     frame = polars.DataFrame({"key": ["a"], "time": [None], "scans": [[]], "address": [{"city": None}]})
     assert import_values(frame) == [{"time": None, "scans": [], "address": {"city": None}}]

@@ -15,6 +15,11 @@ pub enum ClientError {
     ShardUnavailable { shard: ShardId, timeout: Duration, causes: String },
     #[error("the shards did not reach a consistent cut within {0:.0?}; see `meshvm cluster status`")]
     CutTimeout(Duration),
+    #[error(
+        "token {name:?} is revoked, but the nodes {nodes:?} may still accept it until they reach a peer. Repeat the \
+         command once they answer or are removed"
+    )]
+    RevocationPending { name: String, nodes: Vec<u32> },
     /// The cluster refused the request, and would refuse it again.
     #[error(transparent)]
     Refused(#[from] RequestError),

@@ -56,7 +56,7 @@ impl Client {
         Ok(TokenList { tokens: tokens.collect() })
     }
 
-    /// Succeeds also if the token was revoked recently.
+    /// Succeeds once every member refuses the token, also if the token was revoked recently.
     pub async fn revoke_token(&self, name: String) -> Result<TokenChange> {
         if name == CLUSTER_TOKEN_NAME {
             let message = format!("token {name:?} cannot be revoked; replace the file `token` on the nodes instead");
@@ -66,6 +66,12 @@ impl Client {
         let token = table.valid.iter().chain(table.revoked.iter().rev()).find(|token| token.name == name);
         let &NamedToken { role, hash, .. } = token.ok_or_else(|| RequestError::TokenNotFound(name.clone()))?;
         let pending_nodes = self.change_tokens(TokenRequest::Revoke(hash)).await?;
+        if !pending_nodes.is_empty() {
+            return Err(ClientError::RevocationPending {
+                name,
+                nodes: pending_nodes.iter().map(|node| node.0).collect(),
+            });
+        }
         Ok(TokenChange { name, role, token: None, pending_nodes })
     }
 

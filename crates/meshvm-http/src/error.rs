@@ -53,6 +53,7 @@ impl From<ClientError> for ApiError {
             ClientError::Unreachable { .. }
             | ClientError::ShardUnavailable { .. }
             | ClientError::CutTimeout(_)
+            | ClientError::RevocationPending { .. }
             | ClientError::Refused(RequestError::CutClosed(_) | RequestError::ImportClosed(_)) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
             }

@@ -66,6 +66,13 @@ impl TokenTable {
         Ok(true)
     }
 
+    /// For a table that may lack revocations.
+    pub fn revoke_all(&mut self, next_map_version: u64) {
+        self.revoked.append(&mut self.valid);
+        self.change_count += 1;
+        self.map_version = next_map_version;
+    }
+
     fn check_new_name(&self, name: &str) -> Result<(), String> {
         let is_allowed = |character: char| character.is_ascii_alphanumeric() || "._@-".contains(character);
         let has_valid_start = name.starts_with(|character: char| character.is_ascii_alphanumeric());

@@ -6,9 +6,9 @@
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::{error, fmt};
 
 use rcgen::{
@@ -55,6 +55,24 @@ struct SharedCredentials {
     directory: PathBuf,
     secrets: RwLock<Arc<Secrets>>,
     authenticator: Authenticator,
+    /// Absent on a node, which reads its files again only at SIGHUP.
+    client_files: Option<ClientFiles>,
+}
+
+/// A client follows its files, so that it outlives a rotation.
+struct ClientFiles {
+    explicit_token: Option<String>,
+    loaded_versions: Mutex<FileVersions>,
+}
+
+/// The inode, length and modification time of each file.
+type FileVersions = [Option<(u64, u64, i64, i64)>; 2];
+
+fn read_file_versions(directory: &Path) -> FileVersions {
+    let read_version = |name| {
+        directory.join(name).metadata().ok().map(|file| (file.ino(), file.len(), file.mtime(), file.mtime_nsec()))
+    };
+    [AUTHORITY_FILE, TOKEN_FILE].map(read_version)
 }
 
 struct Secrets {
@@ -79,21 +97,26 @@ impl Credentials {
     /// Like [`Self::load_for_client`], but `token` replaces the file of that name unless it is blank.
     pub fn load_with_token(directory: &Path, token: Option<&str>) -> Result<Self, CredentialsError> {
         let token = token.map(str::trim).filter(|token| !token.is_empty());
-        Ok(Self::new(directory, Secrets::load_files(directory, token, false)?))
+        let files = ClientFiles {
+            explicit_token: token.map(str::to_owned),
+            loaded_versions: read_file_versions(directory).into(),
+        };
+        Ok(Self::new(directory, Secrets::load_files(directory, token, false)?, Some(files)))
     }
 
     /// Reads all four files from `directory`. The result also works for client connections.
     pub fn load_for_node(directory: &Path) -> Result<Self, CredentialsError> {
-        Ok(Self::new(directory, Secrets::load_files(directory, None, true)?))
+        Ok(Self::new(directory, Secrets::load_files(directory, None, true)?, None))
     }
 
-    fn new(directory: &Path, secrets: Secrets) -> Self {
+    fn new(directory: &Path, secrets: Secrets, client_files: Option<ClientFiles>) -> Self {
         let authenticator = Authenticator::default();
         authenticator.set_cluster_tokens(&secrets.tokens);
         Self(Arc::new(SharedCredentials {
             directory: directory.to_owned(),
             secrets: Arc::new(secrets).into(),
             authenticator,
+            client_files,
         }))
     }
 
@@ -108,6 +131,16 @@ impl Credentials {
     }
 
     fn get_secrets(&self) -> Arc<Secrets> {
+        if let Some(files) = &self.0.client_files {
+            let (versions, mut loaded_versions) =
+                (read_file_versions(&self.0.directory), files.loaded_versions.lock().unwrap());
+            // Invalid files may be half written, and will then change again.
+            if std::mem::replace(&mut *loaded_versions, versions) != versions
+                && let Ok(secrets) = Secrets::load_files(&self.0.directory, files.explicit_token.as_deref(), false)
+            {
+                *self.0.secrets.write().unwrap() = Arc::new(secrets);
+            }
+        }
         self.0.secrets.read().unwrap().clone()
     }
 

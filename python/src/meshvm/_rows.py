@@ -20,10 +20,43 @@ Rows = FilePath | Table | Iterable[Mapping[str, Any]]
 
 
 def prepare_table(table: Any) -> Any:
-    """Return `table` without the Polars types that its Arrow stream would misrepresent."""
-    polars = sys.modules.get("polars")
-    if polars is None or not isinstance(table, polars.DataFrame):
-        return table
+    """Return `table` without the columns that its Arrow stream would misrepresent."""
+    for name, prepare_frame in [("pandas", _prepare_pandas_frame), ("polars", _prepare_polars_frame)]:
+        if (module := sys.modules.get(name)) and isinstance(table, module.DataFrame):
+            return prepare_frame(table)
+    return table
+
+
+def _prepare_pandas_frame(frame: Any) -> Any:
+    """Convert dicts with different keys to JSON. As one struct, each would get the keys of all others as nulls."""
+    columns = [column for _, column in frame.items()]
+    indexes = [index for index, column in enumerate(columns) if column.dtype == object and _has_mixed_keys(column)]
+    if not indexes:
+        return frame
+    import pyarrow
+
+    frame = frame.copy(deep=False)
+    for index in indexes:
+        frame.isetitem(index, columns[index].map(encode_value, na_action="ignore"))
+    table = pyarrow.Table.from_pandas(frame)
+    schema = table.schema
+    for index in indexes:
+        schema = schema.set(index, schema.field(index).with_metadata({"ARROW:extension:name": "arrow.json"}))
+    return pyarrow.Table.from_arrays(table.columns, schema=schema)
+
+
+def _has_mixed_keys(values: Iterable[Any]) -> bool:
+    containers = [value for value in values if isinstance(value, (dict, list, tuple))]
+    dicts = [value for value in containers if isinstance(value, dict)]
+    if not dicts:
+        return bool(containers) and _has_mixed_keys(element for value in containers for element in value)
+    if any(value.keys() != dicts[0].keys() for value in dicts):
+        return True
+    return any(_has_mixed_keys([value[key] for value in dicts]) for key in dicts[0])
+
+
+def _prepare_polars_frame(table: Any) -> Any:
+    polars = sys.modules["polars"]
 
     def convert_type(name: str, dtype: Any) -> Any:
         # The stream has the memory address of each object.

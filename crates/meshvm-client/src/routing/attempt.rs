@@ -112,6 +112,9 @@ impl Attempt<'_> {
                 if let (None, None) = tokio::join!(link.probe_status(pacer), control_link.probe_status(pacer))
                     && self.detects_disconnection
                 {
+                    // After a partition, TCP's retransmission backoff would keep these silent for many seconds.
+                    link.disconnect();
+                    control_link.disconnect();
                     return;
                 }
             }

@@ -1,6 +1,6 @@
 //! Sends each request to the leader of its shard, and repeats it until a leader answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ impl Client {
         let mut attempt_timeout = INITIAL_ATTEMPT_TIMEOUT;
         let mut causes = BTreeMap::new();
         let (mut failure_count, mut gateway_failure_count) = (0, 0);
-        let mut disconnected_node = None;
+        let mut disconnected_nodes = BTreeSet::new();
         loop {
             let topology = self.get_topology();
             let replicas = topology.map.get_replicas(shard);
@@ -71,7 +71,7 @@ impl Client {
                 shard,
                 node,
                 uses_gateway,
-                detects_disconnection: disconnected_node.is_none(),
+                detects_disconnection: !disconnected_nodes.contains(&node),
             };
             let retry = match stopwatch.run_with_timeout(time_limit, attempt.send_request(&request)).await {
                 Some(Ok(Response::Error(error))) => return Err(error.into()),
@@ -85,7 +85,7 @@ impl Client {
             };
             let (suggested_node, busy_delay) = match retry {
                 Retry::NotLeader(leader) => {
-                    if leader == disconnected_node
+                    if leader.is_some_and(|leader| disconnected_nodes.contains(&leader))
                         && stopwatch.read_elapsed() >= DETOUR_DELAY
                         && let Some(links) = leader.and_then(|leader| topology.nodes.get(&leader))
                     {
@@ -102,7 +102,8 @@ impl Client {
                 Retry::Disconnected(_) | Retry::Unreachable => {
                     gateway_failure_count += 1;
                     let had_detour = topology.nodes[&node].detour.lock().unwrap().take().is_some();
-                    disconnected_node = (!uses_gateway && !had_detour).then_some(node);
+                    disconnected_nodes.remove(&node);
+                    disconnected_nodes.extend((!uses_gateway && !had_detour).then_some(node));
                     (None, None)
                 }
             };

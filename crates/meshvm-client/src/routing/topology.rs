@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meshvm_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
+use meshvm_protocol::{ClusterId, ClusterMap, NodeId, Request, Response, ShardId};
 use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
@@ -25,6 +25,13 @@ pub(super) struct NodeLinks {
     pub detour: Mutex<Option<(NodeId, Instant)>>,
 }
 
+impl NodeLinks {
+    fn new(address: &str, cluster_id: ClusterId, options: &ClientOptions) -> Arc<Self> {
+        let create_link = || Link::new(address, Some(cluster_id), &options.credentials);
+        Arc::new(Self { control: create_link(), data: create_link(), detour: Mutex::default() })
+    }
+}
+
 pub(super) struct Topology {
     pub map: ClusterMap,
     pub nodes: BTreeMap<NodeId, Arc<NodeLinks>>,
@@ -39,9 +46,7 @@ impl Topology {
         options: &ClientOptions,
     ) -> Arc<Self> {
         let nodes = map.members.iter().map(|(&node, member)| {
-            let create_link = || Link::new(&member.address, Some(map.cluster_id), &options.credentials);
-            let create_links =
-                || Arc::new(NodeLinks { control: create_link(), data: create_link(), detour: Mutex::default() });
+            let create_links = || NodeLinks::new(&member.address, map.cluster_id, options);
             (node, old_nodes.get(&node).cloned().unwrap_or_else(create_links))
         });
         Arc::new(Self { nodes: nodes.collect(), gateways: Gateways::new(&map, options), map })
@@ -76,7 +81,8 @@ impl Client {
         }
     }
 
-    /// Asks `node`, which has not served a request, and a random member for a later map, in the background.
+    /// Asks `node`, which has not served a request, a random member and a random seed address for a later map, in the
+    /// background. All members that the client knows may have been removed.
     pub(super) fn refresh_map(&self, node: NodeId) {
         let mut last_refresh_at = self.shared.last_refresh_at.lock().unwrap();
         if last_refresh_at.is_some_and(|instant| instant.elapsed() < REFRESH_INTERVAL) {
@@ -84,8 +90,13 @@ impl Client {
         }
         *last_refresh_at = Some(Instant::now());
         let topology = self.get_topology();
-        for links in topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut rand::rng())) {
-            let (client, links) = (self.clone(), links.clone());
+        let seed_address = self.shared.seed_addresses.iter().choose(&mut rand::rng());
+        let seed_links = seed_address.filter(|address| topology.map.find_node(address).is_none());
+        let seed_links = seed_links.map(|address| NodeLinks::new(address, topology.map.cluster_id, self.options()));
+        let member_links =
+            topology.nodes.get(&node).into_iter().chain(topology.nodes.values().choose(&mut rand::rng()));
+        for links in member_links.cloned().chain(seed_links) {
+            let client = self.clone();
             tokio::spawn(async move {
                 let response = links.control.send_within(&Request::GetClusterMap, client.options().connect_timeout);
                 if let Ok(Response::ClusterMap(map)) = response.await {

@@ -23,6 +23,11 @@ pub(crate) struct State {
     pub(crate) paused_node: Option<NodeId>,
     /// The same, but it answers the requests that other nodes forward.
     pub(crate) node_cut_off_from_client: Option<NodeId>,
+    /// No node answers. A connection that has lost a request stays silent afterwards, as in TCP's retransmission backoff.
+    pub(crate) is_partitioned: bool,
+    pub(crate) dropped_launch_count: usize,
+    /// The nodes answer with this map.
+    pub(crate) later_map: Option<ClusterMap>,
     pub(crate) forwarded_request_count: usize,
     /// This node claims to lead in epoch 0.
     pub(crate) stale_leader: Option<NodeId>,
@@ -85,25 +90,36 @@ impl MockCluster {
     }
 
     async fn serve_connection(self, socket: TcpStream, node: NodeId) -> Result<(), TransportError> {
+        while self.lock_state().is_partitioned {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         let cluster_id = self.lock_state().replacement_cluster_id.unwrap_or(self.map.cluster_id);
         let identity = ServerIdentity { cluster_id, node, credentials: None };
         let Accepted::Frames(_, mut reader, mut writer, _) = accept(socket, &identity).await? else { return Ok(()) };
         let (sender, mut responses) = mpsc::unbounded_channel();
+        let mut is_silent = false;
         loop {
-            tokio::select! {
-                           Some(response) = responses.recv() => writer.send::<(CallId, Response)>(&response).await?,
-                           call = reader.read::<(CallId, Request)>() => {
-                               let (id, request) = call?;
-                               let mut state = self.lock_state();
-            if state.node_cut_off_from_client != Some(node) && let Some((delay, response)) = state.answer_request(&self.map, node, request) {
-                                   let sender = sender.clone();
-                                   tokio::spawn(async move {
-                                       tokio::time::sleep(delay).await;
-                                       sender.send((id, response)).ok();
-                                   });
-                               }
-                           }
-                       }
+            let (id, request) = tokio::select! {
+                Some(response) = responses.recv() => {
+                    writer.send::<(CallId, Response)>(&response).await?;
+                    continue;
+                }
+                call = reader.read::<(CallId, Request)>() => call?,
+            };
+            let mut state = self.lock_state();
+            is_silent |= state.is_partitioned;
+            if is_silent {
+                state.dropped_launch_count +=
+                    usize::from(matches!(request, Request::Shard(_, ShardRequest::Launch { .. })));
+            } else if state.node_cut_off_from_client != Some(node)
+                && let Some((delay, response)) = state.answer_request(&self.map, node, request)
+            {
+                let sender = sender.clone();
+                tokio::spawn(async move {
+                    tokio::time::sleep(delay).await;
+                    sender.send((id, response)).ok();
+                });
+            }
         }
     }
 }
@@ -117,7 +133,7 @@ impl State {
         }
         let response = match request {
             _ if self.paused_node == Some(node) => return None,
-            Request::GetClusterMap => Response::ClusterMap(map.clone()),
+            Request::GetClusterMap => Response::ClusterMap(self.later_map.as_ref().unwrap_or(map).clone()),
             Request::Checkpoint | Request::CompactStore | Request::Ping => Response::Done,
             Request::Forward(destination, shard, request) => {
                 self.forwarded_request_count += 1;

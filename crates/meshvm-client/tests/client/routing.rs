@@ -158,3 +158,50 @@ async fn host_names_of_different_clusters_are_refused() {
         assert!(error.to_string().contains("different clusters"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn cut_off_leader_is_reached_through_the_third_replica_while_the_second_is_down() {
+    let cluster = MockCluster::start().await;
+    let client = connect_with_timeout(&cluster, Duration::from_secs(40)).await;
+    launch_program(&client, "a").await.unwrap();
+    cluster.lock_state().node_cut_off_from_client = Some(NodeId(1));
+    let replicas = cluster.map.get_replicas(cluster.map.locate_program(JobNumber(1), "a"));
+    cluster.lock_state().paused_node = replicas.iter().cycle().skip_while(|node| node.0 != 1).nth(1).copied();
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn request_is_not_repeated_on_a_connection_that_a_partition_has_silenced() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.connect().await;
+    for leader in [2, 3, 1] {
+        cluster.lock_state().leader = Some(NodeId(leader));
+        launch_program(&client, "a").await.unwrap();
+    }
+    cluster.lock_state().is_partitioned = true;
+    let heal_partition = async {
+        while cluster.lock_state().dropped_launch_count < 3 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        cluster.lock_state().is_partitioned = false;
+    };
+    let (new_count, ()) = tokio::join!(launch_program(&client, "b"), heal_partition);
+    assert_eq!((new_count.unwrap(), cluster.lock_state().dropped_launch_count), (1, 3));
+}
+
+#[tokio::test]
+async fn client_whose_members_are_all_replaced_asks_its_addresses() {
+    let (old, new) = (MockCluster::start().await, MockCluster::start().await);
+    new.lock_state().replacement_cluster_id = Some(old.map.cluster_id);
+    new.lock_state().later_map = Some(old.map.clone());
+    let addresses = [old.get_addresses().remove(0), new.get_addresses().remove(0)];
+    let options = ClientOptions { request_timeout: Duration::from_secs(30), ..Default::default() };
+    let client = Client::connect(&addresses, options).await.unwrap();
+    let mut map = new.map.clone();
+    (map.cluster_id, map.version, map.members) =
+        (old.map.cluster_id, 1, [(NodeId(4), new.map.members[&NodeId(1)].clone())].into());
+    map.members.extend(old.map.members.clone());
+    new.map.all_shards().for_each(|shard| map.get_replica_set_mut(shard).configuration.voters[0] = NodeId(4));
+    (old.lock_state().leader, new.lock_state().later_map) = (None, Some(map));
+    assert_eq!(launch_program(&client, "a").await.unwrap(), 1);
+}

@@ -83,6 +83,7 @@ impl Replica {
                 map.tokens = context.map.tokens.clone();
             }
             map.version = number;
+            map.tokens.revoke_all(number);
             self.shard.ledger.map = Some(encode_map(&map));
         }
         self.shard.apply_recovery_step(incarnation, RecoveryStep::AbandonPrograms)?;

@@ -110,7 +110,7 @@ fn revocation_reaches_open_connections_gateways_and_restarted_nodes() {
     assert!(!connections.iter().any(is_write_forbidden));
 
     test.cluster.get_node(NodeId(7)).kill().unwrap();
-    assert_eq!(run_with_token(&test, "", "token revoke writer --json").parse_json()["pending_nodes"], json!([7]));
+    run_with_token(&test, "", "token revoke writer").assert_error("the nodes [7] may still accept it");
     assert!(connections.iter().all(is_write_forbidden));
     test.cluster.start(TIMEOUT).unwrap();
     assert_eq!(run_with_token(&test, "", "token revoke writer --json").parse_json()["pending_nodes"], json!([]));
@@ -121,6 +121,25 @@ fn revocation_reaches_open_connections_gateways_and_restarted_nodes() {
     test.cluster.start_node(NodeId(5)).unwrap();
     wait_until("node 5 accepts the reader", TIMEOUT, || Ok(open_connection(5, &reader).is_ok())).unwrap();
     assert!(open_connection(5, &writer).is_err_and(|error| error.to_string().contains("revoked")));
+}
+
+#[test]
+fn recovery_does_not_make_a_revoked_token_valid() {
+    let directory = tempfile::tempdir().unwrap();
+    let test = start_secured_cluster(3, directory.path());
+    let token = create_token(&test, "former", "admin");
+    test.cluster.get_node(NodeId(3)).stop().unwrap();
+    run_with_token(&test, "", "token revoke former");
+    run_with_token(&test, &token, "token list").assert_error("revoked");
+    test.cluster.kill().unwrap();
+    test.cluster.nodes()[..2].iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
+    (1..=3).for_each(|id| _ = test.cluster.start_node(NodeId(id)).unwrap());
+    let is_listening =
+        || Ok(test.cluster.nodes().iter().all(|node| std::net::TcpStream::connect(&node.address).is_ok()));
+    wait_until("the nodes listen", TIMEOUT, is_listening).unwrap();
+    let recovery = run_with_token(&test, "", "cluster recover --accept-data-loss --forget-jobs").assert_success();
+    assert_eq!(run_with_token(&test, "", "token list --json").parse_json()["tokens"], json!([]));
+    assert!(recovery.stdout.contains("named token"), "{recovery:?}");
 }
 
 #[test]
@@ -162,6 +181,7 @@ fn credentials_rotate_one_node_at_a_time() {
     concatenate_files(live, &["node.pem", "node.key"], &[old]);
     run_job();
 
+    let open_clients = [None, Some(&*writer)].map(|token| Credentials::load_with_token(live, token).unwrap());
     concatenate_files(live, &["ca.pem", "token"], &[old, new]);
     update_nodes();
     concatenate_files(live, &["node.pem", "node.key"], &[new]);
@@ -170,6 +190,10 @@ fn credentials_rotate_one_node_at_a_time() {
     concatenate_files(live, &["ca.pem", "token"], &[new]);
     update_nodes();
     assert_eq!(run_with_token(&test, "", "get p k").parse_json(), json!({"count": 400}));
+    for credentials in open_clients {
+        let connection = Connection::connect(&test.cluster.nodes()[0].address, Some(&credentials));
+        tokio::runtime::Runtime::new().unwrap().block_on(connection).map(drop).unwrap();
+    }
     run_with_token(&test, &fs::read_to_string(old.join("token")).unwrap(), "get p k").assert_error("token");
     run_with_token(&test, &writer, &format!("get p k --credentials {}", old.display())).assert_error("TLS failed");
 }

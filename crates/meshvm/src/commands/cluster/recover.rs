@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::{Client, RecoveryClient};
 use meshvm_protocol::{JobEvent, JobPhase, NodeId, RecoveryError, RecoveryPlan, ShardId};
+use meshvm_transport::hash_token;
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -17,6 +18,8 @@ use crate::options::GlobalOptions;
 /// How long a shard that has lost nothing may be without a leader before the command is refused.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const REVOCATION_NOTICE: &str =
+    "shard 0 may lack a revocation, so every named token is revoked and must be created again";
 
 #[derive(Args)]
 pub(super) struct Arguments {
@@ -55,6 +58,7 @@ struct Report {
     /// The jobs that have programs without a result.
     jobs: Vec<JobReport>,
     has_forgotten_jobs: bool,
+    has_revoked_tokens: bool,
 }
 
 impl fmt::Display for ShardReport {
@@ -82,6 +86,9 @@ impl fmt::Display for Report {
         if self.has_forgotten_jobs {
             writeln!(formatter, "The ids of jobs may be lost. A `run` with such an id would run its programs again.")?;
         }
+        if self.has_revoked_tokens {
+            writeln!(formatter, "{REVOCATION_NOTICE}")?;
+        }
         write!(formatter, "The cluster is recovered. No program of an earlier job will run.")
     }
 }
@@ -103,6 +110,15 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
         let unconfirmed_shards: BTreeSet<_> = plan.unconfirmed_leaders.iter().map(|leader| leader.shard).collect();
         let lines =
             shards.iter().map(ToString::to_string).chain(unconfirmed_shards.iter().copied().map(describe_unconfirmed));
+        let credentials = transport.client.options().credentials.as_ref();
+        let has_revoked_tokens = credentials.is_some() && shards.iter().any(|shard| shard.id == ShardId::METADATA);
+        let lines = lines.chain(has_revoked_tokens.then(|| REVOCATION_NOTICE.to_owned()));
+        let own_hash = credentials.map(|credentials| hash_token(&credentials.get_token()));
+        let has_named_token = transport.client.map().tokens.valid.iter().any(|token| Some(token.hash) == own_hash);
+        ensure!(
+            !(has_revoked_tokens && has_named_token),
+            "nothing was changed; this recovery revokes every named token, so run it with the cluster's own"
+        );
         ensure!(
             arguments.accept_data_loss,
             "nothing was changed; with --accept-data-loss, every unfinished program of the cluster is abandoned{}",
@@ -110,7 +126,7 @@ pub(super) fn execute(arguments: Arguments, options: &GlobalOptions) -> Result<(
         );
         let has_forgotten_jobs = plan.execute(&transport, arguments.forget_jobs).await?;
         let jobs = list_affected_jobs(&transport.client).await?;
-        options.print_report(&Report { shards, unconfirmed_shards, jobs, has_forgotten_jobs })
+        options.print_report(&Report { shards, unconfirmed_shards, jobs, has_forgotten_jobs, has_revoked_tokens })
     })
 }
 

@@ -1,0 +1,7 @@
+# B109: a client stayed blocked after a partition had healed
+
+- **Found by:** the project (K48), and explained by the independent check of known limits.
+- **Symptom:** 20 s after a cut of 35 s.
+- **Cause:** Failed probes left the connections open, and later attempts waited on them during TCP's retransmission backoff.
+- **Fix:** Failed probes replace both connections to the node.
+- **Test:** `request_is_not_repeated_on_a_connection_that_a_partition_has_silenced`.
