@@ -334,6 +334,26 @@ BUGS = {
     "one-disk-continues-a-shard": plant_in_recovery(
         "raft/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
     ),
+    "superseded-process-counts": Bug(
+        (Edit("node/admission.rs", "process.generation <= admitted.generation", "false"),),
+        test_name="superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk",
+    ),
+    "processes-not-replayed": Bug(
+        (Edit("node/startup.rs", "processes.insert(node,", "processes.insert(self.identity.node,"),),
+        test_name="superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk",
+    ),
+    "rejoin-answer-without-processes": Bug(
+        (Edit("raft/rejoin.rs", "context.merge_processes(&answer.processes);", ""),),
+        test_name="superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk",
+    ),
+    "message-for-an-earlier-process-counts": Bug(
+        (Edit("node/messages.rs", "recipient != context.process", "false"),),
+        test_name="delayed_confirmation_from_the_leader_of_a_lost_history_does_not_cancel_the_mark",
+    ),
+    "answer-of-an-earlier-round-counts": Bug(
+        (Edit("raft/rejoin.rs", "(nonce, answer.round)", "(nonce, rejoin.round)"),),
+        test_name="delayed_duplicate_of_an_answer_does_not_make_a_peer_an_old_copy",
+    ),
     "overlapping-restarts-not-marked": plant_in_audit("raft/rejoin.rs", "if has_overlap {", "if false {"),
     "any-peer-confirms": Bug(
         (Edit("raft/mark.rs", "self.mark.merge_without_confirming(mark);", "self.mark.merge(mark);"),),

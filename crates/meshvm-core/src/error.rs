@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshvm_protocol::RequestError;
+use meshvm_protocol::{NodeId, RequestError};
 
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -18,6 +18,9 @@ pub enum FatalError {
     /// The disk has changed or lost bytes that were synced. The node sets its files aside and rebuilds from its peers.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    /// Another process runs with this node's id, as the given peer reports.
+    #[error("node {0} has admitted another process in place of this one")]
+    Superseded(NodeId),
 }
 
 pub(crate) type Result<T, E = FatalError> = std::result::Result<T, E>;

@@ -10,17 +10,20 @@
 //!
 //! [`AtomicModel`] builds on what this model establishes, and [`RejoinModel`] establishes that a log keeps its commits
 //! or is marked. [`ConfirmationModel`] checks when a marked shard serves again, [`delegates`] the stops that run on copies,
-//! and [`ReadCacheModel`] those that run on caches.
+//! and [`ReadCacheModel`] those that run on caches. [`ReplacementModel`] checks two processes of one node, and [`MoveModel`]
+//! the loss of disks during a move.
 
 mod atomic;
 mod confirmation;
 pub mod delegates;
 mod fetch;
+mod moves;
 mod properties;
 mod reachability;
 mod read_cache;
 mod recovery;
 mod rejoin;
+mod replacement;
 mod state;
 mod transitions;
 
@@ -28,12 +31,14 @@ pub use atomic::{AtomicAction, AtomicCluster, AtomicDefect, AtomicModel, HISTORY
 pub use confirmation::{
     ConfirmationAction, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, EVIDENT_ROLLBACK_STALLS,
 };
+pub use moves::{MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, REJOIN_KEEPS_COMMITS};
 pub use properties::{
     EACH_STOP_COMMITS_ONCE, GHOSTS_ARE_REBUILDABLE, RESULT_IS_REPORTED_ONCE, STATE_MATCHES_UNINTERRUPTED_RUN,
 };
 pub use reachability::{find_stuck_state, search_stuck_state};
 pub use read_cache::{CUTS_ARE_CONSISTENT, READ_IS_COMMITTED, READ_IS_FRESH, ReadCacheDefect, ReadCacheModel};
 pub use rejoin::{COMMITS_ARE_PERMANENT, DiskLosses, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel};
+pub use replacement::{ONE_PROCESS_COUNTS, ReplacementDefect, ReplacementModel};
 pub use state::{Action, Cluster};
 
 /// The bounds of the search, and the mechanism to leave out.

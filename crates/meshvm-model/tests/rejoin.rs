@@ -2,7 +2,8 @@
 
 use meshvm_model::{
     COMMITS_ARE_PERMANENT, ConfirmationCluster, ConfirmationDefect, ConfirmationModel, DiskLosses,
-    EVIDENT_ROLLBACK_STALLS, RejoinAction, RejoinCluster, RejoinDefect, RejoinModel, search_stuck_state,
+    EVIDENT_ROLLBACK_STALLS, MOVE_TOLERATES_ITS_HOST, MoveDefect, MoveModel, ONE_PROCESS_COUNTS, REJOIN_KEEPS_COMMITS,
+    RejoinAction, RejoinCluster, RejoinDefect, RejoinModel, ReplacementDefect, ReplacementModel, search_stuck_state,
 };
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -22,6 +23,12 @@ const CONFIRMATION_MODEL: ConfirmationModel =
     ConfirmationModel { transfer_count_max: 2, has_intact_shard: true, has_operator: true, defect: None };
 const THREE_NODE_MODEL: ConfirmationModel =
     ConfirmationModel { transfer_count_max: 1, has_intact_shard: false, ..CONFIRMATION_MODEL };
+
+const REPLACEMENT_MODEL: ReplacementModel =
+    ReplacementModel { replacement_count_max: 1, peer_restart_count_max: 1, generation_max: 3, defect: None };
+/// Two new processes rejoin at the same time, and reach the peers in any order.
+const RACING_MODEL: ReplacementModel =
+    ReplacementModel { replacement_count_max: 2, peer_restart_count_max: 0, ..REPLACEMENT_MODEL };
 
 fn assert_safe(model: RejoinModel) {
     let checker = model.checker().symmetry().threads(2).spawn_dfs().join();
@@ -117,4 +124,60 @@ fn reused_generation_loses_a_commit_without_any_one_rule_against_stale_confirmat
     assert_counterexample(RejoinModel { defect: Some(RejoinDefect::AnyPeerConfirms), ..model });
     assert_counterexample(RejoinModel { defect: Some(RejoinDefect::NoRevocationByAnswer), ..model });
     assert_counterexample(RejoinModel { epoch_max: 3, defect: Some(RejoinDefect::NoRevocationByVote), ..model });
+}
+
+#[test]
+fn one_process_of_a_node_counts_towards_quorums() {
+    for model in [REPLACEMENT_MODEL, RACING_MODEL] {
+        let checker = model.checker().threads(2).spawn_dfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes; run it with --release after a change to the protocol"]
+fn one_process_of_a_node_counts_towards_quorums_within_larger_bounds() {
+    for model in [
+        ReplacementModel { peer_restart_count_max: 3, ..REPLACEMENT_MODEL },
+        ReplacementModel { peer_restart_count_max: 1, ..RACING_MODEL },
+    ] {
+        let checker = model.checker().threads(2).spawn_dfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn each_rule_against_superseded_processes_is_needed() {
+    use ReplacementDefect::*;
+    for defect in [NoOrder, VolatileTable, NoTableInAnswer, SupersededAnswerCounts, NoRepeatedRejoin, NoConfirmingRound]
+    {
+        let model = match defect {
+            NoOrder => RACING_MODEL,
+            VolatileTable | NoConfirmingRound => {
+                ReplacementModel { peer_restart_count_max: 2, generation_max: 2, ..REPLACEMENT_MODEL }
+            }
+            _ => REPLACEMENT_MODEL,
+        };
+        let checker =
+            ReplacementModel { defect: Some(defect), ..model }.checker().finish_when(HasDiscoveries::AnyFailures);
+        let actions = checker.spawn_bfs().join().assert_any_discovery(ONE_PROCESS_COUNTS).into_actions();
+        println!("{defect:?}: {actions:?}");
+    }
+}
+
+#[test]
+fn move_tolerates_the_loss_of_its_source_and_destination_only_with_every_rule() {
+    use MoveDefect::*;
+    let search = |defect| MoveModel { entry_count_max: 5, defect }.checker().spawn_dfs().join();
+    search(None).assert_properties();
+    for (defect, property) in [
+        (CountsLostDisks, MOVE_TOLERATES_ITS_HOST),
+        (MajorityOfFour, MOVE_TOLERATES_ITS_HOST),
+        (IgnoresSuccessor, REJOIN_KEEPS_COMMITS),
+        (RemovesAnyVoter, REJOIN_KEEPS_COMMITS),
+    ] {
+        search(Some(defect)).assert_any_discovery(property);
+    }
 }

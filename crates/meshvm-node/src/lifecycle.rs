@@ -49,6 +49,11 @@ pub enum NodeError {
     InvariantViolated(String),
     #[error("the node stopped because its data is damaged: {0}")]
     Damaged(String),
+    #[error(
+        "the node stopped because it is superseded: node {0} has admitted another process with this node's id; if this \
+         machine was replaced, delete its data directory, and otherwise stop the other process first"
+    )]
+    Superseded(NodeId),
 }
 
 impl From<DataDirectoryError> for NodeError {
@@ -76,6 +81,7 @@ impl From<FatalError> for NodeError {
             FatalError::Io(error) => error.into(),
             FatalError::ViolatedInvariant(cause) => Self::InvariantViolated(cause),
             FatalError::Damaged(cause) => Self::Damaged(cause),
+            FatalError::Superseded(peer) => Self::Superseded(peer),
         }
     }
 }

@@ -75,6 +75,10 @@ pub enum FaultKind {
     RollBackDisk,
     /// Loses a suffix of the synced log.
     CorruptLog,
+    /// Starts the node on another machine, with an empty disk or a copy, while its process keeps running.
+    ReplaceMachine {
+        is_copy: bool,
+    },
 }
 
 impl FaultKind {
@@ -94,7 +98,7 @@ impl FaultKind {
     ];
 
     pub(crate) fn loses_synced_data(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RollBackDisk | Self::CorruptLog)
+        matches!(self, Self::WipeDisk | Self::RollBackDisk | Self::CorruptLog | Self::ReplaceMachine { .. })
     }
 }
 
@@ -152,7 +156,10 @@ impl Simulation<'_> {
             kind = FaultKind::Crash;
         }
         self.count_event(&format!("{} {kind:?}", if self.phase == Phase::Outage { "outage" } else { "fault" }));
-        if kind == FaultKind::Crash || kind.loses_synced_data() {
+        if matches!(kind, FaultKind::ReplaceMachine { .. }) {
+            self.detach_machine(node, duration);
+            self.crash_node(node, Duration::ZERO);
+        } else if kind == FaultKind::Crash || kind.loses_synced_data() {
             self.crash_node(node, duration);
         }
         let peers: Vec<_> = self.list_nodes().filter(|&peer| peer != node).collect();
@@ -168,7 +175,7 @@ impl Simulation<'_> {
         let mut backup = disk.image.clone();
         backup.lose_power(&mut scheduler.random);
         match kind {
-            FaultKind::Crash => {}
+            FaultKind::Crash | FaultKind::ReplaceMachine { is_copy: true } => {}
             FaultKind::CutLinkTo(peer) => self.partitions.cut_link(node, peer, until),
             FaultKind::Pause => machine.paused_until = until,
             FaultKind::StallDisk => machine.disk_stalled_until = until,
@@ -176,7 +183,7 @@ impl Simulation<'_> {
             FaultKind::JumpClock => {
                 machine.clock_offset += duration * *[1, 10, 5000].choose(&mut scheduler.random).unwrap()
             }
-            FaultKind::WipeDisk => disk.image = DiskImage::default(),
+            FaultKind::WipeDisk | FaultKind::ReplaceMachine { is_copy: false } => disk.image = DiskImage::default(),
             FaultKind::RollBackDisk => {
                 disk.image = machine.backups.choose(&mut scheduler.random).cloned().unwrap_or_default();
             }
@@ -227,6 +234,9 @@ impl Simulation<'_> {
 
     /// Call before `node` starts.
     pub(crate) fn observe_restart(&mut self, node: NodeId) {
+        // Until the new machine has taken over, the loss of the old one's disk is still to come.
+        let replaced_node = self.replacement.as_ref().map(|replacement| replacement.node);
+        self.has_exceeded_promise |= replaced_node.is_some_and(|other| other != node && !self.has_recovered(other));
         let has_lost_data = |node| self.machines[&node].has_lost_data;
         let mut recovering_nodes = self.list_nodes().filter(|&other| other != node && !self.has_recovered(other));
         self.has_restart_during_loss |= recovering_nodes.any(|other| has_lost_data(other) || has_lost_data(node));
@@ -262,7 +272,7 @@ impl Simulation<'_> {
     /// Ends every fault. Messages with a long delay still arrive.
     pub(crate) fn heal_faults(&mut self) {
         self.phase = Phase::Healed;
-        self.partitions = Default::default();
+        (self.partitions, self.replacement) = Default::default();
         self.context.network.set(NetworkConditions::RELIABLE);
         let mut scheduler = self.context.get_scheduler();
         scheduler.trace_event(format_args!("HEAL"));

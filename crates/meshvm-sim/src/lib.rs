@@ -15,6 +15,7 @@ mod machine;
 mod membership;
 mod move_faults;
 mod network;
+mod replacements;
 mod rollbacks;
 mod scenario;
 mod scheduler;

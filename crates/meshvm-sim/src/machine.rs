@@ -109,6 +109,21 @@ impl Machine {
         }
     }
 
+    /// Moves the process and a copy of the disk to another machine, and returns that.
+    pub(crate) fn detach_process(&mut self) -> Self {
+        self.map_version_max = self.map_version_max.max(self.get_map().map_or(0, |map| map.version));
+        self.last_configurations = self.list_configurations();
+        let disk = std::mem::take(&mut self.disk);
+        disk.0.borrow_mut().reads_until_error = None;
+        self.disk.0.borrow_mut().image = disk.0.borrow().image.clone();
+        let (process, clock_offset) = (self.process.take(), self.clock_offset);
+        Self { disk, process, clock_offset, ..Self::new(self.id, self.first_map.clone()) }
+    }
+
+    pub(crate) fn has_process(&self, boot_id: u64) -> bool {
+        self.process.as_ref().is_some_and(|process| process.boot_id == boot_id)
+    }
+
     pub(crate) fn is_running(&self) -> bool {
         self.process.is_some()
     }

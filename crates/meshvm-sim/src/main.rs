@@ -40,6 +40,9 @@ struct Arguments {
     /// Also run and undo jobs while others write the same records.
     #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
     undo: bool,
+    /// Keep the old process running wherever a node gets an empty disk or a copy.
+    #[arg(long, conflicts_with_all = ["beyond_promise", "unrestricted"])]
+    replacements: bool,
     /// Let disks report syncs that they have not done. Some seeds must then fail.
     #[arg(long)]
     lying_disks: bool,
@@ -79,6 +82,7 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<Report, Violation> {
         has_undo_rounds: arguments.undo,
         ..Scenario::from_seed(seed, mode)
     };
+    let scenario = if arguments.replacements { scenario.with_replacements() } else { scenario };
     if arguments.trace {
         println!("{:?}", Scenario { jobs: Vec::new(), faults: Vec::new(), ..scenario.clone() });
     }

@@ -19,6 +19,8 @@ pub(crate) enum Event {
     Message {
         sender: NodeId,
         recipient: NodeId,
+        /// See `replacements`.
+        is_from_old_machine: bool,
         encoded: Vec<u8>,
     },
     /// A request in its wire encoding. Duplicates have the same `call_id`.

@@ -1,6 +1,6 @@
 //! The event loop, and the phases of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 use std::pin::pin;
 use std::task::{self, Poll, Waker};
@@ -18,6 +18,7 @@ use crate::machine::Machine;
 use crate::membership::build_member;
 use crate::move_faults::MoveFaultStage;
 use crate::network::Partitions;
+use crate::replacements::Replacement;
 use crate::rollbacks::Rollbacks;
 use crate::scheduler::{Event, Scheduler};
 use crate::violation::{require, violation};
@@ -121,6 +122,9 @@ pub(crate) struct Simulation<'a> {
     pub(crate) context: &'a Context,
     pub(crate) machines: BTreeMap<NodeId, Machine>,
     pub(crate) partitions: Partitions,
+    pub(crate) replacement: Option<Replacement>,
+    /// The nodes that have had two processes at once.
+    pub(crate) replaced_nodes: BTreeSet<NodeId>,
     /// The faults that wait for a message.
     pub(crate) armed_faults: Vec<Fault>,
     pub(crate) has_exceeded_promise: bool,
@@ -150,6 +154,8 @@ impl<'a> Simulation<'a> {
             context,
             machines: context.map.members.keys().map(|&node| (node, Machine::new(node, context.map.clone()))).collect(),
             partitions: Partitions::default(),
+            replacement: None,
+            replaced_nodes: BTreeSet::new(),
             armed_faults: Vec::new(),
             has_exceeded_promise: false,
             has_restart_during_loss: false,
@@ -297,7 +303,9 @@ impl<'a> Simulation<'a> {
     fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
         let (scenario, context) = (self.scenario, self.context);
         match event {
-            Event::Message { sender, recipient, encoded } => self.deliver_message(sender, recipient, &encoded),
+            Event::Message { sender, recipient, is_from_old_machine, encoded } => {
+                self.deliver_message(sender, recipient, is_from_old_machine, &encoded)
+            }
             Event::Request { recipient, .. } if !self.machines.contains_key(&recipient) => {}
             Event::Request { recipient, call_id, encoded } => {
                 let request = postcard::from_bytes(&encoded).expect("a request survives its encoding");
@@ -311,6 +319,9 @@ impl<'a> Simulation<'a> {
             Event::ConnectionRefused { node, peer } => {
                 self.get_machine(node).enqueue_input(&mut context.get_scheduler(), Input::PeerUnreachable(peer));
             }
+            Event::Process { node, boot_id, event } if !self.machines[&node].has_process(boot_id) => {
+                self.step_old_machine(boot_id, event)?
+            }
             Event::Process { node, boot_id, event } => {
                 let mut effects = Effects::default();
                 let machine = self.get_machine(node);
@@ -318,7 +329,7 @@ impl<'a> Simulation<'a> {
                 if self.check_node(node, result)? {
                     self.check_serving_replicas(node)?;
                     self.observe_map(node)?;
-                    self.perform_effects(node, effects)?;
+                    self.perform_effects(node, false, effects)?;
                     self.advance_move_faults(node);
                 }
             }
@@ -350,23 +361,30 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
-    /// Returns whether the node goes on. It may stop only because of an injected disk error, and then restarts.
+    /// Returns whether the node goes on. It may stop only for an injected disk error or a second process, and restarts.
     fn check_node(&mut self, node: NodeId, result: Result<(), FatalError>) -> Result<bool, Violation> {
         let disk = self.machines[&node].disk.0.borrow();
         require!(disk.misuse.is_none(), NodesStayHealthy, "node {node} misused its disk: {:?}", disk.misuse);
         let Err(error) = result else { return Ok(true) };
-        let is_expected = disk.has_injected_error && matches!(error, FatalError::Io(_));
+        let is_superseded = self.replaced_nodes.contains(&node) && matches!(error, FatalError::Superseded(_));
+        let is_expected = is_superseded || (disk.has_injected_error && matches!(error, FatalError::Io(_)));
         require!(is_expected, NodesStayHealthy, "node {node} stopped: {error:?}");
         drop(disk);
         self.context.get_scheduler().trace_event(format_args!("STOP node {node}: {error:?}"));
-        self.count_event("stops after a disk error");
+        self.count_event(if is_superseded { "new machines superseded" } else { "stops after a disk error" });
         self.crash_node(node, RESTART_DELAY);
         Ok(false)
     }
 
-    fn deliver_message(&mut self, sender: NodeId, recipient: NodeId, encoded: &[u8]) {
+    fn deliver_message(&mut self, sender: NodeId, recipient: NodeId, is_from_old_machine: bool, encoded: &[u8]) {
+        self.deliver_to_old_machine(sender, recipient, encoded);
         let scheduler = &mut *self.context.get_scheduler();
-        if self.partitions.is_cut(sender, recipient, scheduler.now) || !self.machines.contains_key(&recipient) {
+        let is_cut =
+            |replacement: &Replacement| replacement.is_cut([sender, recipient], is_from_old_machine, scheduler.now);
+        if self.replacement.as_ref().is_some_and(is_cut)
+            || self.partitions.is_cut(sender, recipient, scheduler.now)
+            || !self.machines.contains_key(&recipient)
+        {
             return;
         }
         if self.machines[&recipient].is_running() {
@@ -379,7 +397,12 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn perform_effects(&mut self, sender: NodeId, effects: Effects) -> Result<(), Violation> {
+    pub(crate) fn perform_effects(
+        &mut self,
+        sender: NodeId,
+        is_from_old_machine: bool,
+        effects: Effects,
+    ) -> Result<(), Violation> {
         let network = self.context.network.get();
         for (recipient, message) in effects.messages {
             let is_peer =
@@ -392,11 +415,14 @@ impl<'a> Simulation<'a> {
             self.peer_message_bytes += encoded.len() as u64;
             let scheduler = &mut *self.context.get_scheduler();
             for delay in network.draw_delays(scheduler) {
-                scheduler.schedule_event(delay, Event::Message { sender, recipient, encoded: encoded.clone() });
+                scheduler.schedule_event(
+                    delay,
+                    Event::Message { sender, recipient, is_from_old_machine, encoded: encoded.clone() },
+                );
             }
             self.count_event(message.kind());
         }
-        for (id, response) in effects.responses {
+        for (id, response) in effects.responses.into_iter().filter(|_| !is_from_old_machine) {
             let call_id = self.get_machine(sender).close_request(id);
             let call_id =
                 call_id.ok_or_else(|| violation!(ResponsesAreValid, "node {sender} answered {id:?} twice"))?;
@@ -446,7 +472,7 @@ impl<'a> Simulation<'a> {
         self.machines.values().filter_map(Machine::get_status).collect()
     }
 
-    fn get_machine(&mut self, node: NodeId) -> &mut Machine {
+    pub(crate) fn get_machine(&mut self, node: NodeId) -> &mut Machine {
         self.machines.get_mut(&node).expect("the node exists")
     }
 }

@@ -73,6 +73,16 @@ fn undo_is_exact_under_faults() {
 }
 
 #[test]
+fn replaced_machines_that_return_break_no_promise() {
+    let count_stops = |seed| {
+        let scenario = Scenario::from_seed(seed, Mode::WithinPromise).with_replacements();
+        let report = run_scenario(&scenario, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        report.counters.get("old machines superseded").copied()
+    };
+    assert!((0..30).filter_map(count_stops).sum::<u64>() > 0);
+}
+
+#[test]
 fn nothing_runs_twice_beyond_the_promise() {
     let reports: Vec<_> = (0..20).map(|seed| run_seed(seed, Mode::BeyondPromise)).collect();
     assert!(reports.iter().any(|report| report.counters.keys().any(|name| name.starts_with("beyond promise"))));

@@ -2,6 +2,7 @@
 
 mod outgoing;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, NodeId, ShardId};
@@ -10,14 +11,19 @@ use twox_hash::XxHash3_64;
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
 use crate::flow::{Congestion, Memory};
-use crate::io::Timestamp;
+use crate::io::{LogPosition, Timestamp};
 use crate::metrics::{Counters, Distributions};
 use crate::routing::{Assignments, Router, Routes};
 use crate::store::Disk;
+use crate::wire::ProcessId;
 
 pub(crate) struct Context {
     pub node: NodeId,
     pub boot_id: u64,
+    pub process: ProcessId,
+    /// See `raft::processes`. The table is durable once the log is synced up to `processes_position`.
+    pub processes: BTreeMap<NodeId, ProcessId>,
+    pub processes_position: LogPosition,
     pub map: ClusterMap,
     pub config: Config,
     pub now: Timestamp,
@@ -39,6 +45,9 @@ impl Context {
         Self {
             node: identity.node,
             boot_id: identity.boot_id,
+            process: ProcessId { generation: 1, boot_id: identity.boot_id },
+            processes: BTreeMap::new(),
+            processes_position: 0,
             routes: Routes::new(&identity.map),
             router: Router::new(identity.node, &identity.map, &config),
             map: identity.map,
@@ -54,6 +63,16 @@ impl Context {
             last_sequence: 0,
             config,
         }
+    }
+
+    pub(crate) fn with_saved_processes(mut self, processes: BTreeMap<NodeId, ProcessId>) -> Self {
+        self.processes = processes;
+        self.process.generation = self.get_process(self.node).generation + 1;
+        self
+    }
+
+    pub(crate) fn get_process(&self, node: NodeId) -> ProcessId {
+        self.processes.get(&node).copied().unwrap_or_default()
     }
 
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {

@@ -92,14 +92,19 @@ impl Context {
         if *bytes >= CONSENSUS_BATCH_BYTES {
             *bytes = 0;
             let messages = mem::take(messages);
-            self.send(node, self.build_consensus_batch(messages));
+            self.send(node, self.build_consensus_batch(node, messages));
         }
     }
 
-    fn build_consensus_batch(&self, messages: Vec<(ShardId, GroupMessage)>) -> Body {
+    pub(crate) fn discard_group_messages(&mut self) {
+        self.outgoing.consensus_batches.clear();
+    }
+
+    fn build_consensus_batch(&self, node: NodeId, messages: Vec<(ShardId, GroupMessage)>) -> Body {
         let is_stopping = self.outgoing.is_stopping;
         Body::Consensus {
-            boot_id: self.boot_id,
+            process: self.process,
+            recipient: self.get_process(node),
             map_version: self.map.version,
             is_stopping,
             is_idle: self.outgoing.is_idle,
@@ -164,7 +169,7 @@ impl Context {
         messages.append(&mut self.outgoing.messages);
         for (node, (batch, _)) in mem::take(&mut self.outgoing.consensus_batches) {
             if !batch.is_empty() {
-                messages.push((node, self.build_consensus_batch(batch).into()));
+                messages.push((node, self.build_consensus_batch(node, batch).into()));
             }
         }
         self.router.drain_due(messages, self.now);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use meshvm_protocol::{ClusterMap, Response, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, Response, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode;
@@ -21,7 +21,7 @@ use crate::raft::Vote;
 use crate::replica::{Durability, Replica};
 use crate::state::{EntryId, Ledger};
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
-use crate::wire::Mark;
+use crate::wire::{Mark, ProcessId};
 
 /// The version of the log records, commands, keys and checkpoints that the core writes. It reads all earlier ones.
 pub const DISK_FORMAT_VERSION: u32 = 3;
@@ -58,6 +58,8 @@ pub(crate) struct Manifest {
     pub replicas: BTreeMap<ShardId, SavedReplica>,
     /// Present from its first change on.
     pub map: Option<ClusterMap>,
+    #[serde(deserialize_with = "meshvm_protocol::format::deserialize_since::<3, _, _>")]
+    pub processes: BTreeMap<NodeId, ProcessId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -327,6 +329,7 @@ fn freeze(replicas: &mut BTreeMap<ShardId, Replica>, keep_position: LogPosition,
         log_position: context.disk.log.end(),
         next_table: context.disk.tables.next_id,
         map: (context.map.version > 0).then(|| context.map.clone()),
+        processes: context.processes.clone(),
         ..Manifest::default()
     };
     let mut tables = Vec::new();

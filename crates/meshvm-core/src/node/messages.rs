@@ -53,6 +53,11 @@ impl Node {
     }
 
     fn handle_message(&mut self, sender: NodeId, body: Body) -> Result<(), FatalError> {
+        if let Body::Consensus { process, recipient, .. } = body
+            && !self.admit_process(sender, process, recipient)
+        {
+            return Ok(());
+        }
         if matches!(
             body,
             Body::PayloadRequest { .. }
@@ -80,21 +85,26 @@ impl Node {
             Body::Membership(message) => {
                 self.membership.handle_message(sender, message, replicas, &mut self.raft_services, context)?
             }
-            Body::Consensus { boot_id, map_version, is_stopping, is_idle, is_lagging, messages } => {
+            Body::Admission(message) => self.handle_admission_message(sender, message)?,
+            Body::Consensus { process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages } => {
+                // A message for an earlier process may be from a history that both nodes have lost.
+                if recipient != context.process {
+                    messages.retain(|(_, message)| matches!(message, GroupMessage::RejoinQuery(_)));
+                }
                 context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
                 self.raft_services.record_peer(sender, is_stopping);
                 self.membership.compare_versions(sender, map_version, context);
-                if self.raft_services.liveness.record_message(sender, boot_id, is_idle, context.now) {
+                if self.raft_services.liveness.record_message(sender, process.boot_id, is_idle, context.now) {
                     replicas.values_mut().for_each(|replica| replica.group.reset_progress(sender));
                 }
                 for (shard, message) in messages {
                     if let Some(replica) = replicas.get_mut(&shard) {
                         replica.handle_group_message(sender, message, &mut self.raft_services, context);
-                    } else if let GroupMessage::RejoinQuery { nonce, .. } = message
+                    } else if let GroupMessage::RejoinQuery(query) = message
                         && context.has_shard(shard)
                     {
                         let answer =
-                            RejoinAnswer::describe_absence(nonce, context.map.get_replica_set(shard).configuration);
+                            RejoinAnswer::describe_absence(&query, context.map.get_replica_set(shard).configuration);
                         context.send_to_group(sender, shard, GroupMessage::RejoinAnswer(Box::new(answer)));
                     }
                 }

@@ -1,5 +1,6 @@
 //! A node: it dispatches inputs to its replicas and schedules their work.
 
+mod admission;
 mod checkpoint;
 mod driver_interface;
 mod forwarding;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use meshvm_protocol::{ClusterMap, Configuration, ShardId};
 
+use self::admission::Admission;
 pub use self::checkpoint::{Checkpoint, DISK_FORMAT_VERSION};
 use self::checkpoint::{Checkpointer, replace_store};
 pub use self::driver_interface::{Effects, Input};
@@ -48,6 +50,7 @@ pub struct Node {
     services: LeaderServices,
     membership: Membership,
     auditor: Auditor,
+    admission: Admission,
     gateway: Gateway,
     idle_detector: IdleDetector,
     /// Each with the number of its loads so far.
@@ -78,6 +81,7 @@ impl Node {
             services: LeaderServices::default(),
             membership: Membership::default(),
             auditor: Auditor::default(),
+            admission: Admission::default(),
             gateway: Gateway::new(context.boot_id),
             idle_detector: IdleDetector::default(),
             context,

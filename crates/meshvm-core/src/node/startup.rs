@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use meshvm_protocol::format::decode_as_version;
-use meshvm_protocol::{ClusterMap, ShardId};
+use meshvm_protocol::{ClusterMap, NodeId, ShardId};
 
 use super::Node;
 use super::checkpoint::{
@@ -22,7 +22,7 @@ use crate::raft::{Group, LogRecord, RaftLog, RaftServices, Vote};
 use crate::replica::Replica;
 use crate::state::{EntryId, Shard};
 use crate::store::{Disk, Memtable, SharedLog, Table, Tables};
-use crate::wire::Mark;
+use crate::wire::{Mark, ProcessId};
 
 struct ReplayedReplica {
     shard: Shard,
@@ -58,6 +58,7 @@ pub struct Startup {
     tables: Tables,
     replay_position: LogPosition,
     replicas: BTreeMap<ShardId, ReplayedReplica>,
+    processes: BTreeMap<NodeId, ProcessId>,
 }
 
 impl Startup {
@@ -78,7 +79,14 @@ impl Startup {
                 ReplayedReplica::new(Shard { applied, ledger, ..Shard::create_empty(id, table) }, vote, mark),
             );
         }
-        Ok(Self { identity, config, tables, replay_position: manifest.log_position, replicas })
+        Ok(Self {
+            identity,
+            config,
+            tables,
+            replay_position: manifest.log_position,
+            replicas,
+            processes: manifest.processes,
+        })
     }
 
     /// Where replay starts: an earlier value of [`Log::end`], or 0 without a checkpoint.
@@ -99,6 +107,7 @@ impl Startup {
                     self.identity.map = map;
                 }
             }
+            LogRecord::Process { node, process } => drop(self.processes.insert(node, process)),
             LogRecord::Removal { shard } => {
                 self.tables.dropped.extend(self.replicas.remove(&shard).map(|replica| replica.shard.table.id));
             }
@@ -139,7 +148,7 @@ impl Startup {
         }
         self.replicas.values_mut().try_for_each(|replica| replica.apply_stored_entries(&*self.tables.store))?;
         let disk = Disk::new(SharedLog(Rc::new(RefCell::new(log))), self.tables, now);
-        let mut context = Context::new(self.identity, self.config, disk, now);
+        let mut context = Context::new(self.identity, self.config, disk, now).with_saved_processes(self.processes);
         let mut raft_services = RaftServices::new(&context);
         let replicas = self.replicas.into_iter().map(|(id, ReplayedReplica { shard, entries, vote, mark })| {
             (

@@ -27,6 +27,7 @@ impl RaftMessage {
             reject_hint: message.reject.then_some(message.reject_hint),
             nonce: message.context[..].try_into().map_or(0, u64::from_le_bytes),
             entries: message.entries.into_iter().map(|entry| (Epoch(entry.term), entry.data)).collect(),
+            processes: Vec::new(),
         };
         (NodeId(message.to as u32), converted)
     }

@@ -9,6 +9,7 @@ use raft::{INVALID_ID, StateRole};
 use super::{Group, RaftServices};
 use crate::context::Context;
 use crate::io::Timestamp;
+use crate::state::EntryId;
 use crate::wire::{RaftKind, RaftMessage, STALL_TIMEOUT};
 
 /// Between the campaigns of consecutive replicas after a failure, so that they rarely split the vote.
@@ -118,7 +119,9 @@ impl Group {
     }
 
     pub(super) fn may_campaign(&self, context: &Context) -> bool {
-        let has_complete_log = self.get_last_entry() >= self.get_floor();
+        // A configuration from the map comes without the processes of its members.
+        let (epoch, index) = self.configurations.committed.entry;
+        let has_complete_log = self.get_last_entry() >= self.get_floor().max(EntryId { epoch, index });
         self.rejoin.is_none()
             && self.is_voter(context.node)
             && has_complete_log

@@ -68,7 +68,7 @@ pub(crate) struct Group {
     /// disks have lost an epoch, it could elect a second leader in that epoch.
     nonce: u64,
     /// The end of this group's last log record.
-    written_position: LogPosition,
+    pub(super) written_position: LogPosition,
     /// The end of the record that made a blank disk a member of the shard, if this process logged it.
     pub(super) first_vote_position: LogPosition,
     unsynced: VecDeque<Unsynced>,
@@ -114,6 +114,15 @@ impl Group {
         self.applicable_index = applied.index;
     }
 
+    /// Forgets what a restart would.
+    pub(crate) fn restart_rejoin(&mut self, context: &mut Context) {
+        self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID);
+        self.log_pending_changes(context);
+        self.unsynced.iter_mut().for_each(|unsynced| unsynced.messages.clear());
+        self.nonce = context.draw_random();
+        self.rejoin = Some(self.rejoin.take().unwrap_or_default().restart(self.nonce));
+    }
+
     pub(crate) fn epoch(&self) -> Epoch {
         Epoch(self.raw.raft.term)
     }
@@ -124,6 +133,10 @@ impl Group {
 
     pub(crate) fn is_follower(&self) -> bool {
         self.raw.raft.state == StateRole::Follower
+    }
+
+    pub(crate) fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().map(|peer| peer.node)
     }
 
     pub(crate) fn has_peer(&self, node: NodeId) -> bool {
@@ -176,13 +189,14 @@ impl Group {
         context: &mut Context,
     ) -> Option<NodeId> {
         match message {
-            GroupMessage::RejoinQuery { nonce, log } => self.answer_rejoin_query(sender, nonce, &log, context),
+            GroupMessage::RejoinQuery(query) => self.answer_rejoin_query(sender, &query, context),
             GroupMessage::RejoinAnswer(answer) => self.handle_rejoin_answer(sender, *answer, context),
             GroupMessage::Heartbeat { epoch, .. } if self.rejoin.is_some() => {
                 self.query_survivor(sender, epoch, context)
             }
             _ if self.rejoin.is_some() => {}
             GroupMessage::Raft(message, mark) => {
+                context.merge_processes(&message.processes);
                 self.receive_mark(mark, (message.kind == RaftKind::Append).then_some(message.epoch));
                 if self.is_granted_vote(&message) {
                     self.mark.retain_unconfirmed(mark);
@@ -432,7 +446,10 @@ impl Group {
         if let Some(entry) = ready.committed_entries().last() {
             self.applicable_index = entry.index;
         }
-        for (node, message) in ready.take_messages().into_iter().map(RaftMessage::from_raft) {
+        for (node, mut message) in ready.take_messages().into_iter().map(RaftMessage::from_raft) {
+            let configurations = message.entries.iter().filter_map(|(_, data)| ControlEntry::read_configuration(data));
+            message.processes =
+                context.list_processes(configurations.flat_map(|configuration| configuration.iter_members()));
             context.send_to_group(node, self.shard, GroupMessage::Raft(message, self.mark));
         }
         let mut held_messages = Vec::new();

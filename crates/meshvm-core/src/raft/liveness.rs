@@ -127,6 +127,10 @@ impl Liveness {
         has_restarted
     }
 
+    pub(crate) fn get_boot_id(&self, node: NodeId) -> Option<u64> {
+        self.peers.get(&node).map(|peer| peer.boot_id)
+    }
+
     pub(crate) fn record_keepalive(&mut self, node: NodeId, now: Timestamp) {
         if let Some(peer) = self.peers.get(&node) {
             self.record_message(node, peer.boot_id, false, now);

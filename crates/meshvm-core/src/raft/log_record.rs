@@ -8,7 +8,7 @@ use crate::codec::encode;
 use crate::io::LogPosition;
 use crate::state::EntryId;
 use crate::store::SharedLog;
-use crate::wire::Mark;
+use crate::wire::{Mark, ProcessId};
 
 /// What a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,11 @@ pub(crate) enum LogRecord {
     Mark {
         shard: ShardId,
         mark: Mark,
+    },
+    /// See `processes`.
+    Process {
+        node: NodeId,
+        process: ProcessId,
     },
 }
 

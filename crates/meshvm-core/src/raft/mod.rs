@@ -13,6 +13,7 @@ mod group;
 mod liveness;
 mod log_record;
 mod mark;
+mod processes;
 mod raft_log;
 mod rejoin;
 mod snapshot;

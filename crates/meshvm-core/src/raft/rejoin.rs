@@ -27,14 +27,16 @@ use raft::INVALID_ID;
 use super::{Group, RaftServices};
 use crate::context::Context;
 use crate::state::EntryId;
-use crate::wire::{GroupMessage, LogSummary, Mark, RejoinAnswer};
+use crate::wire::{GroupMessage, Mark, ProcessId, ProcessList, RejoinAnswer, RejoinQuery};
 
 impl RejoinAnswer {
     /// The answer of a node without a replica, whose map has the configuration `published`.
-    pub(crate) fn describe_absence(nonce: u64, published: Configuration) -> Self {
+    pub(crate) fn describe_absence(query: &RejoinQuery, published: Configuration) -> Self {
         let (epoch, position, reported_position, pending) = Default::default();
         Self {
-            nonce,
+            nonce: query.nonce,
+            round: query.round,
+            processes: Vec::new(),
             epoch,
             position,
             reported_position,
@@ -75,12 +77,23 @@ enum Obstacle {
 }
 
 #[derive(Default)]
+struct PreviousRounds {
+    /// Of the witnesses, at the end of the last round.
+    processes: ProcessList,
+    best_position: EntryId,
+    replicated_index: u64,
+}
+
+#[derive(Default)]
 pub(super) struct Rejoin {
     /// Random for each start of a replica.
     nonce: u64,
     answers: BTreeMap<NodeId, RejoinAnswer>,
-    /// The nodes that were asked again, because their first answer suggested an old copy.
-    requeried_nodes: BTreeSet<NodeId>,
+    /// The process that gave each answer.
+    senders: BTreeMap<NodeId, ProcessId>,
+    /// The number of complete sets of answers so far. Only answers to the queries of this round count.
+    round: u64,
+    previous_rounds: PreviousRounds,
     obstacle: Option<Obstacle>,
     /// The operator has said that the cluster is new.
     may_initialize: bool,
@@ -89,6 +102,33 @@ pub(super) struct Rejoin {
 impl Rejoin {
     pub(super) fn new(nonce: u64) -> Self {
         Self { nonce, ..Self::default() }
+    }
+
+    pub(super) fn restart(self, nonce: u64) -> Self {
+        Self { may_initialize: self.may_initialize, ..Self::new(nonce) }
+    }
+
+    /// Ends a round in which the nodes of `processes` have answered, and returns whether its answers can be relied on.
+    /// A rejoining peer can lose its disk before any other node knows its process, and nothing would then show that its
+    /// answer is void. So it must answer again once all witnesses have admitted this process.
+    fn complete_round(&mut self, processes: ProcessList) -> bool {
+        let is_current = processes.iter().all(|(node, process)| self.senders[node] == *process);
+        let has_rejoining_peer = processes.iter().any(|(node, _)| self.answers[node].has_restarted);
+        let is_confirmed = self.previous_rounds.processes == processes;
+        self.previous_rounds.processes = processes;
+        self.round += 1;
+        is_current && (!has_rejoining_peer || is_confirmed)
+    }
+
+    fn discard_answers(&mut self) {
+        self.previous_rounds.best_position = self.get_best_position();
+        let indexes = std::mem::take(&mut self.answers).into_values().map(|answer| answer.replicated_index);
+        self.previous_rounds.replicated_index = indexes.max().unwrap_or(0);
+    }
+
+    fn record_obstacle(&mut self, obstacle: Obstacle) {
+        self.discard_answers();
+        (self.obstacle, self.previous_rounds.best_position) = (Some(obstacle), EntryId::default());
     }
 
     /// A learner's log counts towards no commit, and nobody could be elected with entries that only it has.
@@ -100,7 +140,7 @@ impl Rejoin {
     }
 
     fn get_best_position(&self) -> EntryId {
-        self.iter_voter_answers().map(|answer| answer.position).max().unwrap_or_default()
+        self.iter_voter_answers().map(|answer| answer.position).fold(self.previous_rounds.best_position, EntryId::max)
     }
 }
 
@@ -119,6 +159,11 @@ impl Group {
         members.filter(|&node| node != context.node).collect()
     }
 
+    fn create_query(&self, rejoin: &Rejoin) -> GroupMessage {
+        let log = self.summarize_log();
+        GroupMessage::RejoinQuery(Box::new(RejoinQuery { nonce: rejoin.nonce, round: rejoin.round, log }))
+    }
+
     pub(super) fn send_rejoin_queries(&self, context: &mut Context) {
         let Some(rejoin) = &self.rejoin else { return };
         // A repeated answer may name a configuration without the node that is still missing.
@@ -126,18 +171,17 @@ impl Group {
 
         for node in self.list_witnesses(context) {
             if is_repeated || !rejoin.answers.contains_key(&node) {
-                let query = GroupMessage::RejoinQuery { nonce: rejoin.nonce, log: self.summarize_log() };
-                context.send_to_group(node, self.shard, query);
+                context.send_to_group(node, self.shard, self.create_query(rejoin));
             }
         }
     }
 
     /// After an override, the node that has the new configuration may be in none that this replica knows.
     pub(super) fn query_survivor(&self, sender: NodeId, epoch: Epoch, context: &mut Context) {
-        if let Some(Rejoin { nonce, .. }) = self.rejoin
+        if let Some(rejoin) = &self.rejoin
             && get_override_entry(epoch).index > self.configurations.committed.version
         {
-            context.send_to_group(sender, self.shard, GroupMessage::RejoinQuery { nonce, log: self.summarize_log() });
+            context.send_to_group(sender, self.shard, self.create_query(rejoin));
         }
     }
 
@@ -148,6 +192,8 @@ impl Group {
     fn describe_disk(&self, nonce: u64) -> RejoinAnswer {
         RejoinAnswer {
             nonce,
+            round: 0,
+            processes: Vec::new(),
             epoch: self.epoch(),
             position: self.get_last_entry().max(self.get_floor()),
             reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
@@ -162,19 +208,30 @@ impl Group {
         }
     }
 
-    pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, nonce: u64, log: &LogSummary, context: &mut Context) {
+    pub(super) fn answer_rejoin_query(&mut self, sender: NodeId, query: &RejoinQuery, context: &mut Context) {
+        let &RejoinQuery { nonce, round, ref log } = query;
         if self.is_learner(sender) {
             self.configurations.learner_nonce = Some(nonce);
         }
         self.suspect_node(sender, context);
         self.log_pending_changes(context);
-        let answer = RejoinAnswer { has_diverged: self.has_diverged_from(log), ..self.describe_disk(nonce) };
+
+        self.written_position = self.written_position.max(context.processes_position);
+        let members = self.iter_possible_configurations().flat_map(Configuration::iter_members);
+        let processes = context.list_processes(members);
+        let answer =
+            RejoinAnswer { round, processes, has_diverged: self.has_diverged_from(log), ..self.describe_disk(nonce) };
         self.send_when_durable(None, vec![(sender, GroupMessage::RejoinAnswer(Box::new(answer)))]);
     }
 
-    pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &Context) {
+    pub(super) fn handle_rejoin_answer(&mut self, sender: NodeId, answer: RejoinAnswer, context: &mut Context) {
         let (nonce, committed) = (answer.nonce, answer.committed);
-        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| nonce == rejoin.nonce) else { return };
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| (nonce, answer.round) == (rejoin.nonce, rejoin.round))
+        else {
+            return;
+        };
+        rejoin.senders.insert(sender, context.get_process(sender));
+        context.merge_processes(&answer.processes);
         rejoin.answers.insert(sender, answer);
         self.learn_configuration(&committed);
         let committed = self.configurations.committed;
@@ -196,7 +253,7 @@ impl Group {
 
     /// The operator says that this replica's disk is current. `absent_node` counts as restarted from the same disk, so
     /// the shard is marked, and the other shards check that claim.
-    pub(crate) fn rejoin_without(&mut self, absent_node: NodeId, context: &Context) {
+    pub(crate) fn rejoin_without(&mut self, absent_node: NodeId, context: &mut Context) {
         if let Some(Rejoin { nonce, .. }) = self.rejoin
             && self.get_awaited_node(context) == Some(absent_node)
         {
@@ -206,7 +263,7 @@ impl Group {
     }
 
     /// Ends the rejoin if all witnesses but `absent_node` have answered, and their answers permit it.
-    fn evaluate_answers(&mut self, nonce: u64, absent_node: Option<NodeId>, context: &Context) {
+    fn evaluate_answers(&mut self, nonce: u64, absent_node: Option<NodeId>, context: &mut Context) {
         let committed = self.configurations.committed;
         let (own_disk, witnesses, has_moved) =
             (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
@@ -218,29 +275,29 @@ impl Group {
         if !committed.has_member(context.node) || required_witnesses.any(|node| !rejoin.answers.contains_key(node)) {
             return;
         }
+        if absent_node.is_none() && !rejoin.complete_round(context.list_processes(witnesses.iter().copied())) {
+            rejoin.discard_answers();
+            return self.send_rejoin_queries(context);
+        }
         let incarnation = Incarnation::from_number(own_disk.epoch.0);
         let is_overridden =
             rejoin.answers.values().any(|answer| Incarnation::from_number(answer.epoch.0) > incarnation);
         if !is_overridden && rejoin.answers.values().any(|answer| answer.has_diverged) {
-            rejoin.obstacle = Some(Obstacle::Diverged);
-            return rejoin.answers.clear();
+            return rejoin.record_obstacle(Obstacle::Diverged);
         }
         let disks = || voters.iter().map(|node| rejoin.answers.get(node).unwrap_or(&own_disk));
         let has_entries = has_moved || disks().any(|disk| disk.position.index > 0);
         let replicated_index = disks().map(|disk| disk.replicated_index).max().unwrap_or(0);
+        // A restarted peer may have caught up between its answer and another one of the same round.
+        let earlier_index = rejoin.previous_rounds.replicated_index.max(own_disk.replicated_index);
+        let may_have_caught_up =
+            |disk: &RejoinAnswer| disk.has_restarted && absent_node.is_none() && disk.position.index >= earlier_index;
         // A voter that is joining or leaving may lack that entry without having lost it.
         let is_old = |node: &NodeId, disk: &RejoinAnswer| {
-            lasting_voters.contains(node) && disk.position.index < replicated_index
+            lasting_voters.contains(node)
+                && disk.position.index < replicated_index
+                && (*node == context.node || !may_have_caught_up(disk))
         };
-        // A restarted peer may have caught up between its answer and the one with `replicated_index`.
-        let is_doubtful = |(node, disk): &(&NodeId, &RejoinAnswer)| {
-            disk.has_restarted && !disk.is_blank && is_old(node, disk) && !rejoin.requeried_nodes.contains(*node)
-        };
-        if let Some((&node, _)) = rejoin.answers.iter().find(is_doubtful).filter(|_| absent_node.is_none()) {
-            rejoin.requeried_nodes.insert(node);
-            rejoin.answers.remove(&node);
-            return;
-        }
         let lost_disks = || voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(node, disk));
         let lost_count = lost_disks().count();
         if lost_count < 2 || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
@@ -266,8 +323,7 @@ impl Group {
         }
         // An entry needs an election, which leaves two disks that are not blank. But the answers were given at
         // different times, so the next ones may differ.
-        rejoin.obstacle = Some(if has_entries { Obstacle::LostQuorum } else { Obstacle::NoEntries });
-        rejoin.answers.clear();
+        rejoin.record_obstacle(if has_entries { Obstacle::LostQuorum } else { Obstacle::NoEntries });
     }
 
     pub(crate) fn is_rejoining(&self) -> bool {
@@ -307,6 +363,7 @@ impl Group {
         let disks = || rejoin.answers.values().chain([&own_disk]);
         let (epoch, index) = self.configurations.committed.entry;
         let positions = rejoin.iter_voter_answers().flat_map(|answer| [answer.position, answer.reported_position]);
+        let positions = positions.chain([rejoin.previous_rounds.best_position]);
         let floor = positions.fold(own_disk.position.max(EntryId { epoch, index }), EntryId::max);
         // A reported position may be of an epoch that no disk has any more. No entry of an earlier epoch would reach it.
         let epoch = disks().map(|disk| disk.epoch).fold(floor.epoch, Epoch::max);

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshvm_protocol::{NodeId, ShardId};
+use meshvm_protocol::{Configuration, NodeId, ShardId};
 
 use super::RaftServices;
 use crate::context::Context;
@@ -105,7 +105,9 @@ impl Snapshots {
             })
         })?;
         let ledger = (bytes < context.config.snapshot_chunk_bytes).then(|| Box::new(upload.snapshot.ledger.clone()));
-        let chunk = SnapshotChunk { applied: upload.snapshot.applied, start_after, pairs, ledger };
+        let configuration = ledger.as_ref().and_then(|ledger| ledger.configuration);
+        let processes = context.list_processes(configuration.iter().flat_map(Configuration::iter_members));
+        let chunk = SnapshotChunk { applied: upload.snapshot.applied, start_after, pairs, ledger, processes };
         context.send(receiver, Body::SnapshotChunk(shard.id, chunk));
         Ok(())
     }
@@ -168,6 +170,7 @@ impl Snapshots {
             self.tick(shard.id, raft_services, context);
             return None;
         };
+        context.merge_processes(&chunk.processes);
         let table = self.end_download(raft_services)?;
         Some(Shard { id: shard.id, applied: chunk.applied, ledger: *ledger, table, stop_count: shard.stop_count })
     }

@@ -105,11 +105,11 @@ impl Replica {
         if self.durability != Durability::Durable {
             return;
         }
-        if let GroupMessage::RejoinQuery { log, .. } = &message
+        if let GroupMessage::RejoinQuery(query) = &message
             && (self.can_report_regression() || (self.leader.is_some() && self.group.can_propose()))
-            && self.group.has_diverged_from(log)
+            && self.group.has_diverged_from(&query.log)
         {
-            self.report_regression(&format!("node {sender} has {log:?}"), raft_services, context);
+            self.report_regression(&format!("node {sender} has {:?}", query.log), raft_services, context);
         }
         if let Some(source) = self.group.handle_message(sender, message, raft_services, context) {
             self.snapshots.begin_download(source, self.shard.id, raft_services, context);

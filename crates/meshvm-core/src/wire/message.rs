@@ -12,7 +12,8 @@ use super::delegation::{DelegateMessage, DelegateRequest, UpdateCause};
 use super::gateway::GatewayMessage;
 use super::membership::MembershipMessage;
 use super::offered_state::OfferedState;
-use super::raft::{LogSummary, Mark, RaftMessage, RejoinAnswer, SnapshotChunk};
+use super::process::{AdmissionMessage, ProcessId};
+use super::raft::{Mark, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk};
 use super::run_ahead::RunAheadMessage;
 use crate::state::EntryId;
 use crate::store::LinkId;
@@ -60,7 +61,9 @@ impl From<Body> for PeerMessage {
 pub(crate) enum Body {
     /// Everything for the Raft groups that two nodes share.
     Consensus {
-        boot_id: u64,
+        process: ProcessId,
+        /// The process of the recipient that the sender has admitted.
+        recipient: ProcessId,
         map_version: u64,
         /// The sender is shutting down, and takes no leadership.
         is_stopping: bool,
@@ -128,6 +131,7 @@ pub(crate) enum Body {
     AuditResponse(AuditResponse),
     Gateway(GatewayMessage),
     RunAhead(RunAheadMessage),
+    Admission(AdmissionMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,10 +144,7 @@ pub(crate) enum GroupMessage {
         replicated_index: u64,
         mark: Mark,
     },
-    RejoinQuery {
-        nonce: u64,
-        log: LogSummary,
-    },
+    RejoinQuery(Box<RejoinQuery>),
     RejoinAnswer(Box<RejoinAnswer>),
     /// The leader no longer has the entries up to `compacted`, and the follower may need them.
     SnapshotOffer {
@@ -252,7 +253,9 @@ impl CustodyMessage {
 impl Body {
     pub(crate) fn get_lane(&self) -> Lane {
         match self {
-            Body::Consensus { .. } | Body::Membership(MembershipMessage::Map(_)) => Lane::Consensus,
+            Body::Consensus { .. } | Body::Admission(_) | Body::Membership(MembershipMessage::Map(_)) => {
+                Lane::Consensus
+            }
             Body::Keepalive => Lane::Keepalive,
             _ => Lane::Transfer,
         }
@@ -281,6 +284,21 @@ impl PeerMessage {
     pub fn wrap_test_data(data: Bytes) -> Self {
         let payload = PayloadId::JobDefinition(JobNumber::default());
         Body::Custody(ShardId::METADATA, CustodyMessage::PayloadResponse { payload, data }).into()
+    }
+
+    /// Gives a delayed consensus message the process ids of `current`, for the tests of the guards behind that check.
+    #[doc(hidden)]
+    pub fn copy_process_ids(&mut self, current: &Self) {
+        if let Body::Consensus { process, recipient, .. } = &mut self.body
+            && let Body::Consensus { process: current_process, recipient: current_recipient, .. } = current.body
+        {
+            (*process, *recipient) = (current_process, current_recipient);
+        }
+    }
+
+    /// Whether the driver must send the message on each of its connections to the node, which may have two processes.
+    pub fn is_for_every_process(&self) -> bool {
+        matches!(self.body, Body::Admission(AdmissionMessage::Refusal { .. }))
     }
 
     /// Returns the message that a driver repeats while the next heartbeat is late, for up to [`STALL_TIMEOUT`].
@@ -347,6 +365,7 @@ impl PeerMessage {
         match &self.body {
             Body::Consensus { .. } => "consensus",
             Body::Keepalive => "keepalive",
+            Body::Admission(_) => "admission",
             Body::Ping(_) | Body::Pong => "ping",
             Body::Custody(_, CustodyMessage::Offer { .. }) => "offer",
             Body::Custody(_, CustodyMessage::Preview { .. }) => "preview",

@@ -6,6 +6,7 @@ mod gateway;
 mod membership;
 mod message;
 mod offered_state;
+mod process;
 mod raft;
 mod run_ahead;
 
@@ -23,5 +24,6 @@ pub(crate) use self::message::{
 };
 pub use self::message::{Lane, PeerMessage, STALL_TIMEOUT};
 pub(crate) use self::offered_state::OfferedState;
-pub(crate) use self::raft::{LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, SnapshotChunk};
+pub(crate) use self::process::{AdmissionMessage, AdmittedState, ProcessId, ProcessList};
+pub(crate) use self::raft::{LogSummary, Mark, RaftKind, RaftMessage, RejoinAnswer, RejoinQuery, SnapshotChunk};
 pub(crate) use self::run_ahead::{PredictedStop, RunAheadMessage};

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use meshvm_protocol::{Configuration, Epoch};
 use serde::{Deserialize, Serialize};
 
+use super::process::ProcessList;
 use crate::state::{EntryId, Ledger};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +32,8 @@ pub(crate) struct RaftMessage {
     /// In a vote and its response, identifies the start of the candidate's replica. Otherwise 0.
     pub nonce: u64,
     pub entries: Vec<(Epoch, Bytes)>,
+    /// Of the members of the configurations among `entries`.
+    pub processes: ProcessList,
 }
 
 impl RaftMessage {
@@ -44,6 +47,7 @@ impl RaftMessage {
             reject_hint: None,
             nonce: 0,
             entries: Vec::new(),
+            processes: Vec::new(),
         }
     }
 
@@ -114,9 +118,19 @@ pub(crate) struct LogSummary {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RejoinQuery {
+    pub nonce: u64,
+    pub round: u64,
+    pub log: LogSummary,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RejoinAnswer {
     /// From the query.
     pub nonce: u64,
+    pub round: u64,
+    /// Of the members of `committed` and `pending`.
+    pub processes: ProcessList,
     pub epoch: Epoch,
     /// The later of the last durable entry and the floor.
     pub position: EntryId,
@@ -144,6 +158,8 @@ pub(crate) struct SnapshotChunk {
     pub pairs: Vec<(Bytes, Bytes)>,
     /// Present in the last chunk.
     pub ledger: Option<Box<Ledger>>,
+    /// Of the members of the configuration in `ledger`.
+    pub processes: ProcessList,
 }
 
 impl SnapshotChunk {

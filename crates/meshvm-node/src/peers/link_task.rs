@@ -161,10 +161,24 @@ impl LinkTask {
             return Ok(());
         }
         let index = usize::from(self.connections[0].is_none());
+        if index == 0 {
+            self.copy_refusals(&batch.messages).await;
+        }
         let mut connection = self.connections[index].take().expect("a connection is open");
         let result = self.write_messages(&mut connection.writer, batch.messages).await;
         self.quota.release(batch.reserved_bytes);
         result.map(|()| self.connections[index] = Some(connection))
+    }
+
+    /// A superseded process is not at the peer's address, so only the connection that it has opened reaches it.
+    async fn copy_refusals(&mut self, messages: &[PeerMessage]) {
+        let refusals: Vec<_> = messages.iter().filter(|message| message.is_for_every_process()).cloned().collect();
+        if let Some(mut connection) = self.connections[1].take_if(|_| !refusals.is_empty())
+            && self.write_messages(&mut connection.writer, refusals).await.is_ok()
+            && connection.writer.flush().await.is_ok()
+        {
+            self.connections[1] = Some(connection);
+        }
     }
 
     async fn write_messages(

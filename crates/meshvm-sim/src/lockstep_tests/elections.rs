@@ -4,6 +4,9 @@ use meshvm_core::STALL_TIMEOUT;
 
 use super::*;
 
+/// How long peers refuse a process whose disk lacks its previous start.
+const TAKEOVER_DURATION: Duration = Duration::from_millis(700);
+
 #[test]
 fn keepalives_prevent_an_election_until_the_stall_timeout() {
     let mut cluster = Cluster::elect_first_leader();
@@ -82,7 +85,7 @@ fn vote_for_an_earlier_start_elects_no_second_leader() {
     );
     let (sender, recipient, message) = cluster.undelivered.pop().unwrap();
     assert_eq!((sender, recipient), (VOTER, CANDIDATE));
-    let (vote, epoch) = (Input::Message { sender, message }, cluster.get_replica(CANDIDATE).epoch);
+    let (mut vote, epoch) = (message, cluster.get_replica(CANDIDATE).epoch);
 
     // No disk knows the epoch after this.
     cluster.restart_from_copy(CANDIDATE, &old_images);
@@ -103,7 +106,8 @@ fn vote_for_an_earlier_start_elects_no_second_leader() {
     assert_eq!(cluster.get_replica(FIRST_LEADER).epoch, epoch);
 
     cluster.get_member(CANDIDATE).node = candidate;
-    cluster.pass_input(CANDIDATE, vote);
+    vote.copy_process_ids(&cluster.last_batches[&(VOTER, CANDIDATE)]);
+    cluster.pass_input(CANDIDATE, Input::Message { sender, message: vote });
     for _ in 0..4 {
         cluster.step_nodes(|_, _, _| false);
         assert!(!cluster.is_leader(CANDIDATE), "{epoch:?} has two leaders");
@@ -123,7 +127,9 @@ fn replica_adopts_the_epoch_of_a_floor_that_all_disks_have_lost() {
 
     // The first leader learns the voter's position before that is lost too, and reports it to the candidate.
     cluster.restart_from_copy(FIRST_LEADER, &old_images);
-    cluster.run_for(Duration::from_millis(200), |sender, recipient, _| ![sender, recipient].contains(&CANDIDATE));
+    cluster.run_for(Duration::from_millis(200) + TAKEOVER_DURATION, |sender, recipient, _| {
+        ![sender, recipient].contains(&CANDIDATE)
+    });
     [CANDIDATE, VOTER].into_iter().for_each(|id| cluster.restart_from_copy(id, &old_images));
     cluster.run_for(Duration::from_millis(200), |sender, recipient, _| [sender, recipient].contains(&CANDIDATE));
     let (floor_epoch, _) = cluster.get_recovery_state(CANDIDATE).floor;

@@ -8,6 +8,10 @@ fn contains_text(message: &PeerMessage, text: &str) -> bool {
     format!("{message:?}").contains(text)
 }
 
+fn is_rejoin_message(message: &PeerMessage) -> bool {
+    contains_text(message, "Rejoin") || message.kind() == "admission"
+}
+
 fn is_unconfirmed(cluster: &Cluster, id: NodeId) -> bool {
     cluster.get_replica(id).is_unconfirmed
 }
@@ -17,7 +21,7 @@ fn restart_pair(cluster: &mut Cluster, images: &[DiskImage; 3]) {
     [FIRST_LEADER, CANDIDATE].into_iter().for_each(|id| cluster.restart_from_copy(id, images));
     cluster.run_until(
         |cluster| is_unconfirmed(cluster, FIRST_LEADER) && is_unconfirmed(cluster, CANDIDATE),
-        |_, _, message| contains_text(message, "Rejoin"),
+        |_, _, message| is_rejoin_message(message),
     );
 }
 
@@ -33,9 +37,10 @@ fn reuse_confirmed_generation() -> (Cluster, [DiskImage; 3]) {
     let is_heartbeat = |(sender, recipient, message): &(NodeId, NodeId, PeerMessage)| {
         (*sender, *recipient) == (CANDIDATE, VOTER) && contains_text(message, "Heartbeat")
     };
-    let (sender, _, message) = std::mem::take(&mut cluster.undelivered).into_iter().rfind(is_heartbeat).unwrap();
+    let (sender, _, mut message) = std::mem::take(&mut cluster.undelivered).into_iter().rfind(is_heartbeat).unwrap();
 
     restart_pair(&mut cluster, &old_images);
+    message.copy_process_ids(&cluster.last_batches[&(CANDIDATE, VOTER)]);
     cluster.pass_input(VOTER, Input::Message { sender, message });
     let states = [FIRST_LEADER, CANDIDATE, VOTER].map(|id| cluster.get_recovery_state(id));
     assert!(states.iter().all(|state| state.last_entry < lost_entry && state.mark_generation == 1), "{states:?}");
@@ -80,14 +85,44 @@ fn stale_confirmation_in_one_rejoin_answer_does_not_cancel_the_mark_in_another()
     cluster.restart_from_copy(CANDIDATE, &old_images);
     cluster.run_until(
         |cluster| cluster.get_recovery_state(CANDIDATE).mark_generation > 0,
-        |_, _, message| contains_text(message, "Rejoin"),
+        |_, _, message| is_rejoin_message(message),
     );
     let state = cluster.get_recovery_state(CANDIDATE);
     assert_eq!((state.mark_generation, state.is_unconfirmed), (1, true));
 }
 
 #[test]
+fn delayed_confirmation_from_the_leader_of_a_lost_history_does_not_cancel_the_mark() {
+    for restarted_nodes in [&[FIRST_LEADER, CANDIDATE][..], &[FIRST_LEADER, CANDIDATE, VOTER]] {
+        let mut cluster = Cluster::elect_first_leader();
+        let old_images = cluster.copy_disks();
+        // The lost history has more restarts, so only the voter's disk can show that its processes have ended.
+        for _ in 0..2 {
+            let images = cluster.copy_disks();
+            restart_pair(&mut cluster, &images);
+            cluster.run_for(Duration::from_secs(3), |sender, recipient, _| ![sender, recipient].contains(&VOTER));
+        }
+        assert_eq!(cluster.get_replica(FIRST_LEADER).role, ReplicaRole::Leader);
+        let message = cluster.last_batches[&(FIRST_LEADER, CANDIDATE)].clone();
+
+        restarted_nodes.iter().for_each(|&id| cluster.restart_from_copy(id, &old_images));
+        cluster.run_until(|cluster| is_unconfirmed(cluster, CANDIDATE), |_, _, message| is_rejoin_message(message));
+        cluster.pass_input(CANDIDATE, Input::Message { sender: FIRST_LEADER, message });
+        assert!(is_unconfirmed(&cluster, CANDIDATE), "restarted_nodes is {restarted_nodes:?}");
+    }
+}
+
+#[test]
 fn peer_that_has_caught_up_since_its_answer_is_no_old_copy() {
+    check_peer_that_catches_up(false);
+}
+
+#[test]
+fn delayed_duplicate_of_an_answer_does_not_make_a_peer_an_old_copy() {
+    check_peer_that_catches_up(true);
+}
+
+fn check_peer_that_catches_up(has_duplicates: bool) {
     let mut cluster = Cluster::elect_first_leader();
     let shard = ShardId(1);
     let leader = cluster.find_leader(shard).unwrap();
@@ -105,7 +140,17 @@ fn peer_that_has_caught_up_since_its_answer_is_no_old_copy() {
     cluster.run_for(Duration::from_millis(30), cut_from_leader(first));
     // The first one answers without that entry, and then catches up. Only after that does the leader answer.
     cluster.start_node(second);
-    cluster.run_for(Duration::from_millis(600), cut_from_leader(second));
+    let first_answer = std::cell::OnceCell::new();
+    cluster.run_for(Duration::from_millis(600), |sender, recipient, message| {
+        if (sender, recipient) == (first, second) && contains_text(message, "RejoinAnswer") {
+            first_answer.get_or_init(|| message.clone());
+        }
+        cut_from_leader(second)(sender, recipient, message)
+    });
+    for _ in (0..200).filter(|_| has_duplicates) {
+        cluster.pass_input(second, Input::Message { sender: first, message: first_answer.get().unwrap().clone() });
+        cluster.step_nodes(|sender, recipient, _| (sender, recipient) != (first, second));
+    }
     cluster.run_for(Duration::from_secs(3), |_, _, _| true);
     for id in [leader, first, second] {
         let replica = cluster.get_shard_replica(id, shard);

@@ -7,6 +7,7 @@ mod marks;
 mod overrides;
 mod purges;
 mod remote_inputs;
+mod replacements;
 mod requests;
 mod stalled_loads;
 mod tokens;
@@ -49,6 +50,8 @@ struct Cluster {
     start_count: u64,
     responses: BTreeMap<RequestId, Response>,
     undelivered: Vec<(NodeId, NodeId, PeerMessage)>,
+    /// The last consensus message, by sender and recipient.
+    last_batches: BTreeMap<(NodeId, NodeId), PeerMessage>,
 }
 
 /// The content of a message is private to the core, but not its description.
@@ -126,6 +129,9 @@ impl Cluster {
             }
             self.responses.extend(effects.responses);
             for (recipient, message) in effects.messages {
+                if message.kind() == "consensus" {
+                    self.last_batches.insert((sender, recipient), message.clone());
+                }
                 if is_delivered(sender, recipient, &message) {
                     self.pass_input(recipient, Input::Message { sender, message });
                 } else {

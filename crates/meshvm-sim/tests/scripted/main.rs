@@ -8,6 +8,7 @@ mod idle;
 mod isolation;
 mod placement;
 mod remote_input;
+mod replacements;
 mod routing;
 
 use std::collections::BTreeMap;

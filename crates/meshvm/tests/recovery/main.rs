@@ -2,6 +2,7 @@
 
 mod abandoned_retries;
 mod old_disks;
+mod replacements;
 mod restarts;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,153 @@
+//! Decides which of two processes of one node goes on. Safety does not depend on the outcome (see `raft::processes`).
+//!
+//! A peer refuses a process whose generation is not above that of the admitted one, and tells both. If the admitted
+//! process answers, the refused one stops. If it stays silent, the refused one usually has an empty or old disk, so it
+//! raises its generation and rejoins all its shards again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshvm_protocol::NodeId;
+
+use super::Node;
+use crate::error::{FatalError, Result};
+use crate::io::Timestamp;
+use crate::wire::{AdmissionMessage, AdmittedState, Body, ProcessId};
+
+/// The silence of an admitted process, in election timeouts, after which another may take over.
+const TAKEOVER_TIMEOUT_FACTOR: u32 = 2;
+/// With 1, a restart of the superseded process would have the same generation.
+const TAKEOVER_GENERATION_INCREMENT: u64 = 2;
+
+/// Two processes of one peer.
+struct Conflict {
+    refused: ProcessId,
+    admitted: ProcessId,
+    last_refusal: Timestamp,
+    /// The later of the first refusal and the last message of `admitted`.
+    silence_start: Timestamp,
+    is_claimed: bool,
+}
+
+impl Conflict {
+    fn create_refusal(&self, state: AdmittedState) -> Body {
+        Body::Admission(AdmissionMessage::Refusal { refused: self.refused, admitted: self.admitted, state })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    conflicts: BTreeMap<NodeId, Conflict>,
+    /// The peers that have admitted this process in its current generation, and those that have refused it.
+    admitting_peers: BTreeSet<NodeId>,
+    refusing_peers: BTreeSet<NodeId>,
+}
+
+impl Node {
+    /// Returns whether the consensus messages of `process` count. `recipient` is this node's entry in the peer's table.
+    pub(super) fn admit_process(&mut self, peer: NodeId, process: ProcessId, recipient: ProcessId) -> bool {
+        let (context, admitted) = (&mut self.context, &mut self.admission.admitting_peers);
+        // A generation is logged only now, so that the repeated starts of a refused process do not raise it.
+        if recipient == context.process && admitted.insert(peer) {
+            context.record_process(context.node, recipient);
+        }
+        let admitted = context.get_process(peer);
+        if process != admitted && process.generation <= admitted.generation {
+            self.refuse_process(peer, process, admitted);
+            return false;
+        }
+        context.record_process(peer, process);
+        if let Some(conflict) = self.admission.conflicts.get_mut(&peer) {
+            conflict.silence_start = context.now;
+            let timeout = self.raft_services.liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR;
+            if conflict.admitted != process || context.now - conflict.last_refusal > timeout {
+                self.admission.conflicts.remove(&peer);
+            } else if !conflict.is_claimed {
+                context.send(peer, conflict.create_refusal(AdmittedState::Unknown));
+            }
+        }
+        true
+    }
+
+    fn refuse_process(&mut self, peer: NodeId, refused: ProcessId, admitted: ProcessId) {
+        let (now, liveness) = (self.context.now, &self.raft_services.liveness);
+        let create_conflict =
+            || Conflict { refused, admitted, last_refusal: now, silence_start: now, is_claimed: false };
+        let conflict = self.admission.conflicts.entry(peer).or_insert_with(create_conflict);
+        if conflict.admitted != admitted {
+            *conflict = create_conflict();
+        }
+        conflict.is_claimed &= conflict.refused == refused;
+        (conflict.refused, conflict.last_refusal) = (refused, now);
+        let state = if now - conflict.silence_start > liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR {
+            AdmittedState::Silent { was_heard: liveness.get_boot_id(peer) == Some(admitted.boot_id) }
+        } else if conflict.is_claimed {
+            AdmittedState::Running
+        } else {
+            AdmittedState::Unknown
+        };
+        self.context.send(peer, conflict.create_refusal(state));
+    }
+
+    pub(super) fn handle_admission_message(&mut self, peer: NodeId, message: AdmissionMessage) -> Result<()> {
+        match message {
+            AdmissionMessage::Claim { refused } => {
+                if let Some(conflict) = self.admission.conflicts.get_mut(&peer)
+                    && conflict.refused == refused
+                    && !std::mem::replace(&mut conflict.is_claimed, true)
+                {
+                    tracing::warn!("two processes run as node {peer}; telling the superseded one to stop");
+                }
+            }
+            AdmissionMessage::Refusal { refused, admitted, state } if refused == self.context.process => {
+                self.handle_refusal(peer, admitted, state)?
+            }
+            AdmissionMessage::Refusal { refused, admitted, .. } => {
+                // Of two starting processes that different peers have admitted, only the later one claims the node.
+                let may_claim =
+                    admitted > refused || self.replicas.values().any(|replica| !replica.group.is_rejoining());
+                if admitted == self.context.process && refused.boot_id != admitted.boot_id && may_claim {
+                    self.context.send(peer, Body::Admission(AdmissionMessage::Claim { refused }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_refusal(&mut self, peer: NodeId, admitted: ProcessId, state: AdmittedState) -> Result<()> {
+        self.admission.refusing_peers.insert(peer);
+        let was_heard = match state {
+            AdmittedState::Unknown => return Ok(()),
+            AdmittedState::Running => return Err(FatalError::Superseded(peer)),
+            AdmittedState::Silent { was_heard } => was_heard,
+        };
+        let Admission { admitting_peers, refusing_peers, .. } = &self.admission;
+        let groups = || self.replicas.values().map(|replica| &replica.group).filter(|group| group.has_peer(peer));
+        if admitting_peers.contains(&peer) && groups().any(|group| !group.is_rejoining()) {
+            if was_heard && groups().any(|group| group.iter_peers().all(|node| refusing_peers.contains(&node))) {
+                return Err(FatalError::Superseded(peer));
+            }
+            // The admitted process may serve with the peers that this one cannot reach.
+            let (liveness, now) = (&self.raft_services.liveness, self.context.now);
+            let is_reachable =
+                |node| liveness.is_stable_for(node, liveness.get_timeout() * TAKEOVER_TIMEOUT_FACTOR, now);
+            if !groups().any(|group| group.iter_peers().all(|node| node == peer || is_reachable(node))) {
+                return Ok(());
+            }
+        }
+        self.take_over_from(admitted);
+        Ok(())
+    }
+
+    /// Equals a restart for Raft: no role, answer or unsent message of the previous generation remains.
+    fn take_over_from(&mut self, admitted: ProcessId) {
+        tracing::info!(generation = admitted.generation, "taking over from a silent process of this node");
+        let context = &mut self.context;
+        for replica in self.replicas.values_mut() {
+            replica.group.restart_rejoin(context);
+            replica.check_leadership(&self.raft_services, context);
+        }
+        context.discard_group_messages();
+        context.process.generation = admitted.generation + TAKEOVER_GENERATION_INCREMENT;
+        (self.admission.admitting_peers, self.admission.refusing_peers) = Default::default();
+    }
+}

@@ -1,0 +1,107 @@
+//! Two processes run as the voter.
+
+use meshvm_core::FatalError;
+use meshvm_protocol::ReplicaRole;
+
+use super::*;
+
+const SETTLING_DURATION: Duration = Duration::from_secs(3);
+
+/// Returns the old machine, which is cut off.
+fn replace_voter(cluster: &mut Cluster, is_copy: bool) -> Member {
+    let images = if is_copy { cluster.copy_disks() } else { Default::default() };
+    let old_member = std::mem::take(cluster.get_member(VOTER));
+    cluster.restart_from_copy(VOTER, &images);
+    cluster.run_for(SETTLING_DURATION, |_, _, _| true);
+    assert_eq!(cluster.get_replica(VOTER).role, ReplicaRole::Follower);
+    old_member
+}
+
+/// Runs the cluster and the old machine, and returns the error of the latter. Of the messages between `peers` and the
+/// voter, the old machine gets and sends those that `is_passed` selects.
+fn run_with_old_member(
+    cluster: &mut Cluster,
+    Member { node, disk, .. }: &mut Member,
+    peers: &[NodeId],
+    is_passed: impl Fn(&PeerMessage) -> bool,
+    is_connected: impl Fn(NodeId, NodeId) -> bool,
+) -> Result<(), FatalError> {
+    let (node, end_time) = (node.as_mut().unwrap(), cluster.now + SETTLING_DURATION);
+    while cluster.now < end_time {
+        cluster.step_nodes(|_, _, _| false);
+        let (now, mut effects) = (Timestamp(cluster.now), Effects::default());
+        for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+            if recipient == VOTER && peers.contains(&sender) && is_passed(&message) {
+                node.handle(now, Input::Message { sender, message: message.clone() })?;
+            }
+            if is_connected(sender, recipient) {
+                cluster.pass_input(recipient, Input::Message { sender, message });
+            }
+        }
+        node.step(now, &mut effects)?;
+        disk.sync_log(disk.end(), true);
+        node.handle(now, Input::LogSynced(disk.end()))?;
+        for (recipient, message) in effects.messages {
+            if peers.contains(&recipient) && is_passed(&message) {
+                cluster.pass_input(recipient, Input::Message { sender: VOTER, message });
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn superseded_process_forms_no_quorum_with_a_peer_that_has_restarted_or_lost_its_disk() {
+    for (is_copy, restarts, is_wiped) in [(false, false, false), (true, true, false), (false, true, true)] {
+        let mut cluster = Cluster::elect_first_leader();
+        let mut old_member = replace_voter(&mut cluster, is_copy);
+        let is_consensus = |message: &PeerMessage| message.kind() == "consensus";
+        if restarts {
+            let images = if is_wiped { Default::default() } else { cluster.copy_disks() };
+            // Only the old machine answers for the voter.
+            cluster.start_node(CANDIDATE);
+            cluster.restart_from_copy(FIRST_LEADER, &images);
+            let is_connected = |sender, recipient| sender != VOTER && recipient != VOTER;
+            let peers = [FIRST_LEADER, CANDIDATE];
+            run_with_old_member(&mut cluster, &mut old_member, &peers, is_consensus, is_connected).unwrap();
+            let problem = cluster.get_replica(FIRST_LEADER).problem.unwrap_or_default();
+            assert!(problem.contains("restarted, and waits for node 3"), "is_wiped is {is_wiped}: {problem}");
+        }
+        let applied_index = cluster.get_replica(FIRST_LEADER).applied_index;
+        let request = Request::Shard(ShardId::METADATA, ShardRequest::GetRetention);
+        cluster.pass_input(FIRST_LEADER, Input::Request { id: RequestId(2), request });
+        let is_connected = |sender, recipient| sender != FIRST_LEADER && recipient != FIRST_LEADER;
+        run_with_old_member(&mut cluster, &mut old_member, &[FIRST_LEADER], is_consensus, is_connected).unwrap();
+        assert_eq!(cluster.get_replica(FIRST_LEADER).applied_index, applied_index);
+    }
+}
+
+#[test]
+fn old_machine_stops_also_after_its_own_restarts_or_while_the_new_one_is_cut_off() {
+    for (is_copy, start_count, is_connected) in [(false, 0, true), (false, 3, true), (true, 3, true), (true, 0, false)]
+    {
+        let mut cluster = Cluster::elect_first_leader();
+        let mut old_member = replace_voter(&mut cluster, is_copy);
+        for _ in 0..=start_count {
+            let peers = [FIRST_LEADER, CANDIDATE];
+            let result = run_with_old_member(&mut cluster, &mut old_member, &peers, |_| true, |_, _| is_connected);
+            assert!(matches!(result, Err(FatalError::Superseded(_))), "{result:?}");
+            std::mem::swap(cluster.get_member(VOTER), &mut old_member);
+            cluster.start_node(VOTER);
+            std::mem::swap(cluster.get_member(VOTER), &mut old_member);
+        }
+    }
+}
+
+#[test]
+fn only_process_of_a_node_does_not_stop_for_the_delayed_messages_of_its_predecessor() {
+    let mut cluster = Cluster::elect_first_leader();
+    cluster.start_node(VOTER);
+    cluster.run_for(SETTLING_DURATION, |sender, _, _| sender != VOTER);
+    cluster.restart_from_copy(VOTER, &Default::default());
+    for (sender, recipient, message) in std::mem::take(&mut cluster.undelivered) {
+        cluster.pass_input(recipient, Input::Message { sender, message });
+        cluster.run_for(Duration::from_millis(50), |_, _, _| true);
+    }
+    cluster.run_until(|cluster| cluster.get_replica(VOTER).role == ReplicaRole::Follower, |_, _, _| true);
+}

@@ -1,0 +1,38 @@
+//! A replaced machine returns.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+
+/// The lower of two nodes opens the connection that both prefer, so both ends of the range of ids are covered.
+#[test]
+fn replaced_process_that_returns_stops_and_says_why() {
+    let test = &start_cluster(3);
+    for id in [NodeId(1), NodeId(3)] {
+        let (node, peer) = (test.cluster.get_node(id), test.cluster.get_node(NodeId(2)));
+        let wait_for_reachability = |expected: bool| {
+            wait_until("node 2 has noticed the change", TIMEOUT, || {
+                let status = test.cluster.monitor().get_node_status(&peer.address, TIMEOUT)?;
+                Ok(status.unreachable_peers.contains(&id) != expected)
+            })
+            .unwrap()
+        };
+        node.kill().unwrap();
+        wait_for_reachability(false);
+        // Like an old machine, this process is not at the node's address.
+        let directory = format!("old-{id}");
+        std::fs::rename(&node.data_directory, test.sandbox.get_path(&directory)).unwrap();
+        let mut old_process =
+            test.spawn_client(&["--log=error", "node", "start", "--data-dir", &directory, "--listen=127.0.0.1:0"]);
+        wait_for_reachability(true);
+        kill_process(Pid::from_child(&old_process), Signal::STOP).unwrap();
+        test.cluster.start(TIMEOUT).unwrap();
+
+        kill_process(Pid::from_child(&old_process), Signal::CONT).unwrap();
+        wait_until("the old process has exited", TIMEOUT, || Ok(old_process.try_wait()?.is_some())).unwrap();
+        wait_for_exit(old_process).assert_error("it is superseded");
+        run_job(test, &directory).assert_success();
+        test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+        assert_eq!(count_records(test)[&directory], WRITE_COUNT);
+    }
+}
