@@ -1,5 +1,6 @@
 """The program API against the in-memory store."""
 
+from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
@@ -126,3 +127,55 @@ def test_put_of_a_stale_record_raises_conflict_error(copy: Any) -> None:
     store = Store({"a": {"key": {"count": 0}}})
     assert store.run(main).error is None
     assert store.to_dict() == {"a": {"key": {"count": 3}, "other": {"count": 2}}}
+
+
+def test_cleared_record_keeps_its_origin() -> None:
+    def main(request: Any) -> None:
+        hop("a")
+        counts = get("key")
+        add("key", "count", 1)
+        hop("a")
+        counts.clear()
+        put("key", counts)
+
+    error = Store({"a": {"key": {"count": 0}}}).run(main).error
+    assert error is not None and error["type"] == "ConflictError"
+
+
+def test_add_accepts_a_field_name_from_a_record_and_an_int_subclass() -> None:
+    class Amount(IntEnum):
+        ONE = 1
+
+    def main(request: Any) -> Any:
+        hop("a")
+        for name, cents in get("charges").items():
+            add("totals", name, cents)
+            add("totals", name, Amount.ONE)
+        return get("totals")
+
+    assert Store({"a": {"charges": {"fuel": 35}}}).run(main).value == {"fuel": 36}
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_type"),
+    [
+        ("add('key', 'count', True)", "TypeError"),
+        ("scan(('a', 'b'))", "TypeError"),
+        ("put('key', 'x' * (2**22 - 5))", None),
+        ("put('key', 'x' * (2**22 - 4))", "ValueError"),
+        ("for _ in range(5): put('key', 'x' * 4_000_000)", "ValueError"),
+        ("for _ in range(5): put('key', 'x' * 4_000_000); hop('a')", None),
+        ("put('key', json.loads('[' * 128 + ']' * 128))", None),
+        ("put('key', json.loads('[' * 129 + ']' * 129))", "ValueError"),
+        ("return 'x' * 2**23", "ValueError"),
+        ("raise SystemExit", "SystemExit"),
+        ("raise FileNotFoundError", "FileNotFoundError"),
+        ("raise SyntaxError", "SyntaxError"),
+    ],
+)
+def test_program_fails_where_it_would_on_a_cluster(tmp_path: Path, statement: str, expected_type: str | None) -> None:
+    program = tmp_path / "program.py"
+    header = "import json\nfrom meshvm import add, hop, put, scan\ndef main(request):\n    hop('a')\n"
+    program.write_text(f"{header}    {statement}\n")
+    error = Store().run(program).error
+    assert (error and error["type"]) == expected_type

@@ -59,6 +59,8 @@ def select_builtin_base(bases: tuple[type, ...]) -> type:
     for base in bases:
         if is_function(base):
             refuse(f"a subclass of {base.__name__} is not supported, because that is a function in meshvm")
+        if find_special(base, "__mro_entries__"):
+            refuse("__mro_entries__ is not supported; name the base classes themselves")
         if not isinstance(base, type):
             raise TypeError("bases must be types")
         candidate = BaseException if issubclass(base, BaseException) else get_builtin_base(base)

@@ -60,7 +60,7 @@ def convert_to_index(value: Any) -> int:
 def convert_to_int(value: Any, /, base: Any = MISSING) -> int:
     if base is not MISSING:
         return int(require_builtin(value, "int() can't convert non-string with explicit base"), convert_to_index(base))
-    for name in "__int__", "__index__", "__trunc__":
+    for name in ("__int__",) if isinstance(value, (int, float)) else ("__int__", "__index__", "__trunc__"):
         if (method := find_special(value, name)) is not None:
             return +check_result(method(value), int, name)
     return int(
@@ -72,7 +72,7 @@ def convert_to_int(value: Any, /, base: Any = MISSING) -> int:
 def convert_to_float(value: Any, /) -> float:
     if (method := find_special(value, "__float__")) is not None:
         return check_result(method(value), float, f"{type(value).__name__}.__float__")
-    if find_special(value, "__index__") is not None:
+    if find_special(value, "__index__") is not None and not isinstance(value, float):
         return float(convert_to_index(value))
     return float(require_builtin(value, "float() argument must be a string or a real number, not '{}'"))
 
@@ -126,6 +126,8 @@ def round_number(number: Any, ndigits: Any = None) -> Any:
 def round_to_int(value: Any, method_name: str, function: Callable[[Any], int]) -> Any:
     if (method := find_special(value, method_name)) is not None:
         return method(value)
+    if isinstance(value, (int, float)):
+        return function(unwrap(value))
     if function is not trunc and (find_special(value, "__float__") or find_special(value, "__index__")):
         value = convert_to_float(value)
     return function(require_builtin(value, "must be real number, not {}"))

@@ -98,6 +98,8 @@ def format_str(self: Any, /) -> str:
 
 @register("object|str|int|float.__format__")
 def apply_format(self: Any, specification: str, /) -> str:
+    if not isinstance(specification, str):
+        raise TypeError(f"__format__() argument must be str, not {type(specification).__name__}")
     if specification and is_object(unwrap(self)):
         raise TypeError(f"unsupported format string passed to {type(self).__name__}.__format__")
     return format(unwrap(self), specification) if specification else str(self)

@@ -102,6 +102,9 @@ class slice:
     def __eq__(self, other: object) -> Any:
         return self.__dict__ == other.__dict__ if isinstance(other, slice) else NotImplemented
 
+    def __copy__(self) -> "slice":
+        return self
+
     def indices(self, length: int, /) -> tuple[int, int, int]:
         if (length := convert_to_index(length)) < 0:
             raise ValueError("length should not be negative")

@@ -35,6 +35,8 @@ def _resolve_value(value: Any, generate: Callable[[], Any]) -> Any:
 
 
 def _is_member_definition(cls: Any, name: str, value: Any) -> bool:
+    if not name:
+        raise ValueError("invalid enum member name(s) ''")
     if name.startswith(f"_{cls.__name__}__") or (name.startswith("__") and name.endswith("__")):
         return False
     if len(name) > 2 and name[0] == name[-1] == "_":

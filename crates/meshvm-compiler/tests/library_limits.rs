@@ -133,3 +133,10 @@ fn unsupported_operations_cannot_be_caught() {
         assert_fatal(expression, "UnsupportedError", expected_text);
     }
 }
+
+#[test]
+fn compiling_repeated_equal_alternatives_is_charged_and_bounded() {
+    let compile_pattern = |count| format!("re.compile('(?:' + '|'.join(['ab'] * 100) + '){{{count}}}')");
+    assert!(measure_gas(&compile_pattern(3000)) > 2_000_000);
+    assert_fatal(&compile_pattern(6000), "UnsupportedError", "automaton");
+}

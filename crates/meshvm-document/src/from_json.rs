@@ -11,8 +11,7 @@ use smallvec::SmallVec;
 use crate::error::increment_depth;
 use crate::validate::find_duplicate;
 use crate::{
-    DocumentError, Reader, write_array_header, write_bool, write_float, write_int, write_map_header, write_nil,
-    write_str,
+    DocumentError, write_array_header, write_bool, write_float, write_int, write_map_header, write_nil, write_str,
 };
 
 /// Every integer of this many digits fits in an `i64`.
@@ -307,23 +306,24 @@ impl<'a> Encoder<'a, '_> {
             let mut entry_count = key_ranges.len();
             let keys = key_ranges.iter().map(|range| &self.output[range.clone()]);
             if may_have_duplicate && find_duplicate(&mut keys.collect::<SmallVec<[_; 16]>>()).is_some() {
-                entry_count = self.merge_duplicate_keys(start + 1, entry_count)?;
+                entry_count = self.merge_duplicate_keys(start + 1, &key_ranges);
             }
             self.patch_header(start, entry_count, write_map_header);
         }
         Ok(rest)
     }
 
-    /// Rewrites the `entry_count` entries at `start` with unique keys and returns their new count.
+    /// Rewrites the entries at `start`, whose keys are at `key_ranges`, with unique keys and returns their new count.
+    /// It does not parse the values, which each enclosing dict with a duplicate would do again.
     #[cold]
-    fn merge_duplicate_keys(&mut self, start: usize, entry_count: usize) -> Result<usize, DocumentError> {
+    fn merge_duplicate_keys(&mut self, start: usize, key_ranges: &[std::ops::Range<usize>]) -> usize {
+        let value_ends = key_ranges.iter().skip(1).map(|range| range.start).chain([self.output.len()]);
         let encoded = self.output.split_off(start);
-        let mut reader = Reader::new(&encoded);
         let mut keys = Vec::new();
         let mut values = HashMap::new();
-        for _ in 0..entry_count {
-            let key = reader.read_value()?;
-            if values.insert(key, reader.read_value()?).is_none() {
+        for (range, value_end) in key_ranges.iter().zip(value_ends) {
+            let (key, value) = encoded[range.start - start..value_end - start].split_at(range.len());
+            if values.insert(key, value).is_none() {
                 keys.push(key);
             }
         }
@@ -331,7 +331,7 @@ impl<'a> Encoder<'a, '_> {
             self.output.extend_from_slice(key);
             self.output.extend_from_slice(values[key]);
         }
-        Ok(keys.len())
+        keys.len()
     }
 
     /// Replaces the one-byte header of an empty container at `start` with the header for `count`.

@@ -32,11 +32,10 @@ class OriginTracker:
     """The origins of the values of one program."""
 
     _keyless_values: dict[int, tuple[Any, Origin]] = field(default_factory=dict)
-    """Lists and empty dicts, by `id`."""
+    """Lists, and dicts, which may be or become empty, by `id`."""
 
     def set_origin(self, value: Any, origin: Origin) -> None:
-        if isinstance(value, dict) and value:
-            self._keyless_values.pop(id(value), None)
+        if isinstance(value, dict):
             entries = list(value.items())
             value.clear()
             for name, item in entries:
@@ -44,7 +43,7 @@ class OriginTracker:
                 if isinstance(tracked_name, _FieldName):
                     tracked_name.origin = origin
                 value[tracked_name] = item
-        elif isinstance(value, dict | list):
+        if isinstance(value, dict | list):
             self._keyless_values[id(value)] = (value, origin)
 
     def find_origin(self, value: Any, partition: str | None, key: str) -> Origin | None:

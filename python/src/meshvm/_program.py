@@ -9,10 +9,14 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from meshvm._document import measure_document
 from meshvm._origin import ConflictError, Origin, OriginTracker
 
 PARTITION_BYTES_MAX = 512
 KEY_BYTES_MAX = 1024
+RECORD_BYTES_MAX = 4 << 20
+STOP_WRITE_BYTES_MAX = 16 << 20
+WRITE_OVERHEAD_BYTES = 32
 INT_RANGE = range(-(2**63), 2**63)
 ATOMIC_ATTRIBUTE = "_meshvm_atomic"
 
@@ -34,6 +38,8 @@ class Execution:
     partition: str | None = None
     hop_count: int = 0
     write_count: int = 0
+    written_bytes: int = 0
+    """In the current stop."""
     exhaustion: HopsExhausted | None = None
     origins: OriginTracker = field(default_factory=OriginTracker)
 
@@ -41,6 +47,14 @@ class Execution:
         if self.partition is None:
             raise RuntimeError("data access before the first hop: call hop(partition) first")
         return self.partitions.setdefault(self.partition, {})
+
+    def count_writes(self, value_sizes: Mapping[str, int]) -> None:
+        """Count a write of each key, unless the stop would exceed its limit."""
+        byte_count = sum(len(key.encode()) + size + WRITE_OVERHEAD_BYTES for key, size in value_sizes.items())
+        if self.written_bytes + byte_count > STOP_WRITE_BYTES_MAX:
+            raise ValueError(f"the writes of one stop exceed the limit of {STOP_WRITE_BYTES_MAX} bytes")
+        self.written_bytes += byte_count
+        self.write_count += len(value_sizes)
 
     def read_record(self, key: str) -> Any:
         value = json.loads(self.get_records().get(key, "null"))
@@ -83,7 +97,7 @@ def _check_name(parameter: str, name: object, bytes_max: int) -> str:
 
 def _check_type(subject: str, value: object, expected: type) -> None:
     """Unlike `isinstance`, this refuses a bool as an int, as the VM does."""
-    if type(value) is not expected:
+    if not isinstance(value, expected) or isinstance(value, bool):
         raise TypeError(f"{subject} must be {expected.__name__}, not {type(value).__name__}")
 
 
@@ -120,7 +134,7 @@ def hop(partition: str) -> None:
         execution.exhaustion = HopsExhausted(f"the budget of {execution.max_hops} hops is exhausted")
         raise execution.exhaustion
     execution.hop_count += 1
-    execution.partition = partition
+    execution.partition, execution.written_bytes = partition, 0
 
 
 def get(key: str) -> Any:
@@ -143,6 +157,10 @@ def scan(
     Selects the first `limit` keys that start with `prefix` and lie strictly between `start_after` and `end_before`.
     """
     records = _get_execution().get_records()
+    _check_name("prefix", prefix, KEY_BYTES_MAX)
+    for parameter, bound in ("start_after", start_after), ("end_before", end_before):
+        if bound is not None:
+            _check_name(parameter, bound, KEY_BYTES_MAX)
     if limit is not None and limit < 0:
         raise ValueError(f"limit must not be negative, but is {limit}")
     keys = sorted(
@@ -169,8 +187,8 @@ def put_many(records: Mapping[str, Any]) -> None:
     encoded = {_check_name("key", key, KEY_BYTES_MAX): encode_value(value) for key, value in records.items()}
     for key, value in records.items():
         execution.check_conflict(key, value)
+    execution.count_writes({key: measure_document(text, RECORD_BYTES_MAX) for key, text in encoded.items()})
     execution.get_records().update(encoded)
-    execution.write_count += len(encoded)
     for key, value in records.items():
         if execution.origins.find_origin(value, execution.partition, key):
             execution.set_origin(key, value)
@@ -189,8 +207,9 @@ def update(key: str, fields: dict[str, Any]) -> None:
 def delete(key: str) -> None:
     """Remove the record `key` from the current partition if it exists."""
     execution = _get_execution()
-    execution.get_records().pop(_check_name("key", key, KEY_BYTES_MAX), None)
-    execution.write_count += 1
+    records = execution.get_records()
+    execution.count_writes({_check_name("key", key, KEY_BYTES_MAX): 0})
+    records.pop(key, None)
 
 
 def add(key: str, field: str, amount: int) -> None:

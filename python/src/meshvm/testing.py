@@ -15,6 +15,7 @@ from contextlib import contextmanager, redirect_stdout
 from pathlib import Path
 from typing import Any
 
+from meshvm._document import measure_document
 from meshvm._origin import ConflictError
 from meshvm._program import ATOMIC_ATTRIBUTE, Execution, HopsExhausted, current_execution, encode_value
 from meshvm._result import Result, Status
@@ -23,6 +24,7 @@ __all__ = ["Store"]
 
 Program = Callable[[Any], Any] | str | os.PathLike[str]
 DEFAULT_MAX_HOPS = 10_000
+RESULT_BYTES_MAX = 8 << 20
 BUILTINS = {"ConflictError": ConflictError}
 """What the VM defines without an import, and CPython does not."""
 
@@ -61,18 +63,20 @@ class Store:
         value = None
         backup = None
         failure: BaseException | None = None
-        program_path = None if callable(program) else Path(program).resolve()
+        program_path = None if callable(program) else Path(program).resolve(strict=True)
         token = current_execution.set(execution)
         try:
             with redirect_stdout(output), _isolate_modules(program_path):
                 main = program if callable(program) else runpy.run_path(os.fspath(program), BUILTINS)["main"]
                 if hasattr(main, ATOMIC_ATTRIBUTE):
                     backup = {partition: dict(records) for partition, records in self._partitions.items()}
-                value = json.loads(encode_value(main(request)))
-        except (FileNotFoundError, SyntaxError):
-            # A cluster refuses these before launch, so they are not results.
-            raise
-        except (Exception, HopsExhausted) as exception:
+                result_text = encode_value(main(request))
+                measure_document(result_text, RESULT_BYTES_MAX)
+                value = json.loads(result_text)
+        except (Exception, SystemExit, GeneratorExit, HopsExhausted) as exception:
+            # A cluster refuses an invalid file before launch, so that is not a result.
+            if isinstance(exception, SyntaxError) and exception.filename:
+                raise
             failure = exception
         finally:
             current_execution.reset(token)

@@ -8,6 +8,7 @@ use rangemap::RangeMap;
 
 use super::keys;
 use super::keys::Key;
+use super::memtable::Memtable;
 use super::partition_copy::PartitionCopy;
 use super::reader::TableReader;
 use crate::error::Result;
@@ -37,6 +38,19 @@ impl RecordPage {
         })?;
         Ok(Self { range: first_key..end, records })
     }
+
+    fn remove_hidden_records(&mut self, layers: &[&Memtable]) {
+        let Range { start, end } = &self.range;
+        if layers.iter().any(|layer| layer.iter_from(start).next().is_some_and(|(key, _)| key < &end[..])) {
+            let records = std::mem::take(&mut self.records);
+            let prefix = keys::get_partition_prefix(start).expect("a page starts at a record key");
+            for (key, value, _) in records.iter(prefix, start) {
+                if layers.iter().all(|layer| layer.get(key).is_none()) {
+                    self.records.push_record(key, value);
+                }
+            }
+        }
+    }
 }
 
 /// Its pages are from different times, so whoever reads it must validate the reads afterwards.
@@ -65,22 +79,31 @@ impl<'a> PageCache<'a> {
         }
     }
 
-    pub(super) fn get_page(&self, key: &[u8]) -> Option<&RecordPage> {
+    /// A new page omits the records that `layers` hide, as they must in all later reads. Otherwise one scan could retain
+    /// any number of them, which no gas pays for.
+    pub(super) fn get_page(&self, key: &[u8], layers: &[&Memtable]) -> Option<&RecordPage> {
         let key = Key::from_slice(key);
         if let Some(&index) = self.page_indexes.borrow().get(&key) {
             return self.pages.get(index);
         }
         let previous_bytes =
             self.pages.last().filter(|page| page.range.end == key).map_or(0, |page| page.records.len());
-        Some(self.add_page((self.request_page)(key, (2 * previous_bytes).max(PAGE_BYTES_MIN))?))
+        let mut page = (self.request_page)(key, (2 * previous_bytes).max(PAGE_BYTES_MIN))?;
+        page.remove_hidden_records(layers);
+        Some(self.add_page(page))
     }
 
     /// Iterates over the keys with `prefix` from `first_key` on, which must not be less than `prefix`.
-    pub(super) fn iter<'b>(&'b self, prefix: &[u8], first_key: &[u8]) -> impl Iterator<Item = (&'b [u8], &'b [u8])> {
+    pub(super) fn iter<'b>(
+        &'b self,
+        prefix: &[u8],
+        first_key: &[u8],
+        layers: &[&Memtable],
+    ) -> impl Iterator<Item = (&'b [u8], &'b [u8])> {
         let mut next_key = Key::from_slice(first_key);
         let end = keys::get_prefix_end(prefix);
         std::iter::from_fn(move || {
-            let page = if next_key < end { self.get_page(&next_key)? } else { return None };
+            let page = if next_key < end { self.get_page(&next_key, layers)? } else { return None };
             Some(
                 page.records
                     .iter(prefix, &std::mem::replace(&mut next_key, page.range.end.clone()))
@@ -88,5 +111,31 @@ impl<'a> PageCache<'a> {
             )
         })
         .flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_does_not_retain_the_records_that_its_stop_has_deleted() {
+        let prefix = keys::encode_record("partition", "");
+        let (mut records, mut writes) = (PartitionCopy::default(), Memtable::default());
+        for index in 0..100 {
+            records.push_record(&keys::extend(&prefix, &[index]), &[0; 100_000]);
+            if index != 50 {
+                writes.delete(keys::extend(&prefix, &[index]));
+            }
+        }
+        let request_page = |key, bytes_max| RecordPage::read(&TableReader::from_copy(&records), key, bytes_max).ok();
+        let (pages, mut record_count) = (PageCache::new(&request_page), 0);
+        let count_record = |_, _| {
+            record_count += 1;
+            Ok(ControlFlow::Continue(()))
+        };
+        TableReader::from_pages(&pages).overlay([&writes]).scan(&prefix, &[], count_record).unwrap();
+        assert_eq!(record_count, 1);
+        assert!(pages.byte_count.get() < 1_000_000, "{}", pages.byte_count.get());
     }
 }

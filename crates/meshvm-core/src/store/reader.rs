@@ -84,7 +84,7 @@ impl<'a> TableReader<'a> {
             (Some(value), _) => value,
             (None, Base::Store { table, store, .. }) => store.get(&table.build_store_key(key))?.map(ValueRef::Inline),
             (None, Base::Pages(pages)) => {
-                pages.get_page(key).and_then(|page| page.records.get(key)).map(ValueRef::Inline)
+                pages.get_page(key, &self.layers).and_then(|page| page.records.get(key)).map(ValueRef::Inline)
             }
             (None, Base::Copy(copy)) => copy.get(key).map(ValueRef::Inline),
         })
@@ -133,7 +133,7 @@ impl<'a> TableReader<'a> {
                     self.merge(prefix, get_first_key, read_next, &mut gap_finder, &mut visit)?
                 }
                 Base::Pages(pages) => {
-                    let mut records = pages.iter(prefix, base_key);
+                    let mut records = pages.iter(prefix, base_key, &self.layers);
                     self.merge(prefix, get_first_key, || Ok(records.next()), &mut gap_finder, &mut visit)?
                 }
                 Base::Copy(copy) => {

@@ -101,7 +101,7 @@ fn convert_to_set(heap: &mut Heap, iterable: Value) -> Result<Value> {
 }
 
 fn remove_item(heap: &mut Heap, set: Value, item: Value) -> Result<bool> {
-    let item = if item.has_tag(Kind::Set) { item.with_kind(Kind::FrozenSet) } else { item };
+    let item = heap.freeze_search_key(item)?;
     Ok(heap.remove_dict_item(set, item)?.is_some())
 }
 

@@ -165,7 +165,7 @@ fn bind_native(heap: &mut Heap, native: Value, instance: Option<Value>, class: V
         (Implementation::Property(get), ..) => {
             Ok(Some((get(heap, &[receiver.unwrap_or(class); NATIVE_PARAMETER_COUNT_MAX])?, None)))
         }
-        (_, None, _) if class.has_tag(Kind::Class) => {
+        (_, None, _) if class.has_tag(Kind::Class) || class == crate::native::get_builtin_value("bool") => {
             Err(unsupported!("{}() cannot be called on a subclass", builtin.name))
         }
         (_, receiver_type, _) => Ok(Some((native, receiver_type.and(receiver)))),
@@ -255,6 +255,9 @@ pub(super) fn store_attribute(heap: &mut Heap, object: Value, name: Value, value
         }
         (b"args", Kind::Exception, Some(arguments)) if arguments.has_tag(Kind::Tuple) => {
             return heap.store_field(object, EXCEPTION_ARGUMENTS_FIELD, arguments);
+        }
+        (b"__cause__", Kind::Exception, Some(cause)) if !matches!(cause.kind(), Kind::Exception | Kind::None) => {
+            return Err(exception!(TypeError, "exception cause must be None or derive from BaseException"));
         }
         (b"__class__" | b"__dict__", ..)
         | (b"args", Kind::Exception, _)

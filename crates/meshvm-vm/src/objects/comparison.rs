@@ -222,12 +222,21 @@ impl Heap {
         Ok(operator.accepts(Some(ordering)))
     }
 
+    /// What a set searches for instead of `item`: for an unhashable set, the equal frozenset.
+    #[inline]
+    pub(crate) fn freeze_search_key(&self, item: Value) -> Result<Value> {
+        let set = self.unwrap_instance(item);
+        let is_unhashable_set =
+            set.has_tag(Kind::Set) && self.find_special(item, "__hash__")?.is_none_or(|method| method == Value::NONE);
+        Ok(if is_unhashable_set { set.with_kind(Kind::FrozenSet) } else { item })
+    }
+
     /// `item in container`.
     pub(crate) fn contains(&mut self, container: Value, item: Value) -> Result<bool> {
         match (container.kind(), item.kind()) {
             (Kind::Dict | Kind::DictKeys, _) => Ok(self.get_dict_item(container, item)?.is_some()),
-            (Kind::Set | Kind::FrozenSet, Kind::Set) => self.has_member(container, item.with_kind(Kind::FrozenSet), 0),
-            (Kind::Set | Kind::FrozenSet | Kind::DictItems, _) => self.has_member(container, item, 0),
+            (Kind::Set | Kind::FrozenSet, _) => self.has_member(container, self.freeze_search_key(item)?, 0),
+            (Kind::DictItems, _) => self.has_member(container, item, 0),
             (Kind::List | Kind::Tuple, _) => Ok(self.find_item(container, item, 0..usize::MAX)?.is_some()),
             (Kind::Str, Kind::Str) | (Kind::Bytes, Kind::Bytes) => {
                 self.charge(4 + (container.to_span().length + item.to_span().length) / 4)?;

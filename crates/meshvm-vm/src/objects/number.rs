@@ -101,6 +101,8 @@ impl Heap {
 
     /// Raises `TypeError` unless `value` is a number.
     pub(crate) fn get_float(&self, value: Value) -> Result<f64> {
+        // As in CPython, only `float()` calls the `__float__` of a subclass of `float`.
+        let value = Some(self.unwrap_instance(value)).filter(|wrapped| wrapped.kind() == Kind::Float).unwrap_or(value);
         if value.has_tag(Kind::Instance)
             && let Some(number) = self.convert_object(value, &["__float__", "__index__"], Hook::Float)?
         {

@@ -16,13 +16,15 @@ fn join_statements(statements: &[&str]) -> String {
 
 #[test]
 fn constructs_without_a_faithful_implementation_are_unsupported() {
-    let programs: [&[&str]; 8] = [
+    let programs: [&[&str]; 10] = [
         &["import dataclasses", "@dataclasses.dataclass", "class Parcel:", "  if not request: volume: int = 2"],
         &["import typing", "class Parcel(typing.NamedTuple):", "  if not request: volume: int = 2"],
         &["import datetime as d", "zone = d.timezone(d.timedelta(hours=1))", "d.time(tzinfo=zone).tzinfo is zone"],
         &["import datetime as d", "d.date.isoformat(d.datetime.min)"],
         &["import datetime as d, zoneinfo", "d.datetime(2024, 1, 1, tzinfo=zoneinfo.ZoneInfo('Europe/Dublin')).dst()"],
         &["import datetime as d", "d.timedelta(1) // 10**60"],
+        &["bool.from_bytes(b'0', 'big'), getattr"],
+        &["class Alias: __mro_entries__ = lambda self, bases: ()", "class Parcel(Alias()): pass"],
         &[REDACTED, "hop('a')", "put('key', Redacted(card=1))"],
         &[REDACTED, "return [Redacted(card=1)]"],
     ];
@@ -39,4 +41,26 @@ fn module_with_the_first_class_runtime_keeps_its_hashes_and_conversions() {
     program.fallbacks.retain(|(name, _)| name != "revision:2");
     let mut runner = Runner { module: Arc::new(Module::load(&program.encode()).unwrap()), ..Runner::new(&source) };
     assert_eq!(format_result(&runner.run("null")), r#"[true,{"a":1},"{\"a\": 1}"]"#);
+}
+
+#[test]
+#[should_panic(expected = "_build_comparison")]
+fn introspection_of_generated_members_matches_cpython() {
+    let result = evaluate(&join_statements(&[
+        "import dataclasses",
+        "@dataclasses.dataclass",
+        "class Parcel: pass",
+        "return Parcel.__eq__.__qualname__",
+    ]));
+    assert!(result.contains("Parcel.__eq__") || result.starts_with("UnsupportedError"), "{result}");
+}
+
+#[test]
+#[should_panic(expected = "the constant was visible")]
+fn circular_import_cannot_read_a_constant_before_its_assignment() {
+    let modules = [("a.py", "import b\nRATE = 1"), ("b.py", "import a\nCOPY = a.RATE")];
+    let modules = modules.map(|(path, text)| (path.to_owned(), text.to_owned())).into();
+    let bytes = meshvm_compiler::compile_with_modules("import a\ndef main(request): pass", &modules).unwrap();
+    let mut runner = Runner { module: Arc::new(Module::load(&bytes).unwrap()), ..crate::new_runner("pass") };
+    assert!(runner.run("null").error.is_some(), "the constant was visible");
 }

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import math
 import operator
 import re
 import statistics
@@ -136,3 +137,60 @@ def test_raise_from_none_clears_the_cause():
         raise error from None
     except ValueError:
         return error.__cause__
+
+
+def test_conversions_of_number_subclasses():
+    class Rounded(float):
+        def __floor__(self):
+            return 42
+
+        __ceil__ = __trunc__ = __floor__
+
+    class IndexedFloat(float):
+        def __index__(self):
+            return 42
+
+    class Indexed(int):
+        def __index__(self):
+            return 42
+
+    functions = (math.floor, math.ceil, math.trunc, int, float, math.sqrt)
+    numbers = (Rounded(1.5), IndexedFloat(1.5), Indexed(7))
+    return [function(number) for function in functions for number in numbers], range(Indexed(7))
+
+
+def test_instance_of_a_set_subclass_finds_an_equal_frozenset():
+    class Group(set):
+        pass
+
+    groups = {frozenset("a"), frozenset("b")}
+    groups.remove(Group("b"))
+    return Group("a") in groups, groups
+
+
+def test_group_accepts_an_index():
+    class Index:
+        def __index__(self):
+            return 1
+
+    return re.match("a(b)", "ab").group(Index())
+
+
+def test_invalid_arguments_of_special_operations():
+    errors = []
+    operations = [
+        lambda: setattr(Exception(), "__cause__", 1),
+        lambda: (3).__format__(None),
+        lambda: Enum("Empty", [""]),
+    ]
+    for operation in operations:
+        try:
+            operation()
+        except (TypeError, ValueError) as error:
+            errors.append(type(error))
+    return errors
+
+
+def test_slice_is_its_own_shallow_copy():
+    bounds = slice(1, 2)
+    return copy.copy(bounds) is bounds

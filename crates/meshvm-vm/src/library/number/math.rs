@@ -53,8 +53,8 @@ pub(crate) const NATIVES: &[Native] =
         define_unary!("exp", pxfm::f_exp, new_range_error),
         define_unary!("exp2", pxfm::f_exp2, new_range_error),
         define_unary!("expm1", libm::expm1, new_range_error),
-        define_unary!("log2", pxfm::f_log2),
-        define_unary!("log10", compute_log10),
+        Native::new("math.log2", "x, /", |heap, &[x, ..]| heap.new_float(apply_logarithm(heap, x, pxfm::f_log2)?)),
+        Native::new("math.log10", "x, /", |heap, &[x, ..]| heap.new_float(apply_logarithm(heap, x, compute_log10)?)),
         define_unary!("log1p", libm::log1p),
         define_unary!("sin", pxfm::f_sin),
         define_unary!("cos", pxfm::f_cos),
@@ -209,17 +209,20 @@ fn compute_ulp(magnitude: f64) -> f64 {
     }
 }
 
+/// `logarithm(x)`, also for an int beyond the range of floats.
+fn apply_logarithm(heap: &Heap, x: Value, logarithm: fn(f64) -> f64) -> Result<f64> {
+    if x.has_tag(crate::value::Kind::BigInt)
+        && let int = heap.get_big_int(x)?
+        && int.to_f64() == Some(f64::INFINITY)
+    {
+        let (mantissa, exponent) = libm::frexp((&int >> (int.bits() - 128)).to_f64().unwrap_or_default());
+        return Ok(logarithm(mantissa) + logarithm(2.0) * (f64::from(exponent) + (int.bits() - 128) as f64));
+    }
+    apply_checked(heap, [x], |[x]| logarithm(x), new_domain_error)
+}
+
 fn compute_logarithm(heap: &mut Heap, &[x, base, ..]: &Arguments) -> Result<Value> {
-    let compute = |x: Value| {
-        if x.has_tag(crate::value::Kind::BigInt)
-            && let int = heap.get_big_int(x)?
-            && int.to_f64() == Some(f64::INFINITY)
-        {
-            let (mantissa, exponent) = libm::frexp((&int >> (int.bits() - 128)).to_f64().unwrap_or_default());
-            return Ok(pxfm::f_log(mantissa) + consts::LN_2 * (f64::from(exponent) + (int.bits() - 128) as f64));
-        }
-        apply_checked(heap, [x], |[x]| pxfm::f_log(x), new_domain_error)
-    };
+    let compute = |x| apply_logarithm(heap, x, pxfm::f_log);
     let (numerator, denominator) = (compute(x)?, base.to_option().map_or(Ok(1.0), compute)?);
     if denominator.is_zero() {
         return Err(exception!(ZeroDivisionError, "float division by zero"));
@@ -232,6 +235,7 @@ fn round_to_int(heap: &mut Heap, &[x, ..]: &Arguments, round: fn(f64) -> f64, ro
         Some(Number::Int(int)) => heap.new_int(int),
         _ if decimal::is_decimal(heap, x) => heap.new_big_int(&decimal::round_to_int(heap, x, rounding)?),
         _ if x.is_int() => Ok(x),
+        _ if heap.is_object(x) => Err(Fault::NeedsFallback.into()),
         _ => new_int_from_float(heap, round(heap.get_float(x)?)),
     }
 }

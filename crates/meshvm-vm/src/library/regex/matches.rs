@@ -75,6 +75,7 @@ fn find_range(heap: &Heap, found: Value, group: Value) -> Result<Option<Range<us
             load_pattern(heap, heap.read_fields::<2>(found)?[1], true)?.find_group(heap.get_bytes(group)?)
         }
         (_, Some(Number::Int(index))) => usize::try_from(index).ok(),
+        _ if heap.has_any_special(group, &["__index__"])? => usize::try_from(heap.get_int(group)?).ok(),
         _ => None,
     };
     let offsets = read_offsets(heap, found)?.as_chunks().0;

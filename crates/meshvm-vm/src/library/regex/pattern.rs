@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use regex_automata::nfa::thompson;
+use regex_syntax::hir::{Hir, HirKind};
 use rustc_hash::FxHashMap;
 
 use super::FLAGS;
@@ -19,6 +20,7 @@ use crate::value::{Kind, Value};
 const PATTERN_TYPE: Value = get_builtin_value("re.Pattern");
 const PATTERN_BYTES_MAX: usize = 16 << 10;
 const AUTOMATON_BYTES_MAX: usize = 1 << 20;
+const EXPANDED_NODE_GAS: usize = 4;
 const CACHED_PATTERN_COUNT_MAX: usize = 64;
 
 pub(super) const NATIVES: &[Native] = &[
@@ -116,6 +118,16 @@ fn estimate_parsing_gas(source: &[u8], flags: u32, is_ascii_subject: bool) -> us
     2000 + source.len() * if is_ascii_subject && !may_ignore_case { 200 } else { 600 } + wide_range_count * 60_000
 }
 
+/// The size of `expression` with its counted repetitions written out.
+fn count_expanded_nodes(expression: &Hir) -> usize {
+    let factor = match expression.kind() {
+        HirKind::Literal(literal) => return literal.0.len(),
+        HirKind::Repetition(repetition) => repetition.max.unwrap_or(repetition.min).max(1) as usize,
+        _ => 1,
+    };
+    expression.kind().subs().iter().map(count_expanded_nodes).fold(1, usize::saturating_add).saturating_mul(factor)
+}
+
 fn compile(key: Key) -> Result<CompiledPattern> {
     let source = String::from_utf8_lossy(&key.0);
     let refuse = |construct| unsupported!("{construct} is not supported in a regular expression: {source:.100}");
@@ -123,10 +135,16 @@ fn compile(key: Key) -> Result<CompiledPattern> {
         PatternError::Invalid { message, position } => exception!(RegexError, "{message} at position {position}"),
         PatternError::Unsupported(construct) => refuse(construct),
     })?;
+    let node_count = count_expanded_nodes(&parsed.expression);
+    if node_count > AUTOMATON_BYTES_MAX {
+        return Err(refuse("an automaton of more than 1 MiB"));
+    }
     let configuration = thompson::Config::new().utf8(false).nfa_size_limit(Some(AUTOMATON_BYTES_MAX));
     let nfa = thompson::Compiler::new().configure(configuration).build_from_hir(&parsed.expression);
     let automaton = Automaton::new(nfa.map_err(|_| refuse("an automaton of more than 1 MiB"))?);
-    let compilation_gas = automaton.count_states() * if key.2 { 100 } else { 400 };
+    let state_gas = automaton.count_states() * if key.2 { 100 } else { 400 };
+    // Equal alternatives take time to compile, but add no states.
+    let compilation_gas = state_gas.max(EXPANDED_NODE_GAS * node_count);
     Ok(CompiledPattern { key, compilation_gas, flags: parsed.flags, automaton, group_names: parsed.group_names })
 }
 
