@@ -12,7 +12,7 @@ pub(crate) fn authorize_request(request: &mut Request, session: Option<&Session>
         session.check_role(request.get_required_role()).map_err(RequestError::Forbidden)?;
     }
     let (Request::Shard(_, request) | Request::Forward(.., request)) = request else { return Ok(()) };
-    match (request, session) {
+    match (request.strip_fence_mut(), session) {
         (ShardRequest::Submission { request: SubmissionRequest::Open(opening), .. }, Some(session)) => {
             // The HTTP API has the cluster's token, and names its own caller.
             let caller = opening.submitter.take().filter(|_| session.name == CLUSTER_TOKEN_NAME);

@@ -53,7 +53,9 @@ impl ShardRequest {
             Self::UpdateJob { event, .. } => event.get_required_role(),
             Self::Submission { request, .. } => request.get_required_role(),
             Self::History(request) => request.get_required_role(),
+            Self::Fenced(fenced) => fenced.request.get_required_role(),
             Self::GetJob { .. }
+            | Self::GetCatalogId
             | Self::ListJobs { .. }
             | Self::GetJobSource { .. }
             | Self::GetRetention

@@ -13,7 +13,7 @@ pub struct BackupId(pub u64);
 ///
 /// Backups store this type, so variants are only appended. Every key of the metadata shard is a `Catalog` entry. New
 /// per-job data on the data shards needs a variant, a section in `leader/export/job_pages.rs` of `meshvm-core`, and an arm
-/// in `restore.rs` of `meshvm-client`.
+/// in `restore/mod.rs` of `meshvm-client`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobEntry {
     Catalog(CatalogEntry),
@@ -79,22 +79,41 @@ pub struct JobPage {
     pub incarnation: Incarnation,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreScope {
+    #[default]
+    RecordsAndJobs,
+    /// The cluster has the jobs of the backup already, or the backup has none.
+    Records,
+}
+
+/// One restore, which the commands that repeat it share. That of format version 2 is the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreRun {
+    /// Greater than that of every earlier restore of the cluster, so a late request cannot begin one again.
+    pub number: u64,
+    pub scope: RestoreScope,
+}
+
 /// Until `Complete`, the metadata shard refuses all requests for jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RestorePhase {
+    /// Data shards refuse launches and other imports.
     Loading,
-    /// The queued programs are launched. Shards refuse further loads, which could overwrite their writes.
+    /// Shards refuse further loads, which could overwrite later writes. Once all do, the queued programs are launched.
     Launching,
     Complete,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestoreRequest {
-    /// Metadata shard. Returns `RestoreStatus`.
+    /// Returns `RestoreStatus`.
     GetStatus,
-    /// Moves to this phase unless the shard is past it, and returns `Done`. The metadata shard begins a restore only if
-    /// it has never had a job.
-    Advance(RestorePhase),
+    /// Moves to this phase unless the shard is past it, and returns `Done`. The metadata shard begins a restore of jobs
+    /// only if it has never had one.
+    Advance(RestoreRun, RestorePhase),
+    /// Metadata shard. Returns `Jobs`: those among the entries that the catalog lacks, or has in an earlier state.
+    CompareCatalog(Vec<CatalogEntry>),
     /// Metadata shard. Returns `Done`.
     LoadCatalog(Vec<CatalogEntry>),
     /// Metadata shard. Stores the definition unless the catalog has it, and returns `Done`.
@@ -116,10 +135,16 @@ pub struct RestoredResult {
     pub retained_input: Option<Bytes>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreStatus {
     /// `None` unless the last restore that the cluster began is of the backup in the request.
     pub phase: Option<RestorePhase>,
+    /// The restore that is in `phase`.
+    pub run: RestoreRun,
+    /// The `RestoreRun::number` of a new restore.
+    pub next_number: u64,
+    /// The jobs that have unfinished programs with this home.
+    pub running_jobs: Vec<JobNumber>,
     /// `None` if the cluster has never had a job.
     pub last_job: Option<JobNumber>,
     pub incarnation: Incarnation,

@@ -5,6 +5,7 @@
 mod access;
 mod backup;
 mod catalog;
+mod catalog_fence;
 mod cluster_map;
 mod cut;
 mod disk_acceptance;
@@ -26,13 +27,14 @@ mod trace;
 pub use access::AccessRole;
 pub use backup::{
     BackupId, CatalogEntry, JobCursor, JobEntry, JobPage, JobSummary, LaunchedProgram, ProgramState, RestorePhase,
-    RestoreRequest, RestoreStatus, RestoredResult,
+    RestoreRequest, RestoreRun, RestoreScope, RestoreStatus, RestoredResult,
 };
 pub use catalog::{
     HistoryState, ID_BLOCK_BYTES_MAX, IdBlock, IdList, IdUpload, JobClaim, JobCounts, JobEvent, JobPhase, JobRecord,
     JobSource, JobVersion, LAUNCH_PAGE_LENGTH, LaunchSelection, ProgramIdentity, RETRY_COUNT_MAX, RetentionSetting,
     RetryClaim, RetryLink, RunPhase, Submission, SubmissionKey, SubmissionOpening, SubmissionRequest,
 };
+pub use catalog_fence::{CatalogId, FencedRequest};
 pub use cluster_map::{ClusterMap, ClusterMapError, Member, NodeState, REPLICA_COUNT, extract_host};
 pub use cut::{
     CUT_COPY_BYTES_MAX, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings,

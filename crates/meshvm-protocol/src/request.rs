@@ -7,11 +7,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupId, CUT_COPY_BYTES_MAX, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, HistoryBlock,
-    HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition, JobEvent, JobNumber, JobPage,
-    JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState, NodeState,
-    NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest, RestoreStatus, ShardId, ShardOverride,
-    Submission, SubmissionRequest, TokenRequest, TokenTable, TraceRequest, TraceResponse,
+    BackupId, CUT_COPY_BYTES_MAX, CatalogId, ClusterMap, CutId, CutRequest, CutStatus, DiskAcceptance, FencedRequest,
+    HistoryBlock, HistoryRequest, HistoryResponse, IdBlock, Incarnation, Initialization, JobDefinition, JobEvent,
+    JobNumber, JobPage, JobProgress, JobRecord, JobSource, Launch, LaunchSelection, Member, NodeId, NodeRecoveryState,
+    NodeState, NodeStatus, ProgramResult, RecoveryProgress, RecoveryStep, RestoreRequest, RestoreStatus, ShardId,
+    ShardOverride, Submission, SubmissionRequest, TokenRequest, TokenTable, TraceRequest, TraceResponse,
 };
 
 /// The version of the requests in this crate and of the messages between nodes.
@@ -193,6 +193,10 @@ pub enum ShardRequest {
         /// From the last `ResultEnd`.
         pending_serials: Option<Range<u64>>,
     },
+
+    /// Metadata shard. Returns `CatalogId`, confirmed by a quorum.
+    GetCatalogId,
+    Fenced(Box<FencedRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -208,12 +212,12 @@ pub struct Call {
 impl ShardRequest {
     /// Whether a healthy leader may hold the request for `ClusterMap::get_result_poll_timeout`.
     pub fn is_long_poll(&self) -> bool {
-        matches!(self, Self::ReadResults { .. } | Self::Call(_))
+        matches!(self.strip_fence(), Self::ReadResults { .. } | Self::Call(_))
     }
 
     /// The approximate size of the launches or records in the request.
     pub fn estimate_batch_bytes(&self) -> usize {
-        match self {
+        match self.strip_fence() {
             Self::Launch { launches, definition, .. } => {
                 let module_bytes = definition.iter().map(|definition| definition.module.len());
                 launches.iter().map(Launch::estimate_bytes).chain(module_bytes).sum()
@@ -348,6 +352,7 @@ pub enum Response {
         end_index: u64,
         pending_serials: Range<u64>,
     },
+    CatalogId(CatalogId),
 }
 
 impl Response {
@@ -409,8 +414,8 @@ pub enum RequestError {
     )]
     JobAbandoned,
     #[error(
-        "shard {0} has closed this import, because {OPEN_IMPORT_COUNT_MAX} later ones were running or interrupted; some \
-         records are not imported, so repeat the command"
+        "shard {0} has closed this import, because {OPEN_IMPORT_COUNT_MAX} later ones were running or interrupted, or for a \
+         restore; some records are not imported, so repeat the command"
     )]
     ImportClosed(ShardId),
     /// Retry through another gateway, or at another replica. The request may or may not have taken effect.
@@ -418,4 +423,12 @@ pub enum RequestError {
     Unreachable(NodeId),
     #[error("`meshvm job undo` has closed the job, so it launches no more programs; use another job id")]
     JobUndone,
+    /// See `FencedRequest`. The request had no effect.
+    #[error("the shard does not know the client's job catalog")]
+    UnknownCatalog { nonce: u64 },
+    #[error(
+        "the cluster or its job catalog was replaced since this client connected, as for a restore, so its jobs may \
+         lack what the client has launched or read; repeat the command or the call"
+    )]
+    CatalogReplaced,
 }

@@ -8,6 +8,8 @@ mod backup;
 mod credits;
 #[path = "export/history.rs"]
 mod history;
+#[path = "export/restore.rs"]
+mod restore;
 mod support;
 
 use std::time::Duration;

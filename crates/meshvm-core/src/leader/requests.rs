@@ -4,11 +4,12 @@
 //! point. So even a read or a refusal is confirmed by a quorum, and a zombie leader answers nothing.
 
 use meshvm_protocol::{
-    Call, CutRequest, HistoryRequest, HistoryResponse, JobNumber, Response, ShardId, ShardRequest, StopWait,
+    Call, CutRequest, HistoryRequest, HistoryResponse, JobNumber, Response, RestoreRequest, ShardId, ShardRequest,
+    StopWait,
 };
 
 use super::Leader;
-use super::export::{handle_restore_request, refuse_during_restore};
+use super::export::{check_catalog_fence, get_or_create_catalog_id, handle_restore_request};
 use super::failure::{Failure, create_invalid_failure};
 use super::history::{read_program_ids, read_writes};
 use super::jobs::{
@@ -17,7 +18,7 @@ use super::jobs::{
 };
 use super::records::{ImportBatch, open_import};
 use super::services::LeaderServices;
-use super::tail::Completion;
+use super::tail::{Completion, StoredRestore, refuse_during_restore};
 use crate::context::Context;
 use crate::error::{FatalError, create_busy_error};
 use crate::io::RequestId;
@@ -51,6 +52,13 @@ impl Leader {
         shard: &Shard,
         context: &mut Context,
     ) -> Result<(), Failure> {
+        if let ShardRequest::Fenced(fenced) = request {
+            check_catalog_fence(&fenced, &mut self.tail, shard, context)?;
+            return self.decide_request(id, fenced.request, services, shard, context);
+        }
+        if matches!(request, ShardRequest::Launch { .. } | ShardRequest::Call(_)) {
+            refuse_during_restore(&self.tail.read(shard), StoredRestore::excludes_launches)?;
+        }
         let is_access = matches!(
             request,
             ShardRequest::Launch { .. }
@@ -60,7 +68,7 @@ impl Leader {
                 | ShardRequest::ReadRecords(_)
                 | ShardRequest::Restore(..)
                 | ShardRequest::History(_)
-        );
+        ) && !matches!(request, ShardRequest::Restore(_, RestoreRequest::GetStatus));
         let is_catalog_access = shard.id == ShardId::METADATA && !matches!(request, ShardRequest::Cut(..));
         let is_cancellation = matches!(request, ShardRequest::CancelJob { .. } | ShardRequest::CloseJob { .. });
         if (is_access || is_catalog_access || is_cancellation) && self.tail.get_cuts().is_starting() {
@@ -88,8 +96,12 @@ impl Leader {
             ShardRequest::Restore(backup, request) => {
                 handle_restore_request(id, backup, request, &mut self.tail, shard, context)?
             }
+            ShardRequest::GetCatalogId if shard.id == ShardId::METADATA => {
+                let response = Response::CatalogId(get_or_create_catalog_id(&mut self.tail, shard, context)?);
+                self.tail.respond_after_commit(id, response, 0, context);
+            }
             request if shard.id == ShardId::METADATA => {
-                refuse_during_restore(&self.tail.read(shard))?;
+                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_incomplete)?;
                 let (writes, response) = decide_catalog_request(request, shard, &self.tail.read(shard))?;
                 self.tail.preserve_catalog(&writes, shard, context)?;
                 self.tail.write_and_respond(writes, id, response, shard, context)?;
@@ -134,7 +146,10 @@ impl Leader {
             ShardRequest::PurgeJob { job } => {
                 self.purger.purge_job(id, job, &self.participant.locks, &mut self.tail, shard, context)?
             }
-            ShardRequest::OpenImport { nonce } => open_import(id, nonce, &mut self.tail, shard, context)?,
+            ShardRequest::OpenImport { nonce } => {
+                refuse_during_restore(&self.tail.read(shard), StoredRestore::is_loading)?;
+                open_import(id, nonce, &mut self.tail, shard, context)?
+            }
             ShardRequest::CloseImport { import_id } => {
                 self.imports.close_import(id, import_id, shard, &mut self.tail, context)?
             }

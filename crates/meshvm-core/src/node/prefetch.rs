@@ -62,7 +62,7 @@ impl Node {
         let replica = self.replicas.get(shard).filter(|replica| replica.leader.is_some())?;
         let table = &replica.shard.table;
         let prefetch_key = |key: &[u8]| table.prefetch_range(key, key, 0);
-        match request {
+        match request.strip_fence() {
             ShardRequest::ReadRecords(RecordQuery {
                 partition: Some(partition),
                 key_prefix,

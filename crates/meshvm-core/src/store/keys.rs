@@ -60,7 +60,7 @@ enum Space {
     JobSource = 38,
     /// Job, program id: the `RetainedInput` of a program that has ended without completing.
     RetainedInput = 39,
-    /// The `BackupId` and the `RestorePhase` of the last restore.
+    /// The last `StoredRestore`.
     Restore = 40,
     /// How long finished jobs are kept.
     Retention = 41,
@@ -80,6 +80,8 @@ enum Space {
     ProgramIdBlock = 58,
     /// Job, the number of its retries, record key: what an undo does with the record.
     UndoPlan = 59,
+    /// The `CatalogId`.
+    CatalogId = 64,
 }
 
 #[inline(always)]
@@ -411,9 +413,14 @@ pub(crate) fn encode_restore() -> Key {
     join(Space::Restore, &[])
 }
 
+pub(crate) fn encode_catalog_id() -> Key {
+    join(Space::CatalogId, &[])
+}
+
 /// Whether a key of the metadata shard belongs in a backup.
 pub(crate) fn is_catalog_data(key: &[u8]) -> bool {
-    let excluded_spaces = [Space::Record, Space::Cuts, Space::BeforeImage, Space::Restore].map(|space| space as u8);
+    let excluded_spaces =
+        [Space::Record, Space::Cuts, Space::BeforeImage, Space::CatalogId, Space::Restore].map(|space| space as u8);
     key.first().is_some_and(|space| !excluded_spaces.contains(space))
 }
 

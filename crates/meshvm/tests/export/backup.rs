@@ -7,7 +7,7 @@ use meshvm_admin::{ClusterOptions, wait_until};
 use meshvm_client::{Client, ClientOptions};
 use meshvm_protocol::{
     BackupId, CUT_START_TIMEOUT_MAX, CUT_TIMEOUT_MAX, CutId, CutOpener, CutRequest, CutScope, CutSettings, JobEntry,
-    ProgramState, Response, RestorePhase, RestoreRequest, ShardId, ShardRequest,
+    ProgramState, Response, RestorePhase, RestoreRequest, RestoreRun, ShardId, ShardRequest,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -260,7 +260,8 @@ fn incomplete_restore_excludes_jobs_and_complete_restore_refuses_late_loads() {
     });
     let (bank, id) = (Bank::start(), BackupId(read_manifest(&backup)["id"].as_u64().unwrap()));
     let send_request = |shard, request| bank.send_request(shard, ShardRequest::Restore(id, request));
-    send_request(ShardId::METADATA, RestoreRequest::Advance(RestorePhase::Loading)).unwrap();
+    let run = RestoreRun { number: 1, ..Default::default() };
+    send_request(ShardId::METADATA, RestoreRequest::Advance(run, RestorePhase::Loading)).unwrap();
     write_job_files(&bank.test, 10);
     run_job(&bank.test, "plain").assert_error("incomplete restore");
     bank.test.run_client(&["restore", &other_backup, "--overwrite"]).assert_error("incomplete restore");

@@ -5,14 +5,13 @@ use std::time::Duration;
 use meshvm_protocol::{BATCH_BYTES, CutId, CutRequest, CutStatus, RequestError, Response, ShardId};
 
 use super::job_pages::read_job_page;
-use super::restore::refuse_during_restore;
 use crate::codec::decode;
 use crate::context::Context;
 use crate::error::Result;
 use crate::io::{NEXT_TICK, RequestId, Timestamp};
 use crate::leader::failure::Failure;
 use crate::leader::records::{check_cursor, measure_record};
-use crate::leader::tail::{Cuts, Tail, read_cut_page};
+use crate::leader::tail::{Cuts, StoredRestore, Tail, read_cut_page, refuse_during_restore};
 use crate::state::Shard;
 use crate::store::keys;
 use crate::token::TransferKind;
@@ -118,7 +117,7 @@ fn handle_cut_request(
         (CutRequest::Open(..), None) if status.is_full => {}
         (CutRequest::Open(settings, scope), None) if settings.clock > tail.get_cuts().clock => {
             if shard.id == ShardId::METADATA {
-                refuse_during_restore(&tail.read(shard))?;
+                refuse_during_restore(&tail.read(shard), StoredRestore::is_incomplete)?;
             }
             tail.open_cut(id, settings, scope, context)?;
             status.is_open = true;

@@ -1,8 +1,10 @@
 //! Exports, backups and restores. `tail` keeps the before-images that they read.
 
+mod catalog_fence;
 mod cut_requests;
 mod job_pages;
 mod restore;
 
+pub(crate) use self::catalog_fence::{check_catalog_fence, get_or_create_catalog_id};
 pub(crate) use self::cut_requests::CutRequests;
-pub(crate) use self::restore::{handle_restore_request, refuse_during_restore};
+pub(crate) use self::restore::handle_restore_request;

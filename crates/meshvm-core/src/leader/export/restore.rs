@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    BackupId, CatalogEntry, LaunchedProgram, NAME_BYTES_MAX, RequestError, Response, RestorePhase, RestoreRequest,
-    RestoreStatus, RestoredResult, ShardId, read_trace,
+    BackupId, CatalogEntry, JobPhase, JobRecord, LaunchedProgram, NAME_BYTES_MAX, RequestError, Response, RestorePhase,
+    RestoreRequest, RestoreScope, RestoreStatus, RestoredResult, RunPhase, ShardId, read_trace,
 };
 
 use super::job_pages::JOB_KEY_BYTES_MAX;
@@ -15,28 +15,53 @@ use crate::error::Result;
 use crate::io::RequestId;
 use crate::leader::failure::{Failure, check_length, check_shard, create_invalid_failure};
 use crate::leader::history::load_history;
+use crate::leader::jobs::decode_job;
 use crate::leader::records::open_import;
-use crate::leader::tail::{Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, Tail};
+use crate::leader::tail::{
+    Completion, Proposal, REQUEST_BYTES_MAX, REQUEST_OVERHEAD_BYTES, StoredRestore, Tail, refuse_during_restore,
+};
 use crate::state::{Command, RestoredProgram, RetainedInput, Shard, close_trace};
 use crate::store::{Memtable, TableReader, keys};
-
-/// Returns the last restore that the shard knows of.
-fn read_restore(reader: &TableReader<'_>) -> Result<Option<(BackupId, RestorePhase)>> {
-    reader.get_inline(&keys::encode_restore())?.map(decode).transpose()
-}
 
 fn create_refusal(message: &str) -> Failure {
     Failure::Confirmed(RequestError::Invalid(message.to_owned()))
 }
 
-/// For the metadata shard. Until a restore is complete, a home may lack a launch whose writes the records have.
-pub(crate) fn refuse_during_restore(reader: &TableReader<'_>) -> Result<(), Failure> {
-    if read_restore(reader)?.is_some_and(|(_, phase)| phase < RestorePhase::Complete) {
-        return Err(create_refusal(
-            "the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup",
-        ));
+fn read_status(backup: BackupId, shard: &Shard, reader: &TableReader<'_>) -> Result<RestoreStatus> {
+    let (stored, ledger) = (StoredRestore::read(reader)?, &shard.ledger);
+    let run = stored.map(|stored| stored.run).unwrap_or_default();
+    Ok(RestoreStatus {
+        phase: stored.filter(|stored| stored.backup == backup).map(|stored| stored.phase),
+        run,
+        next_number: 1 + run.number.max(ledger.incarnation.get_first_number()),
+        running_jobs: ledger.jobs.keys().copied().filter(|&job| !ledger.is_abandoned(job)).collect(),
+        last_job: reader.get_inline(&keys::encode_job_counter())?.map(decode).transpose()?,
+        incarnation: ledger.incarnation,
+    })
+}
+
+/// Whether `job` has passed through the state `earlier`.
+fn has_reached(job: &JobRecord, earlier: &JobRecord) -> bool {
+    let get_run_state = |job: &JobRecord| (job.submission_count, job.run_phase >= RunPhase::Detached);
+    let has_same_progress = job.history >= earlier.history && get_run_state(job) >= get_run_state(earlier);
+    (job.number, job.created_at_ms) == (earlier.number, earlier.created_at_ms)
+        && job.phase >= earlier.phase
+        && (job.phase >= JobPhase::Deleting || has_same_progress)
+}
+
+/// See `RestoreRequest::CompareCatalog`.
+fn compare_catalog(entries: Vec<CatalogEntry>, reader: &TableReader<'_>) -> Result<Vec<JobRecord>, Failure> {
+    let mut later_jobs = Vec::new();
+    for CatalogEntry { key, value } in
+        entries.into_iter().filter(|entry| entry.key.starts_with(&keys::encode_catalog("")))
+    {
+        check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;
+        let expected = decode_job(&value).map_err(|_| create_invalid_failure(format!("{key:?} has no job record")))?;
+        if !reader.get_inline(&key)?.map(decode_job).transpose()?.is_some_and(|job| has_reached(&job, &expected)) {
+            later_jobs.push(expected);
+        }
     }
-    Ok(())
+    Ok(later_jobs)
 }
 
 pub(crate) fn handle_restore_request(
@@ -47,34 +72,42 @@ pub(crate) fn handle_restore_request(
     shard: &Shard,
     context: &mut Context,
 ) -> Result<(), Failure> {
-    let stored = read_restore(&tail.read(shard))?;
-    let phase = stored.filter(|(id, _)| *id == backup).map(|(_, phase)| phase);
-    let last_job = tail.read(shard).get_inline(&keys::encode_job_counter())?.map(decode).transpose()?;
+    let status = read_status(backup, shard, &tail.read(shard))?;
     let is_metadata = shard.id == ShardId::METADATA;
     let (mut writes, mut response) = (Memtable::default(), Response::Done);
     match request {
-        RestoreRequest::GetStatus => {
-            response =
-                Response::RestoreStatus(RestoreStatus { phase, last_job, incarnation: shard.ledger.incarnation });
+        RestoreRequest::GetStatus => response = Response::RestoreStatus(status),
+        RestoreRequest::CompareCatalog(entries) => {
+            response = Response::Jobs(compare_catalog(entries, &tail.read(shard))?)
         }
-        RestoreRequest::Advance(next_phase) if Some(next_phase) <= phase => {}
-        RestoreRequest::Advance(next_phase) => {
-            if is_metadata && phase.is_none() {
-                refuse_during_restore(&tail.read(shard))?;
-                if last_job.is_some() {
+        RestoreRequest::Advance(run, phase) if run == status.run && Some(phase) <= status.phase => {}
+        RestoreRequest::Advance(run, phase) => {
+            let begins_restore = is_metadata && (run != status.run || status.phase.is_none());
+            if begins_restore {
+                refuse_during_restore(&tail.read(shard), StoredRestore::is_incomplete)?;
+                if run.scope == RestoreScope::RecordsAndJobs && status.last_job.is_some() {
                     return Err(create_refusal("the cluster has jobs; restore into a new cluster"));
                 }
+            }
+            if run.number < status.run.number || (begins_restore && run.number != status.next_number) {
+                return Err(create_refusal("another `meshvm restore` has begun meanwhile"));
             }
             tail.read(shard).scan(&keys::get_import_prefix(), &[], |key, _| {
                 writes.delete(key.into());
                 Ok(ControlFlow::Continue(()))
             })?;
-            writes.put(keys::encode_restore(), encode(&(backup, next_phase))[..].into());
+            writes.put(keys::encode_restore(), StoredRestore { backup, phase, run }.encode()[..].into());
         }
-        _ if phase > Some(RestorePhase::Loading) => {
+        _ if status.phase != Some(RestorePhase::Loading) => {
             return Err(create_refusal("another `meshvm restore` has loaded this backup meanwhile"));
         }
-        RestoreRequest::LoadCatalog(entries) if is_metadata && phase.is_some() => {
+        RestoreRequest::OpenImport { nonce } if !is_metadata => {
+            return Ok(open_import(request_id, nonce, tail, shard, context)?);
+        }
+        _ if status.run.scope == RestoreScope::Records => {
+            return Err(create_refusal("the current restore loads only records"));
+        }
+        RestoreRequest::LoadCatalog(entries) if is_metadata => {
             for CatalogEntry { key, value } in entries {
                 check_length("a catalog key", key.len(), JOB_KEY_BYTES_MAX)?;
                 if !keys::is_catalog_data(&key) {
@@ -83,7 +116,7 @@ pub(crate) fn handle_restore_request(
                 writes.put(key[..].into(), value[..].into());
             }
         }
-        RestoreRequest::LoadDefinition(job, definition) if is_metadata && phase.is_some() => {
+        RestoreRequest::LoadDefinition(job, definition) if is_metadata => {
             let key = keys::encode_job_definition(job);
             if tail.read(shard).get(&key)?.is_none() {
                 writes.put(key, encode(&definition)[..].into());
@@ -94,11 +127,6 @@ pub(crate) fn handle_restore_request(
         }
         RestoreRequest::LoadHistory(entries) if !is_metadata => {
             writes = load_history(entries, shard.id, &tail.read(shard), context)?;
-            // In this phase, imported records do not count as later writes.
-            writes.put(keys::encode_restore(), encode(&(backup, RestorePhase::Loading))[..].into());
-        }
-        RestoreRequest::OpenImport { nonce } if !is_metadata => {
-            return Ok(open_import(request_id, nonce, tail, shard, context)?);
         }
         _ => return Err(create_refusal("the shard does not expect this part of a restore")),
     }

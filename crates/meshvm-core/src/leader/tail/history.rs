@@ -2,13 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use meshvm_protocol::{
-    Author, BackupId, HistoryPosition, JobNumber, ProgramReference, REPLACED_BYTES_MAX, RestorePhase,
-};
+use meshvm_protocol::{Author, HistoryPosition, JobNumber, ProgramReference, REPLACED_BYTES_MAX};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::{Proposal, Tail};
+use super::{Proposal, StoredRestore, Tail};
 use crate::codec::{decode, encode, encode_into};
 use crate::context::Context;
 use crate::error::Result;
@@ -85,7 +83,7 @@ pub(crate) fn read_span(job: JobNumber, reader: &TableReader<'_>) -> Result<Opti
     reader.get_inline(&keys::encode_history_span(job))?.map(decode).transpose()
 }
 
-/// Whether a write could be later than a change of a job. The records of a restore are not.
+/// Whether a write could be later than a change of a job. The records of a restore of jobs are not.
 fn has_earlier_changes(reader: &TableReader<'_>) -> Result<bool> {
     let mut has_span = false;
     reader.scan(&keys::get_history_span_prefix(), &[], |_, span| {
@@ -96,8 +94,7 @@ fn has_earlier_changes(reader: &TableReader<'_>) -> Result<bool> {
         has_span = true;
         Ok(ControlFlow::Break(()))
     })?;
-    let restore = reader.get_inline(&keys::encode_restore())?.map(decode::<(BackupId, RestorePhase)>).transpose()?;
-    Ok(has_span && !matches!(restore, Some((_, RestorePhase::Loading))))
+    Ok(has_span && !StoredRestore::read(reader)?.is_some_and(StoredRestore::is_loading_jobs))
 }
 
 impl Tail {

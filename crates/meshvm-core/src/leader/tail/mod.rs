@@ -11,6 +11,7 @@ mod history;
 mod job_images;
 mod partition_cache;
 mod proposals;
+mod restores;
 mod versions;
 mod watches;
 
@@ -25,6 +26,7 @@ use self::history::{HistoryItem, HistoryRecorder};
 pub(crate) use self::history::{Writer, read_span};
 pub(crate) use self::job_images::{read_launch, read_unfinished_state};
 use self::proposals::Proposals;
+pub(crate) use self::restores::{StoredRestore, refuse_during_restore};
 use self::versions::Versions;
 use self::watches::Watches;
 use crate::context::Context;

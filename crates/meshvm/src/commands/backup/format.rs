@@ -6,7 +6,8 @@ use meshvm_protocol::{BackupId, Incarnation, JobSummary};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-pub(super) const FORMAT_VERSION: u32 = 2;
+/// Version 2 has the same files, with the catalog records of its release.
+pub(super) const FORMAT_VERSION: u32 = 3;
 pub(super) const MANIFEST_FILE: &str = "backup.json";
 /// JSON lines, as in an export.
 pub(super) const RECORDS_FILE: &str = "records.jsonl.zst";
@@ -14,6 +15,9 @@ pub(super) const RECORDS_FILE: &str = "records.jsonl.zst";
 pub(super) const JOBS_FILE: &str = "jobs.bin.zst";
 /// The only data file of format version 1.
 pub(super) const VERSION_1_RECORDS_FILE: &str = "records.jsonl";
+
+/// The member of the manifest that covers all others. Earlier format versions lack it.
+pub(super) const MANIFEST_CHECKSUM_MEMBER: &str = "manifest_checksum";
 
 pub(super) type BlockLength = u32;
 
@@ -24,10 +28,18 @@ pub(super) struct Manifest {
     pub incarnation: Incarnation,
     #[serde(flatten)]
     pub counts: Counts,
-    /// The job with the highest number. A cluster that has it has all jobs of the backup.
+    /// The job with the highest number.
     pub last_job: Option<JobSummary>,
     pub records_checksum: String,
     pub jobs_checksum: String,
+}
+
+/// `manifest` lacks `MANIFEST_CHECKSUM_MEMBER`.
+pub(super) fn compute_manifest_checksum(mut manifest: serde_json::Value) -> String {
+    let mut hasher = XxHash3_64::default();
+    manifest.sort_all_objects();
+    hasher.write(manifest.to_string().as_bytes());
+    format_checksum(&hasher)
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -8,14 +8,14 @@ use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
-use meshvm_client::{Client, ClientError, FileOptions, ImportProgress, StoredBackup};
-use meshvm_protocol::{JobSummary, RequestError, RestorePhase};
+use meshvm_client::{Client, StoredBackup};
+use meshvm_protocol::{RestorePhase, RestoreRun, RestoreScope};
 use serde::Serialize;
 
 use self::format::{Counts, RECORDS_FILE};
-use self::reader::{Backup, VerifiedBackup, verify_backup};
+use self::reader::{VerifiedBackup, verify_backup};
 use self::writer::BackupWriter;
 use super::block_on;
 use crate::options::GlobalOptions;
@@ -87,73 +87,61 @@ pub(crate) fn restore_backup(arguments: RestoreArguments, options: &GlobalOption
     let backup = verify_backup(directory)?;
     let counts = block_on(async {
         let client = options.connect().await?;
-        let source = match backup {
-            VerifiedBackup::Version1(source) => {
-                check_existing_records(&client, overwrite).await?;
-                eprintln!(
-                    "warning: a backup of format version 1 has no jobs, so do not repeat jobs that ran before it"
-                );
-                source
+        let run = choose_run(&client, &backup, overwrite).await?;
+        let (id, record_count, records) = match backup {
+            VerifiedBackup::Version1 { id, record_count, records } => (id, record_count, records),
+            VerifiedBackup::Current(backup) if run.scope == RestoreScope::Records => {
+                (backup.get_id(), backup.manifest.counts.record_count, backup.open_records()?)
             }
-            VerifiedBackup::Current(backup) => match choose_scope(&client, &backup, overwrite).await? {
-                RestoreScope::RecordsAndJobs => {
-                    client.restore_backup(&backup, &ImportProgress::default()).await?;
-                    return Ok(backup.manifest.counts);
-                }
-                RestoreScope::Records => backup.open_records()?,
-            },
+            VerifiedBackup::Current(backup) => {
+                client.restore_backup(&backup, run).await?;
+                return Ok(backup.manifest.counts);
+            }
         };
-        let summary = client.import_records(source, &FileOptions::default(), &ImportProgress::default()).await?;
-        Ok(Counts { record_count: summary.record_count, ..Counts::default() })
+        client.restore_records(id, run, records).await?;
+        Ok(Counts { record_count, ..Counts::default() })
     })?;
     options.print_report(&Report { action: "restored", counts })?;
     Ok(ExitCode::SUCCESS)
 }
 
-enum RestoreScope {
-    RecordsAndJobs,
-    /// The cluster has the jobs of the backup already.
-    Records,
-}
-
-async fn choose_scope(client: &Client, backup: &Backup, overwrite: bool) -> Result<RestoreScope> {
-    let manifest = &backup.manifest;
-    let status = client.get_restore_status(manifest.id).await?;
+/// Returns the restore that the command continues or begins.
+async fn choose_run(client: &Client, backup: &VerifiedBackup, overwrite: bool) -> Result<RestoreRun> {
+    let (id, backup) = match backup {
+        VerifiedBackup::Version1 { id, .. } => (*id, None),
+        VerifiedBackup::Current(backup) => (backup.get_id(), Some(backup)),
+    };
+    let status = client.get_restore_status(id).await?;
     if status.phase.is_some_and(|phase| phase < RestorePhase::Complete) {
-        return Ok(RestoreScope::RecordsAndJobs);
+        return Ok(status.run);
     }
     // The earlier command may have been killed after its last request. Records written again would undo the writes of
     // the programs that it launched.
-    let has_later_jobs = status.last_job > manifest.last_job.as_ref().map(|job| job.number);
-    if status.phase.is_some() && manifest.counts.queued_count > 0 && !has_later_jobs {
+    if let Some(manifest) = backup.map(|backup| &backup.manifest)
+        && (status.phase, status.run.scope) == (Some(RestorePhase::Complete), RestoreScope::RecordsAndJobs)
+        && manifest.counts.queued_count > 0
+        && status.last_job <= manifest.last_job.as_ref().map(|job| job.number)
+    {
         eprintln!("an earlier command has completed the restore of this backup, so nothing is written again");
-        return Ok(RestoreScope::RecordsAndJobs);
+        return Ok(status.run);
     }
-    check_existing_records(client, overwrite).await?;
-    if status.phase.is_none() && status.last_job.is_none() && status.incarnation <= manifest.incarnation {
-        return Ok(RestoreScope::RecordsAndJobs);
-    }
-    if let Some(last_job) = &manifest.last_job {
-        ensure!(
-            has_job(client, last_job).await?,
-            "the cluster has had other jobs or a recovery, so it cannot take the jobs of the backup; restore into a \
-             new cluster, or load only the records with `meshvm import {}`",
-            backup.directory.join(RECORDS_FILE).display()
-        );
-    }
-    Ok(RestoreScope::Records)
-}
-
-async fn check_existing_records(client: &Client, overwrite: bool) -> Result<()> {
     let is_accepted = overwrite || client.export_current_records("").next().await?.is_none();
     ensure!(is_accepted, "the cluster has records; pass --overwrite to restore on top of them");
-    Ok(())
-}
-
-async fn has_job(client: &Client, expected: &JobSummary) -> Result<bool> {
-    match client.get_job(&expected.name).await {
-        Ok(job) => Ok((job.number, job.created_at_ms) == (expected.number, expected.created_at_ms)),
-        Err(ClientError::Refused(RequestError::JobNotFound(_))) => Ok(false),
-        Err(error) => Err(error.into()),
+    if let Some(backup) = backup {
+        if status.phase.is_none() && status.last_job.is_none() && status.incarnation <= backup.get_incarnation() {
+            return Ok(RestoreRun { number: status.next_number, scope: RestoreScope::RecordsAndJobs });
+        }
+        if let Some(job_id) = client.find_later_job(backup).await? {
+            bail!(
+                "the cluster lacks job {job_id:?}, or a state, a launch or a result of it, and has had jobs or a \
+                 recovery, so it cannot take the jobs of the backup; restore into a new cluster, or load only the \
+                 records with `meshvm import {}` and repeat none of those jobs",
+                backup.directory.join(RECORDS_FILE).display()
+            );
+        }
+    } else {
+        eprintln!("warning: a backup of format version 1 has no jobs, so do not repeat jobs that ran before it");
     }
+    client.refuse_running_jobs(id).await?;
+    Ok(RestoreRun { number: status.next_number, scope: RestoreScope::Records })
 }

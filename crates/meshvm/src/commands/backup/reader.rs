@@ -10,13 +10,12 @@ use meshvm_protocol::{BackupId, Incarnation, JobEntry};
 use twox_hash::XxHash3_64;
 
 use super::format::{
-    BlockLength, FORMAT_VERSION, JOBS_FILE, MANIFEST_FILE, Manifest, RECORDS_FILE, VERSION_1_RECORDS_FILE,
-    format_checksum,
+    BlockLength, FORMAT_VERSION, JOBS_FILE, MANIFEST_CHECKSUM_MEMBER, MANIFEST_FILE, Manifest, RECORDS_FILE,
+    VERSION_1_RECORDS_FILE, compute_manifest_checksum, format_checksum,
 };
 
 pub(super) enum VerifiedBackup {
-    /// The records.
-    Version1(Source),
+    Version1 { id: BackupId, record_count: u64, records: Source },
     Current(Backup),
 }
 
@@ -28,14 +27,23 @@ pub(super) struct Backup {
 pub(super) fn verify_backup(directory: PathBuf) -> Result<VerifiedBackup> {
     let describe = || format!("{} holds no complete backup", directory.display());
     let content = fs_err::read(directory.join(MANIFEST_FILE)).with_context(describe)?;
-    let manifest: serde_json::Value = serde_json::from_slice(&content).with_context(describe)?;
+    let mut manifest: serde_json::Value = serde_json::from_slice(&content).with_context(describe)?;
+    if let Some(checksum) = manifest.as_object_mut().and_then(|members| members.remove(MANIFEST_CHECKSUM_MEMBER)) {
+        let is_intact = checksum == compute_manifest_checksum(manifest.clone());
+        ensure!(is_intact, "{} is damaged: it does not match its checksum", directory.join(MANIFEST_FILE).display());
+    }
     let version = &manifest["format_version"];
     if version == 1 {
         let path = directory.join(VERSION_1_RECORDS_FILE);
-        verify_file(&path, manifest["checksum"].as_str().with_context(describe)?)?;
-        return Ok(VerifiedBackup::Version1(Source::open(&path)?));
+        let checksum = manifest["checksum"].as_str().with_context(describe)?;
+        verify_file(&path, checksum)?;
+        return Ok(VerifiedBackup::Version1 {
+            id: BackupId(u64::from_str_radix(checksum, 16)?),
+            record_count: manifest["record_count"].as_u64().with_context(describe)?,
+            records: Source::open(&path)?,
+        });
     }
-    if version != FORMAT_VERSION {
+    if !(2..=FORMAT_VERSION).any(|known_version| version == known_version) {
         bail!("the backup has format version {version}, but this release reads versions 1 to {FORMAT_VERSION}");
     }
     let manifest: Manifest = serde_json::from_slice(&content).with_context(describe)?;

@@ -15,7 +15,8 @@ use meshvm_protocol::{BackupId, Incarnation, JobEntry, JobPhase, JobSummary, Pro
 use twox_hash::XxHash3_64;
 
 use super::format::{
-    BlockLength, Counts, FORMAT_VERSION, JOBS_FILE, MANIFEST_FILE, Manifest, RECORDS_FILE, format_checksum,
+    BlockLength, Counts, FORMAT_VERSION, JOBS_FILE, MANIFEST_CHECKSUM_MEMBER, MANIFEST_FILE, Manifest, RECORDS_FILE,
+    compute_manifest_checksum, format_checksum,
 };
 use crate::data_output::create_progress_bar;
 
@@ -97,7 +98,9 @@ impl BackupWriter {
         let manifest = self.write_data_files(blocks).await.inspect_err(|_| {
             [RECORDS_FILE, JOBS_FILE].iter().for_each(|name| drop(fs_err::remove_file(self.directory.join(name))));
         })?;
-        meshvm_admin::replace_file(&self.directory, MANIFEST_FILE, &serde_json::to_string_pretty(&manifest)?)?;
+        let mut members = serde_json::to_value(&manifest)?;
+        members[MANIFEST_CHECKSUM_MEMBER] = compute_manifest_checksum(members.clone()).into();
+        meshvm_admin::replace_file(&self.directory, MANIFEST_FILE, &serde_json::to_string_pretty(&members)?)?;
         sync_directory_entry(&self.directory)
             .with_context(|| format!("cannot sync the parent of {}", self.directory.display()))?;
         Ok(manifest.counts)

@@ -1,21 +1,27 @@
-//! Loads a backup into a cluster that has no jobs. Every step may be repeated.
+//! Loads a backup. Every step may be repeated.
 //!
 //! Jobs keep their numbers, so the catalog is copied verbatim. Programs go to their homes under the new cluster map.
 
-use std::collections::{BTreeMap, HashMap};
+mod comparison;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
     BackupId, ClusterMap, HistoryBlock, Incarnation, JobEntry, JobNumber, JobPhase, Launch, LaunchedProgram, Outcome,
-    ProgramError, ProgramResult, ProgramState, RecoveryStep, Response, RestorePhase, RestoreRequest, RestoreStatus,
-    RestoredResult, ShardId, ShardRequest, Status, Usage,
+    ProgramError, ProgramResult, ProgramState, RecoveryStep, Response, RestorePhase, RestoreRequest, RestoreRun,
+    RestoreStatus, RestoredResult, ShardId, ShardRequest, Status, Usage,
 };
+use tokio::time::sleep;
 
 use crate::batching::{BatchReceiver, ShardQueues, group_by_shard};
+use crate::catalog::JOB_POLL_INTERVAL;
 use crate::records::EXPORT_CONCURRENCY;
 use crate::window::Window;
 use crate::{Client, ClientError, FileOptions, ImportProgress, Result, Source};
+
+const POLLS_PER_WARNING: u32 = 50;
 
 /// What `Client::read_backup` returned, in the same order.
 pub trait StoredBackup {
@@ -33,13 +39,10 @@ impl Client {
         }
     }
 
-    /// Begins or continues the restore of `backup`. Its queued programs may still be running at the end.
-    pub async fn restore_backup(&self, backup: &impl StoredBackup, progress: &ImportProgress) -> Result<()> {
-        let id = backup.get_id();
-        let create_request = |phase| ShardRequest::Restore(id, RestoreRequest::Advance(phase));
-        self.send_request(ShardId::METADATA, create_request(RestorePhase::Loading)).await?;
-        let phase = self.get_restore_status(id).await?.phase;
-        if phase < Some(RestorePhase::Launching) {
+    /// Begins or continues the restore of `backup` into a cluster without jobs. Its queued programs may still be running
+    /// at the end.
+    pub async fn restore_backup(&self, backup: &impl StoredBackup, run: RestoreRun) -> Result<()> {
+        let load = async {
             // The incarnation says which job numbers are abandoned.
             let request =
                 ShardRequest::Recover { incarnation: backup.get_incarnation(), step: RecoveryStep::DropLocks };
@@ -47,15 +50,83 @@ impl Client {
             self.send_request(ShardId::METADATA, request).await?;
 
             self.load_jobs(backup).await?;
-            self.import_source(backup.open_records()?, &FileOptions::default(), progress, Some(id)).await?;
-            self.send_request(ShardId::METADATA, create_request(RestorePhase::Launching)).await?;
+            self.load_records(backup.get_id(), backup.open_records()?).await
+        };
+        self.run_phases(backup.get_id(), run, load, self.launch_queued_programs(backup)).await
+    }
+
+    /// Begins or continues the restore of only the `records` of the backup `id`.
+    pub async fn restore_records(&self, id: BackupId, run: RestoreRun, records: Source) -> Result<()> {
+        let load = async {
+            // They would read a mix of two states.
+            let mut poll_count = 0;
+            while let job_count @ 1.. = self.list_running_jobs(id).await?.len() {
+                poll_count += 1;
+                if poll_count % POLLS_PER_WARNING == 0 {
+                    tracing::warn!("waiting for the unfinished programs of {job_count} jobs");
+                }
+                sleep(JOB_POLL_INTERVAL).await;
+            }
+            self.load_records(id, records).await
+        };
+        self.run_phases(id, run, load, async { Ok(()) }).await
+    }
+
+    /// Precedes a new `restore_records`, during which no job can be cancelled. That waits for the calls of services.
+    pub async fn refuse_running_jobs(&self, id: BackupId) -> Result<()> {
+        let running_jobs = self.list_running_jobs(id).await?;
+        match self.list_job_records().await?.iter().find(|job| running_jobs.contains(&job.number) && !job.accepts_calls)
+        {
+            None => Ok(()),
+            Some(job) => Err(ClientError::InvalidArgument(format!(
+                "job {:?} has unfinished programs, whose records the restore would replace; wait for them, or use \
+                 `meshvm job cancel`",
+                job.name
+            ))),
+        }
+    }
+
+    async fn list_running_jobs(&self, id: BackupId) -> Result<HashSet<JobNumber>> {
+        let (request, mut jobs) = (ShardRequest::Restore(id, RestoreRequest::GetStatus), HashSet::new());
+        for (_, response) in self.broadcast_request(self.map().data_shards().collect(), request).await? {
+            let Response::RestoreStatus(status) = response else {
+                return Err(ClientError::unexpected_response("the status of a restore"));
+            };
+            jobs.extend(status.running_jobs);
+        }
+        Ok(jobs)
+    }
+
+    /// Skips `load` and `launch` if an earlier command has completed them.
+    async fn run_phases(
+        &self,
+        id: BackupId,
+        run: RestoreRun,
+        load: impl Future<Output = Result<()>>,
+        launch: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let create_request = |phase| ShardRequest::Restore(id, RestoreRequest::Advance(run, phase));
+        let advance_catalog = |phase| self.send_request(ShardId::METADATA, create_request(phase));
+        let advance_data_shards =
+            |phase| self.broadcast_request(self.map().data_shards().collect(), create_request(phase));
+        advance_catalog(RestorePhase::Loading).await?;
+        let phase = self.get_restore_status(id).await?.phase;
+        if phase < Some(RestorePhase::Launching) {
+            advance_data_shards(RestorePhase::Loading).await?;
+            load.await?;
+            advance_catalog(RestorePhase::Launching).await?;
         }
         if phase < Some(RestorePhase::Complete) {
-            self.broadcast_request(self.map().data_shards().collect(), create_request(RestorePhase::Launching)).await?;
-            self.launch_queued_programs(backup).await?;
-            self.send_request(ShardId::METADATA, create_request(RestorePhase::Complete)).await?;
+            advance_data_shards(RestorePhase::Launching).await?;
+            launch.await?;
+            advance_data_shards(RestorePhase::Complete).await?;
+            advance_catalog(RestorePhase::Complete).await?;
         }
         Ok(())
+    }
+
+    async fn load_records(&self, id: BackupId, records: Source) -> Result<()> {
+        self.import_source(records, &FileOptions::default(), &ImportProgress::default(), Some(id)).await.map(drop)
     }
 
     /// The catalog precedes the programs. Otherwise their job numbers would prove that it has lost entries.

@@ -1,0 +1,93 @@
+//! Checks that a cluster has all that a backup has of jobs. Otherwise the records of the backup would have writes of
+//! programs that the cluster can still run.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshvm_protocol::{
+    JobEntry, JobNumber, JobPhase, LaunchSelection, ProgramState, Response, RestoreRequest, ShardId, ShardRequest,
+};
+use twox_hash::XxHash3_64;
+
+use super::StoredBackup;
+use crate::records::EXPORT_CONCURRENCY;
+use crate::{Client, ClientError, Result};
+
+/// `content` is the input hash or the packed outcome.
+fn hash_program(program_id: &str, content: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(program_id.as_bytes()), content)
+}
+
+impl Client {
+    /// Returns the id of a job of which `backup` has a state, a launch or a result that the cluster has not reached.
+    pub async fn find_later_job(&self, backup: &impl StoredBackup) -> Result<Option<String>> {
+        let jobs = self.list_job_records().await?.into_iter().filter(|job| job.phase < JobPhase::Deleting);
+        let job_ids: HashMap<_, _> = jobs.map(|job| (job.number, job.name)).collect();
+        let mut expected_hashes = BTreeMap::<_, HashSet<_>>::new();
+        for block in backup.read_job_blocks()? {
+            let mut catalog = Vec::new();
+            for entry in block? {
+                match entry {
+                    JobEntry::Catalog(entry) => catalog.push(entry),
+                    JobEntry::Program(program, state) if job_ids.contains_key(&program.job) => {
+                        let home = self.map().locate_program(program.job, &program.program_id);
+                        let hashes = expected_hashes.entry((program.job, home)).or_default();
+                        hashes.insert(hash_program(&program.program_id, &program.input_hash));
+                        if let ProgramState::Finished { packed_outcome, .. } = state {
+                            hashes.insert(hash_program(&program.program_id, &packed_outcome));
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            if !catalog.is_empty() {
+                let request = ShardRequest::Restore(backup.get_id(), RestoreRequest::CompareCatalog(catalog));
+                let Response::Jobs(mut later_jobs) = self.send_request(ShardId::METADATA, request).await? else {
+                    return Err(ClientError::unexpected_response("a list of jobs"));
+                };
+                if let Some(job) = later_jobs.pop() {
+                    return Ok(Some(job.name));
+                }
+            }
+        }
+        let mut comparisons = stream::iter(expected_hashes)
+            .map(async |((job, home), hashes)| Result::<_>::Ok((job, self.has_programs(job, home, hashes).await?)))
+            .buffer_unordered(EXPORT_CONCURRENCY);
+        while let Some((job, has_programs)) = comparisons.try_next().await? {
+            if !has_programs {
+                return Ok(job_ids.get(&job).cloned());
+            }
+        }
+        Ok(None)
+    }
+
+    async fn has_programs(&self, job: JobNumber, home: ShardId, mut hashes: HashSet<u64>) -> Result<bool> {
+        let (_, progress) = self.collect_progress(vec![home], ShardRequest::GetJobProgress { job }).await?.remove(0);
+        // What a recovery has lost never runs again.
+        if progress.is_abandoned {
+            return Ok(true);
+        }
+        let mut start_after = None;
+        loop {
+            let request = ShardRequest::ReadLaunches { job, selection: LaunchSelection::Page { start_after } };
+            let Response::Launches(mut launches) = self.send_request(home, request).await? else {
+                return Err(ClientError::unexpected_response("launches"));
+            };
+            for (program_id, input_hash) in &launches {
+                hashes.remove(&hash_program(program_id, input_hash));
+            }
+            if launches.len() < meshvm_protocol::LAUNCH_PAGE_LENGTH {
+                break;
+            }
+            start_after = launches.pop().map(|(program_id, _)| program_id);
+        }
+        let mut next_index = 0;
+        while !hashes.is_empty() && next_index < progress.finished_count() {
+            for result in self.read_results(home, job, next_index).await? {
+                hashes.remove(&hash_program(&result.program_id, &result.packed_outcome));
+                next_index += 1;
+            }
+        }
+        Ok(hashes.is_empty())
+    }
+}

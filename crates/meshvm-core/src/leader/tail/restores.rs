@@ -1,0 +1,58 @@
+//! What a shard stores of its last restore, and what it refuses until that is complete.
+
+use meshvm_protocol::{BackupId, RequestError, RestorePhase, RestoreRun, RestoreScope};
+
+use crate::codec::{decode, decode_next, encode};
+use crate::error::Result;
+use crate::leader::failure::Failure;
+use crate::store::{TableReader, keys};
+
+#[derive(Clone, Copy)]
+pub(crate) struct StoredRestore {
+    pub backup: BackupId,
+    pub phase: RestorePhase,
+    pub run: RestoreRun,
+}
+
+impl StoredRestore {
+    pub(crate) fn read(reader: &TableReader<'_>) -> Result<Option<Self>> {
+        let Some(mut stored) = reader.get_inline(&keys::encode_restore())? else { return Ok(None) };
+        let (backup, phase) = decode_next(&mut stored)?;
+        Ok(Some(Self { backup, phase, run: if stored.is_empty() { RestoreRun::default() } else { decode(stored)? } }))
+    }
+
+    pub(crate) fn encode(self) -> Vec<u8> {
+        encode(&(self.backup, self.phase, self.run))
+    }
+
+    /// For the metadata shard. In format version 2, data shards end in `RestorePhase::Launching`.
+    pub(crate) fn is_incomplete(self) -> bool {
+        self.phase < RestorePhase::Complete
+    }
+
+    pub(crate) fn is_loading(self) -> bool {
+        self.phase == RestorePhase::Loading
+    }
+
+    pub(crate) fn is_loading_jobs(self) -> bool {
+        self.is_loading() && self.run.scope == RestoreScope::RecordsAndJobs
+    }
+
+    /// Another shard may still accept loads in `RestorePhase::Launching`. That is harmless in a restore of jobs, because
+    /// no other client knows a job number.
+    pub(crate) fn excludes_launches(self) -> bool {
+        self.is_loading() || (self.is_incomplete() && self.run.scope == RestoreScope::Records)
+    }
+}
+
+pub(crate) fn refuse_during_restore(
+    reader: &TableReader<'_>,
+    is_refused: fn(StoredRestore) -> bool,
+) -> Result<(), Failure> {
+    if StoredRestore::read(reader)?.is_some_and(is_refused) {
+        let message =
+            "the cluster has an incomplete restore; if `meshvm restore` has ended, repeat it with the same backup";
+        return Err(Failure::Confirmed(RequestError::Invalid(message.to_owned())));
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! Keeps the job numbers of one catalog away from the jobs of another.
+//!
+//! A cluster that is founded again has the id and the addresses of its predecessor, and assigns its job numbers again.
+
+use std::cell::Cell;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::ShardRequest;
+
+/// Random for each founding of a cluster. No backup has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogId(pub u64);
+
+/// A request that is valid only in the cluster that has `catalog`. The metadata shard of another one returns
+/// `CatalogReplaced`. A data shard that has not stored `catalog` returns `UnknownCatalog`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FencedRequest {
+    pub catalog: CatalogId,
+    /// From `UnknownCatalog`. It states that the metadata shard has confirmed `catalog` since, so the shard stores it.
+    pub nonce: Option<u64>,
+    #[serde(deserialize_with = "deserialize_unnested")]
+    pub request: ShardRequest,
+}
+
+/// Bounds the recursion, which a malformed frame could otherwise use to overflow the stack.
+fn deserialize_unnested<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ShardRequest, D::Error> {
+    thread_local!(static IS_NESTED: Cell<bool> = const { Cell::new(false) });
+    if IS_NESTED.replace(true) {
+        return Err(D::Error::custom("a fenced request contains another one"));
+    }
+    let request = ShardRequest::deserialize(deserializer);
+    IS_NESTED.set(false);
+    request
+}
+
+impl ShardRequest {
+    /// Whether the request may depend on what its client has read from the catalog.
+    pub fn needs_catalog_fence(&self) -> bool {
+        !matches!(
+            self,
+            Self::GetCatalogId
+                | Self::Fenced(_)
+                | Self::GetRetention
+                | Self::OpenImport { .. }
+                | Self::Import { .. }
+                | Self::Merge { .. }
+                | Self::CloseImport { .. }
+                | Self::ReadRecords(_)
+                | Self::Cut(..)
+                | Self::ChangeMembership(..)
+                | Self::Tokens(_)
+                | Self::Recover { .. }
+        )
+    }
+
+    /// Returns the request without its `FencedRequest`.
+    pub fn strip_fence(&self) -> &Self {
+        if let Self::Fenced(fenced) = self { &fenced.request } else { self }
+    }
+
+    pub fn strip_fence_mut(&mut self) -> &mut Self {
+        if let Self::Fenced(fenced) = self { &mut fenced.request } else { self }
+    }
+}
+
+#[test]
+fn nested_fenced_request_is_malformed() {
+    let add_fence =
+        |request| ShardRequest::Fenced(Box::new(FencedRequest { catalog: CatalogId(1), nonce: None, request }));
+    let fenced = add_fence(ShardRequest::GetRetention);
+    for (request, is_valid) in [(add_fence(fenced.clone()), false), (fenced, true)] {
+        let encoded = postcard::to_stdvec(&request).unwrap();
+        assert_eq!(postcard::from_bytes(&encoded).ok(), is_valid.then_some(request));
+    }
+}

@@ -1,0 +1,180 @@
+//! Restores beside other clients, and into clusters that have jobs.
+
+use std::fmt::Debug;
+
+use meshvm_admin::wait_until;
+use meshvm_client::CallOptions;
+use meshvm_protocol::{Record, ShardId, ShardRequest};
+
+use crate::Bank;
+use crate::credits::FIRST_SHARD;
+use crate::support::TIMEOUT;
+
+const VERSION_1_BACKUP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/export/backup-version-1");
+
+impl Bank {
+    /// Like `run_credit`, with the client that is as old as the cluster.
+    fn call_credit(&self, job_id: &str, program_id: &str) -> Result<(), String> {
+        let options = CallOptions { job_id: job_id.to_owned(), ..Default::default() };
+        let call = self.client.call_program(&options, program_id.to_owned(), br#""ada""#);
+        self.runtime.block_on(call).map(drop).map_err(|error| error.to_string())
+    }
+
+    /// Returns the absolute path.
+    fn create_backup(&self, name: &str) -> String {
+        self.test.run_client(&["backup", name]).assert_success();
+        self.test.sandbox.get_path(name).to_str().unwrap().to_owned()
+    }
+
+    /// Founds an empty cluster with the same id and addresses.
+    fn replace_cluster(&self) {
+        self.test.cluster.kill().unwrap();
+        for node in self.test.cluster.nodes() {
+            node.wipe().unwrap();
+            self.test.cluster.start_node(node.id).unwrap();
+        }
+        self.run_command("cluster init --timeout=180").assert_success();
+    }
+
+    /// Kills a restore that has begun, and that cannot load `shard`.
+    fn interrupt_restore(&self, backup: &str, shard: ShardId, is_due: impl Fn() -> bool) {
+        self.defer_accesses(shard);
+        let mut restore = self.test.spawn_client(&["restore", backup, "--overwrite"]);
+        let has_begun = || self.run_command("job list").stderr.contains("incomplete restore") && is_due();
+        wait_until("the restore has begun", TIMEOUT, || Ok(has_begun() || restore.try_wait()?.is_some())).unwrap();
+        restore.kill().unwrap();
+        restore.wait().unwrap();
+        self.resume_accesses(shard);
+    }
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<impl Debug, impl ToString>, expected_text: &str) {
+    let message = outcome.unwrap_err().to_string();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[test]
+fn records_are_not_restored_where_the_cluster_is_behind_the_backup() {
+    let (primary, standby) = (Bank::start_with_shards(2), Bank::start_with_shards(3));
+    for job_id in ["credits", "other"] {
+        primary.run_credit(job_id, "0").assert_success();
+    }
+    primary.call_credit("credits", "1").unwrap();
+    primary.write_program("endless.py", "def main(_):\n while True: hop('p')");
+    let run_endless = "run endless.py --input=0 --detach --job-id=endless --max-hops=4000000000 --gas=1000000000000000";
+    primary.run_command(run_endless).assert_success();
+    let is_running = || Ok(primary.run_command("job status endless --json").parse_json()["running_count"] == 1);
+    wait_until("the program runs", TIMEOUT, is_running).unwrap();
+
+    let mut backup = primary.create_backup("first");
+    let commands = [
+        "job cancel endless",
+        "call credits --id 2 --input \"ada\"",
+        "run credit.py --job-id credits --id 3 --input \"ada\"",
+        "job cancel other",
+        "job undo other",
+        "job delete other",
+    ];
+    for (index, command) in commands.into_iter().enumerate() {
+        standby.test.run_client(&["restore", &backup]).assert_success();
+        let expected = standby.get_cents();
+        primary.run_command(command).assert_success();
+        primary.run_command("job results endless");
+        backup = primary.create_backup(&index.to_string());
+        standby.test.run_client(&["restore", &backup, "--overwrite"]).assert_error("cannot take the jobs");
+        assert_eq!(standby.get_cents(), expected, "{command}");
+        standby.run_command("job list").assert_success();
+        standby.replace_cluster();
+    }
+    primary.run_command("restore first --overwrite").assert_success();
+    assert_eq!(primary.get_cents(), Some(3));
+}
+
+#[test]
+fn records_are_not_restored_under_a_running_job() {
+    let bank = Bank::start_with_shards(2);
+    bank.create_backup("backup");
+    bank.write_program("endless.py", "def main(_):\n while True: hop('p')");
+    let run_endless = "run endless.py --input=0 --detach --job-id=endless --max-hops=4000000000 --gas=1000000000000000";
+    bank.run_command(run_endless).assert_success();
+    bank.run_command("restore backup --overwrite").assert_error("job \"endless\" has unfinished programs");
+    bank.run_command("job delete endless").assert_success();
+    bank.run_command("restore backup --overwrite").assert_success();
+}
+
+#[test]
+fn restore_of_records_closes_the_imports_of_its_predecessors() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    bank.create_backup("backup");
+    let import_id = bank.open_import(FIRST_SHARD);
+    bank.run_command("restore backup --overwrite").assert_success();
+    bank.run_credit("credits", "1").assert_success();
+    let records = vec![Record { partition: "ada".into(), key: "balance".into(), value: meshvm_document::NIL.into() }];
+    let outcome = bank.send_request(FIRST_SHARD, ShardRequest::Import { import_id, batch_index: 0, records });
+    assert!(outcome.is_err(), "{outcome:?}");
+    assert_eq!(bank.get_cents(), Some(2));
+}
+
+#[test]
+fn interrupted_restore_of_records_excludes_jobs_calls_imports_and_backups() {
+    let bank = Bank::start_with_shards(2);
+    bank.run_credit("credits", "0").assert_success();
+    let backup = bank.create_backup("backup");
+    bank.call_credit("credits", "1").unwrap();
+    let job = bank.get_job_number("credits");
+    let mut program_ids = (2..100).map(|index| index.to_string());
+    let program_id = &program_ids.find(|id| bank.client.map().locate_program(job, id) == FIRST_SHARD).unwrap();
+    let refuses_imports = || bank.send_request(FIRST_SHARD, ShardRequest::OpenImport { nonce: 0 }).is_err();
+    bank.interrupt_restore(&backup, ShardId(2), refuses_imports);
+    bank.test.cluster.kill().unwrap();
+    bank.test.cluster.start(TIMEOUT).unwrap();
+
+    assert_refused(bank.call_credit("credits", program_id), "incomplete restore");
+    assert!(refuses_imports());
+    bank.run_credit("other", "0").assert_error("incomplete restore");
+    bank.run_command("backup partial").assert_error("incomplete restore");
+    bank.test.run_client(&["restore", VERSION_1_BACKUP, "--overwrite"]).assert_error("incomplete restore");
+    bank.run_command("restore backup").assert_success();
+    bank.call_credit("credits", program_id).unwrap();
+    assert_eq!(bank.get_cents(), Some(2));
+    assert_eq!(bank.run_command("job undo credits --dry-run").code, Some(1), "the restore is a later write");
+    bank.run_command("restore backup --overwrite").assert_success();
+    assert_eq!(bank.get_cents(), Some(1));
+}
+
+#[test]
+fn interrupted_restore_of_format_version_1_excludes_jobs_and_backups() {
+    let bank = Bank::start_with_shards(3);
+    bank.interrupt_restore(VERSION_1_BACKUP, FIRST_SHARD, || true);
+    bank.run_credit("credits", "0").assert_error("incomplete restore");
+    bank.run_command("backup partial").assert_error("incomplete restore");
+    let report = bank.test.run_client(&["restore", VERSION_1_BACKUP, "--json"]).assert_success().parse_json();
+    assert_eq!(report["record_count"], 4);
+    bank.run_credit("credits", "0").assert_success();
+}
+
+#[test]
+#[should_panic(expected = "the repeated job has written again")]
+fn job_that_precedes_a_backup_of_format_version_1_is_not_repeated() {
+    let bank = Bank::start_with_shards(1);
+    bank.run_credit("credits", "0").assert_success();
+    let records = bank.run_command("export").assert_success().stdout;
+    let checksum = format!("{:016x}", twox_hash::XxHash3_64::oneshot(records.as_bytes()));
+    let manifest = serde_json::json!({"format_version": 1, "record_count": 1, "checksum": checksum});
+    bank.test.sandbox.write_file("backup.json", manifest.to_string());
+    bank.test.sandbox.write_file("records.jsonl", records);
+    bank.replace_cluster();
+    bank.run_command("restore .").assert_success();
+    bank.run_credit("credits", "0");
+    assert_eq!(bank.get_cents(), Some(1), "the repeated job has written again");
+}
+
+#[test]
+fn restore_refuses_a_damaged_manifest() {
+    let bank = Bank::start_with_shards(1);
+    let manifest = std::fs::read_to_string(bank.create_backup("backup") + "/backup.json").unwrap();
+    bank.test.sandbox.write_file("backup/backup.json", manifest.replace("\"incarnation\": 0", "\"incarnation\": 1"));
+    bank.run_command("restore backup").assert_error("backup.json is damaged");
+}
