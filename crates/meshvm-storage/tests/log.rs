@@ -1,4 +1,4 @@
-//! After any damage, the log replays a prefix of its records and continues from there.
+//! The log cuts a torn end and continues from there, and reports any damage to its synced records.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -57,6 +57,7 @@ impl TestLog {
 
 fn list_segments(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
     paths.sort();
     paths
 }
@@ -100,15 +101,30 @@ fn inline_and_background_syncs_keep_the_order_of_records_and_reports() {
     assert!(TestLog::open(directory.path(), 0).records == log.records);
 }
 
-/// Damages a log of several segments at each offset in turn.
+fn copy_log(source: &Path) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    }
+    directory
+}
+
+fn is_reported_as_corrupt(directory: &Path, position: u64) -> bool {
+    let result = LogReplay::open(directory, position).and_then(|replay| replay.finish(SEGMENT_BYTES, drop));
+    result.is_err_and(|error| is_corruption(&error))
+}
+
+/// Damages a log of several segments at each offset in turn. The power has failed during the last sync.
 fn check_every_offset(damage: impl Fn(&mut Vec<u8>, usize)) {
     let original = TempDir::new().unwrap();
     let mut log = TestLog::open(original.path(), 0);
     log.fill(12, 2);
+    let (synced_end, synced_copy) = (log.appender.end(), copy_log(original.path()));
+    log.fill(12, 12);
     let segments = list_segments(original.path());
     assert!(segments.len() >= 2);
     for position in 0..log.appender.end() {
-        let directory = TempDir::new().unwrap();
+        let directory = copy_log(synced_copy.path());
         let damaged_path = segments.iter().rfind(|path| parse_start(path) <= position).unwrap();
         for path in &segments {
             let mut content = fs::read(path).unwrap();
@@ -116,6 +132,11 @@ fn check_every_offset(damage: impl Fn(&mut Vec<u8>, usize)) {
                 damage(&mut content, (position - parse_start(path)) as usize);
             }
             fs::write(directory.path().join(path.file_name().unwrap()), content).unwrap();
+        }
+        if position < synced_end {
+            assert!(is_reported_as_corrupt(directory.path(), 0), "position {position}");
+            assert_eq!(list_segments(directory.path()).len(), segments.len(), "position {position}");
+            continue;
         }
         let intact_count = log.records.iter().filter(|(start, data)| start + data.len() as u64 <= position).count();
         let mut recovered = TestLog::open(directory.path(), 0);
@@ -130,12 +151,12 @@ fn check_every_offset(damage: impl Fn(&mut Vec<u8>, usize)) {
 }
 
 #[test]
-fn truncation_at_every_offset_leaves_the_records_before_it() {
+fn truncation_at_every_offset_is_reported_or_cuts_unsynced_records() {
     check_every_offset(Vec::truncate);
 }
 
 #[test]
-fn a_bit_flip_at_every_offset_leaves_the_records_before_it() {
+fn a_bit_flip_at_every_offset_is_reported_or_cuts_unsynced_records() {
     check_every_offset(|content, offset| content[offset] ^= 1 << (offset % 8));
 }
 
@@ -166,14 +187,53 @@ fn replay_needs_its_first_segment() {
 }
 
 #[test]
-fn positions_continue_after_a_replay_position_that_was_never_synced() {
+fn log_that_ends_before_its_replay_position_is_corrupt() {
     let directory = TempDir::new().unwrap();
     TestLog::open(directory.path(), 0).fill(2, 1);
-    let mut log = TestLog::open(directory.path(), 5000);
-    assert_eq!(log.appender.end(), 5000);
-    log.fill(3, 1);
-    drop(log.appender);
-    assert_eq!(TestLog::open(directory.path(), 5000).records, log.records);
+    assert!(is_reported_as_corrupt(directory.path(), 5000));
+}
+
+#[test]
+fn any_missing_segment_is_reported() {
+    let original = TempDir::new().unwrap();
+    TestLog::open(original.path(), 0).fill(20, 1);
+    for path in list_segments(original.path()) {
+        let directory = copy_log(original.path());
+        fs::remove_file(directory.path().join(path.file_name().unwrap())).unwrap();
+        assert!(is_reported_as_corrupt(directory.path(), 0), "{path:?}");
+    }
+}
+
+#[test]
+fn missing_or_short_segment_before_the_replay_position_is_reported_if_it_is_needed() {
+    let original = TempDir::new().unwrap();
+    let mut log = TestLog::open(original.path(), 0);
+    log.fill(30, 1);
+    let damages: [fn(PathBuf) -> std::io::Result<()>; 2] = [fs::remove_file, |path| fs::write(path, [1])];
+    for (paths, damage) in
+        list_segments(original.path()).windows(2).flat_map(|paths| damages.map(|damage| (paths, damage)))
+    {
+        let directory = copy_log(original.path());
+        damage(directory.path().join(paths[0].file_name().unwrap())).unwrap();
+        let (replay, next_start) =
+            (LogReplay::open(directory.path(), log.appender.end()).unwrap(), parse_start(&paths[1]));
+        replay.check_segments(next_start).unwrap();
+        assert!(is_corruption(&replay.check_segments(next_start - 1).unwrap_err()), "{paths:?}");
+    }
+}
+
+/// Format versions 1 and 2 have only the segments.
+#[test]
+fn later_segment_proves_that_a_damaged_record_was_synced() {
+    let (original, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut log = TestLog::open(original.path(), 0);
+    log.fill(20, 1);
+    for path in list_segments(original.path()) {
+        fs::copy(&path, directory.path().join(path.file_name().unwrap())).unwrap();
+    }
+    assert_eq!(TestLog::open(copy_log(directory.path()).path(), 0).records, log.records);
+    fs::write(&list_segments(directory.path())[0], []).unwrap();
+    assert!(is_reported_as_corrupt(directory.path(), 0));
 }
 
 #[test]

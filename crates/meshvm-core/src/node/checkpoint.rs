@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
+use bytes::Bytes;
 use meshvm_protocol::{ClusterMap, NodeId, Response, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use crate::codec::encode;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::io::{LogPosition, LogReader, RequestId, StoreView, StoreWrite, Timestamp};
-use crate::raft::Vote;
+use crate::raft::{LogRecord, Vote};
 use crate::replica::{Durability, Replica};
 use crate::state::{EntryId, Ledger};
 use crate::store::{FrozenTable, Key, LoggedValue, Memtable, TableId, UnpackedCommands, ValueRef, keys};
@@ -285,6 +286,8 @@ impl Checkpointer {
             replica.iter_tables().for_each(|table| table.finish_checkpoint(store.clone()));
             if replica.durability == Durability::InCheckpoint {
                 replica.durability = Durability::Durable;
+                let record = LogRecord::Snapshot { shard: replica.shard.id, applied: replica.shard.applied };
+                record.append_to(&context.disk.log, Bytes::new());
             }
             replica.group.compact(replica.snapshots.get_pinned_index().unwrap_or(u64::MAX), retained_position);
             let positions = [

@@ -94,12 +94,21 @@ impl Startup {
         self.replay_position
     }
 
+    /// The start of the part of the log that the node needs, which includes the values that the checkpoint has left there.
+    pub fn get_first_needed_position(&self) -> LogPosition {
+        let positions = self.replicas.values().filter_map(|replica| replica.shard.table.first_log_position());
+        positions.fold(self.replay_position, LogPosition::min)
+    }
+
     /// Takes each intact record from `replay_position` on, in order. The records must be durable.
     pub fn replay_record(&mut self, position: LogPosition, record: Bytes) -> Result<(), FatalError> {
         let mut data = &record[..];
         let header = decode_next(&mut data)?;
         let create_error =
             |problem: &str| FatalError::ViolatedInvariant(format!("log record {header:?} at {position} {problem}"));
+        let report_old_store = || {
+            FatalError::Damaged(format!("the store lacks a snapshot that precedes log record {header:?} at {position}"))
+        };
         match header {
             LogRecord::Map => {
                 let map: ClusterMap = crate::membership::decode_map(data)?;
@@ -108,6 +117,11 @@ impl Startup {
                 }
             }
             LogRecord::Process { node, process } => drop(self.processes.insert(node, process)),
+            LogRecord::Snapshot { shard, applied } => {
+                if self.replicas.get(&shard).is_none_or(|replica| replica.shard.applied < applied) {
+                    return Err(report_old_store());
+                }
+            }
             LogRecord::Removal { shard } => {
                 self.tables.dropped.extend(self.replicas.remove(&shard).map(|replica| replica.shard.table.id));
             }
@@ -123,7 +137,11 @@ impl Startup {
                 let entries = &mut replica.entries;
                 // A checkpoint that never finished has logged some entries a second time.
                 if entries.get_id(id.index) != Some(id) {
-                    if id.index <= entries.applied_index() || id.index > entries.last_index() + 1 {
+                    // Format versions 1 and 2 have no `Snapshot` record.
+                    if id.index > entries.last_index() + 1 {
+                        return Err(report_old_store());
+                    }
+                    if id.index <= entries.applied_index() {
                         return Err(create_error(&format!("does not follow entry {}", entries.last_index())));
                     }
                     entries.append(id, Bytes::copy_from_slice(data), position + (record.len() - data.len()) as u64);

@@ -50,6 +50,11 @@ pub(crate) enum LogRecord {
         node: NodeId,
         process: ProcessId,
     },
+    /// A checkpoint has stored a snapshot that replaces the shard's earlier entries.
+    Snapshot {
+        shard: ShardId,
+        applied: EntryId,
+    },
 }
 
 impl LogRecord {

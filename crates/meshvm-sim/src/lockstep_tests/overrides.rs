@@ -1,5 +1,6 @@
 //! A crash at one exact point of an operator's override.
 
+use meshvm_core::FatalError;
 use meshvm_protocol::{Incarnation, ShardOverride};
 
 use super::*;
@@ -45,5 +46,26 @@ fn crash_during_the_checkpoint_of_an_override_keeps_the_previous_replica() {
         disk.write_checkpoint(&cluster.override_shard(shard), part_count).unwrap();
         cluster.start_node(FIRST_LEADER);
         assert_eq!(cluster.get_log_incarnation(shard), expected, "part_count is {part_count:?}");
+    }
+}
+
+/// Over an older store, the entries that follow a snapshot would leave a gap, or continue a log that it has replaced.
+#[test]
+fn store_from_before_a_snapshot_is_reported_as_damage() {
+    for has_later_entries in [true, false] {
+        let mut cluster = Cluster::elect_first_leader();
+        let disk = cluster.members[0].disk.clone();
+        let old_store = disk.view_store();
+        disk.write_checkpoint(&cluster.override_shard(ShardId(1)), None).unwrap();
+        // A real log discards only whole segments.
+        let (earlier_records, log_end) = (disk.list_records(0).unwrap(), disk.end());
+        cluster.pass_input(FIRST_LEADER, Input::CheckpointWritten(disk.view_store()));
+        cluster.run_for(Duration::from_secs(2), |_, _, _| has_later_entries);
+
+        let identity = Identity { node: FIRST_LEADER, boot_id: 9, map: cluster.build_map() };
+        let mut startup = Startup::new(identity, Config::default(), old_store).unwrap();
+        let mut records = earlier_records.into_iter().chain(disk.list_records(log_end).unwrap());
+        let result = records.try_for_each(|(position, record)| startup.replay_record(position, record));
+        assert!(matches!(result, Err(FatalError::Damaged(_))), "{result:?} with has_later_entries={has_later_entries}");
     }
 }

@@ -11,6 +11,7 @@ mod direct;
 mod preallocation;
 mod replay;
 mod segments;
+mod sync_marker;
 mod writer;
 
 pub use appender::LogAppender;

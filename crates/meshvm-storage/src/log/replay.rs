@@ -1,4 +1,4 @@
-//! Reads the log at start, and cuts it at the first torn or corrupt record.
+//! Reads the log at start, and cuts it at the first torn record. Damage to a synced record is an error.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -9,15 +9,18 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 
 use super::segments::{LogReader, Segment};
+use super::sync_marker::read_synced_position;
 use super::writer::Writer;
 use super::{LogAppender, PREFIX_BYTES, RECORD_BYTES_MAX, compute_prefix};
-use crate::files::{IoContext, sync_directory};
+use crate::files::{IoContext, report_corruption};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub struct LogReplay {
     reader: LogReader,
     cursor: SegmentCursor,
+    /// The records before this position have been durable, so none of them can be torn.
+    synced_end: u64,
     is_exhausted: bool,
 }
 
@@ -34,7 +37,7 @@ impl SegmentCursor {
         // After a process crash, records may be readable and yet exist only in the page cache.
         segment.sync()?;
         let mut file = File::open(&segment.path).add_context("open", &segment.path)?;
-        let file_end = segment.start + file.metadata().add_context("inspect", &segment.path)?.len();
+        let file_end = segment.check_end(position)?;
         file.seek(SeekFrom::Start(position - segment.start)).add_context("seek in", &segment.path)?;
         Ok(Self { segment, input: BufReader::with_capacity(READ_BUFFER_BYTES, file), position, file_end })
     }
@@ -59,14 +62,15 @@ impl SegmentCursor {
         // Zeros are preallocated space.
         if prefix != [0; PREFIX_BYTES] {
             let (path, offset) = (self.segment.path.display(), self.position - self.segment.start);
-            tracing::warn!("the record at offset {offset} of {path} is torn or corrupt; cutting the log there");
+            tracing::warn!("the record at offset {offset} of {path} is torn or corrupt");
         }
         Ok(None)
     }
 }
 
 impl LogReplay {
-    /// Opens or creates the log in `directory`. `position` is 0 or an earlier value of [`LogAppender::end`].
+    /// Opens or creates the log in `directory`. `position` is 0 or an earlier value of [`LogAppender::end`]
+    /// that has been synced.
     pub fn open(directory: &Path, position: u64) -> io::Result<Self> {
         let reader = LogReader::open(directory)?;
         let segment = match reader.find_segment(position) {
@@ -74,7 +78,22 @@ impl LogReplay {
             None if position == 0 && reader.find_segment(u64::MAX).is_none() => reader.create_segment(0)?,
             None => return Err(reader.report_missing_segment(position)),
         };
-        Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, is_exhausted: false })
+        // A segment is created only after the previous one is synced.
+        let last_start = reader.find_segment(u64::MAX).map_or(0, |segment| segment.start);
+        let synced_end = read_synced_position(directory)?.max(last_start);
+        Ok(Self { reader, cursor: SegmentCursor::open(segment, position)?, synced_end, is_exhausted: false })
+    }
+
+    /// Reports corruption if a segment between `first_position` and the next record is missing or short.
+    pub fn check_segments(&self, first_position: u64) -> io::Result<()> {
+        let mut end = self.cursor.segment.start;
+        while end > first_position {
+            let segment =
+                self.reader.find_segment(end - 1).ok_or_else(|| self.reader.report_missing_segment(end - 1))?;
+            segment.check_end(end)?;
+            end = segment.start;
+        }
+        Ok(())
     }
 
     /// Returns the position and the content of the next record, which is durable, or `None` after the last intact one.
@@ -88,6 +107,12 @@ impl LogReplay {
             self.cursor = SegmentCursor::open(segment, position)?;
         }
         let record = self.cursor.read_record().add_context("read", &self.cursor.segment.path)?;
+        if record.is_none() && position < self.synced_end {
+            let (path, offset) = (self.cursor.segment.path.display(), position - self.cursor.segment.start);
+            return Err(report_corruption(format!(
+                "the synced record at offset {offset} of {path} is damaged or missing"
+            )));
+        }
         self.is_exhausted = record.is_none();
         Ok(record)
     }
@@ -103,14 +128,9 @@ impl LogReplay {
         while self.read_record()?.is_some() {}
         let SegmentCursor { segment, position, .. } = self.cursor;
         // An intact record behind the cut must not reappear once new records have filled the gap.
-        for later_segment in self.reader.detach_after(segment.start).iter().rev() {
-            tracing::warn!("removing {}, because the log ends at position {position}", later_segment.path.display());
-            later_segment.remove()?;
-        }
-        sync_directory(&self.reader.directory)?;
         segment.file.set_len(position - segment.start).add_context("truncate", &segment.path)?;
         segment.sync()?;
         self.reader.synced_end.store(position, Ordering::Relaxed);
-        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes), report_sync)
+        LogAppender::start(Writer::new(self.reader, segment, position, segment_bytes)?, report_sync)
     }
 }

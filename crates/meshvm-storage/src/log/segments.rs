@@ -45,6 +45,16 @@ impl Segment {
         result
     }
 
+    /// Returns the position after the file's last byte, and reports corruption if that is before `synced_end`.
+    pub(super) fn check_end(&self, synced_end: u64) -> io::Result<u64> {
+        let end = self.start + self.file.metadata().add_context("inspect", &self.path)?.len();
+        if end < synced_end {
+            let path = self.path.display();
+            return Err(report_corruption(format!("the log lacks the positions {end} to {synced_end} after {path}")));
+        }
+        Ok(end)
+    }
+
     pub(super) fn remove(&self) -> io::Result<()> {
         fs::remove_file(&self.path).add_context("remove", &self.path)
     }
@@ -141,11 +151,6 @@ impl LogReader {
     /// Forgets and returns the segments that start before `start`.
     pub(super) fn detach_before(&self, start: u64) -> Vec<Arc<Segment>> {
         self.lock_segments().extract_if(..start, |_, _| true).map(|(_, segment)| segment).collect()
-    }
-
-    /// Forgets and returns the segments that start after `start`.
-    pub(super) fn detach_after(&self, start: u64) -> Vec<Arc<Segment>> {
-        self.lock_segments().split_off(&(start + 1)).into_values().collect()
     }
 
     fn lock_segments(&self) -> RwLockWriteGuard<'_, BTreeMap<u64, Arc<Segment>>> {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::direct::{DIRECT_BYTES_MIN, DirectWriter};
 use super::preallocation::Preallocator;
 use super::segments::{LogReader, Segment};
+use super::sync_marker::SyncMarker;
 use super::{PREFIX_BYTES, compute_prefix};
 use crate::files::IoContext;
 
@@ -150,14 +151,16 @@ pub(super) struct Writer {
     segment_bytes: u64,
     preallocator: Preallocator,
     direct_writer: DirectWriter,
+    sync_marker: SyncMarker,
 }
 
 impl Writer {
-    pub(super) fn new(reader: LogReader, segment: Arc<Segment>, position: u64, segment_bytes: u64) -> Self {
+    pub(super) fn new(reader: LogReader, segment: Arc<Segment>, position: u64, segment_bytes: u64) -> io::Result<Self> {
         let mut direct_writer = DirectWriter::default();
         direct_writer.open_segment(&segment.path);
         let statistics = Arc::default();
-        Self {
+        Ok(Self {
+            sync_marker: SyncMarker::open(&reader.directory, position)?,
             reader,
             statistics,
             position,
@@ -165,7 +168,7 @@ impl Writer {
             segment_bytes,
             preallocator: Preallocator::new(position),
             direct_writer,
-        }
+        })
     }
 
     fn commit_group(&mut self, group: &mut [Batch], length: u64) -> io::Result<()> {
@@ -183,6 +186,7 @@ impl Writer {
         self.write_runs(start, runs).add_context("write", &self.segment.path)?;
         let zero_bytes = self.preallocator.zero_next_blocks(&self.segment, self.position, segment_end);
         self.segment.sync()?;
+        self.sync_marker.write_position(self.position)?;
         self.reader.synced_end.store(self.position, Ordering::Relaxed);
         self.statistics.bytes_written.fetch_add(length, Ordering::Relaxed);
         self.statistics.zero_bytes_written.fetch_add(zero_bytes, Ordering::Relaxed);
