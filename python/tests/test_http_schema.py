@@ -214,8 +214,9 @@ def test_non_finite_floats_are_strings_in_json_and_literals_in_json5(api: Api) -
     api.send_request("POST /v1/records", json.dumps(record))
     expected = [*texts, "NaN", "Infinity", "-Infinity"]
     assert api.send_request("GET /v1/record?partition=floats&key=NaN") == expected
+    mask = {"4": True, "5": True, "6": True}
     for target in ("/v1/records", "/v1/records?partition=floats"):
-        assert {**record, "value": expected} in api.send_request(f"GET {target}")
+        assert {**record, "value": expected, "non_finite_floats": mask} in api.send_request(f"GET {target}")
         assert json.dumps(record) in map(json.dumps, api.send_request(f"GET {target}", accept="application/json5"))
     value = api.send_request("GET /v1/record?partition=floats&key=NaN", accept="application/json5")
     assert json.dumps(value) == json.dumps(record["value"])

@@ -139,15 +139,20 @@ where
         Self { create_task, senders: HashMap::new(), share: window.create_share(), tasks: JoinSet::new() }
     }
 
-    /// Waits for room and queues `group`, or returns the error of a task that has failed.
-    pub(crate) async fn push_group(&mut self, group: Group<T>) -> Result<()> {
-        let permit = loop {
+    /// Waits for room, or returns the error of a task that has failed.
+    pub(crate) async fn acquire_bytes(&mut self, byte_count: usize) -> Result<Permit> {
+        loop {
             tokio::select! {
                 biased;
                 Some(outcome) = self.tasks.join_next() => unwrap_task(outcome)?,
-                permit = self.share.acquire(group.byte_count) => break permit,
+                permit = self.share.acquire(byte_count) => return Ok(permit),
             }
-        };
+        }
+    }
+
+    /// Queues `group` after `acquire_bytes`.
+    pub(crate) async fn push_group(&mut self, group: Group<T>) -> Result<()> {
+        let permit = self.acquire_bytes(group.byte_count).await?;
         let sender = self.senders.entry(group.shard).or_insert_with(|| {
             let (sender, receiver) = mpsc::unbounded_channel();
             self.tasks.spawn((self.create_task)(group.shard, BatchReceiver::new(receiver)));

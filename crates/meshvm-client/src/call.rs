@@ -3,7 +3,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use meshvm_protocol::{Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardRequest};
+use bytes::Bytes;
+use meshvm_protocol::{
+    Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardId, ShardRequest,
+};
 use tokio::sync::OnceCell;
 use twox_hash::XxHash3_128;
 
@@ -13,6 +16,9 @@ use crate::{Client, ClientError, DefinitionArguments, Inputs, Result, ResultBatc
 
 /// The number of jobs whose definition a client keeps.
 const TARGET_COUNT_MAX: usize = 64;
+
+/// A larger input is sent once, and not with each poll for the result.
+const REPEATED_INPUT_BYTES_MAX: usize = 64 << 10;
 
 /// The job of a call.
 #[derive(Clone, Debug, Default, serde::Serialize)]
@@ -48,18 +54,48 @@ impl CallTargets {
 impl Client {
     /// Launches the program `id` with the JSON text `input` unless the job has it, and returns its one result.
     pub async fn call_program(&self, options: &CallOptions, id: String, input: &[u8]) -> Result<ResultBatch> {
-        let launch = encode_launch(id, input, &mut Vec::new())?;
+        self.begin_call(options, id, input).await?.await
+    }
+
+    /// The first part of [`Client::call_program`]. The returned future is the rest, and holds no large input.
+    pub async fn begin_call<'a>(
+        &'a self,
+        options: &CallOptions,
+        id: String,
+        input: &[u8],
+    ) -> Result<impl Future<Output = Result<ResultBatch>> + use<'a>> {
+        let mut launch = encode_launch(id, input, &mut Vec::new())?;
         let cell = self.get_call_targets().get_cell(options);
         let Target { job, definition } = cell.get_or_try_init(|| Box::pin(self.open_target(options))).await?;
         let home = self.map().locate_program(*job, &launch.program_id);
-        let mut call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
+        if launch.packed_input.len() > REPEATED_INPUT_BYTES_MAX {
+            let outcome = Box::pin(self.launch_batch(home, *job, definition.clone(), vec![launch.clone()], None)).await;
+            self.explain_closed_job(&options.job_id, outcome).await?;
+            // The launch is durable, so the home only compares `input_hash`.
+            launch.packed_input = Bytes::new();
+        }
+        let call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
+        Ok(self.poll_call(options.job_id.clone(), home, call, definition.clone()))
+    }
+
+    /// A home does not know why a job is closed.
+    async fn explain_closed_job<T>(&self, job_id: &str, outcome: Result<T>) -> Result<T> {
+        if let Err(ClientError::Refused(RequestError::JobDeleted)) = outcome {
+            refuse_undone(&refuse_deleted(Box::pin(self.get_job(job_id)).await?)?)?;
+        }
+        outcome
+    }
+
+    async fn poll_call(
+        &self,
+        job_id: String,
+        home: ShardId,
+        mut call: Box<Call>,
+        definition: JobDefinition,
+    ) -> Result<ResultBatch> {
         loop {
             let response = self.send_request(home, ShardRequest::Call(call.clone())).await;
-            if let Err(ClientError::Refused(RequestError::JobDeleted)) = response {
-                // A home does not know why the job is closed.
-                refuse_undone(&refuse_deleted(Box::pin(self.get_job(&options.job_id)).await?)?)?;
-            }
-            match response? {
+            match self.explain_closed_job(&job_id, response).await? {
                 Response::Results(results) if results.len() == 1 => {
                     return ResultBatch::unpack_from(&mut results.into_iter().map(|result| (result, None)).collect());
                 }

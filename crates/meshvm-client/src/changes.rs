@@ -138,9 +138,10 @@ impl Client {
     ) -> Result<u64> {
         let (mut cursor, mut omitted_count) = (Bytes::new(), 0);
         loop {
-            let Ok(slot) = output.reserve().await else { return Ok(omitted_count) };
+            let Some(mut slot) = self.reserve_page(output).await else { return Ok(omitted_count) };
             let request = HistoryRequest::ReadWrites { jobs: jobs.to_vec(), cursor, is_finished };
-            let HistoryResponse::Writes { blocks, next_cursor } = self.request_history(shard, request).await? else {
+            let response = slot.read_page(|| self.send_request(shard, ShardRequest::History(request.clone()))).await?;
+            let Response::History(HistoryResponse::Writes { blocks, next_cursor }) = response else {
                 return Err(ClientError::unexpected_response("the writes of a job"));
             };
             let mut lines = Vec::new();

@@ -169,9 +169,9 @@ impl Cut {
     ) -> Result<()> {
         let mut start_after = None;
         loop {
-            let Ok(slot) = output.reserve().await else { return Ok(()) };
+            let Some(mut slot) = self.client.reserve_page(output).await else { return Ok(()) };
             let request = CutRequest::Read { partition_prefix: partition_prefix.to_owned(), start_after, limit: None };
-            let response = self.send_request(shard, request).await?;
+            let response = slot.read_page(|| self.send_request(shard, request.clone())).await?;
             let Response::CutPage { records, next } = response else {
                 return Err(ClientError::unexpected_response("a page of a cut"));
             };

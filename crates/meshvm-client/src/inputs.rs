@@ -1,16 +1,22 @@
 //! The validated inputs of a job.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indexmap::IndexSet;
 use meshvm_protocol::{INPUT_BYTES_MAX, JobNumber, Launch, NAME_BYTES_MAX, RequestError, SubmissionKey};
 use rustc_hash::FxBuildHasher;
+use tokio::sync::mpsc;
 use twox_hash::XxHash3_128;
 
 use crate::files::{FileOptions, JsonLinesFile, RowShape, Source, THREAD_COUNT_MAX, check_length};
 use crate::partitions::{PartitionLister, create_partition_launches};
+use crate::task_stream::run_blocking;
 use crate::{Client, ClientError, Result, TaskStream};
 
 const INPUT_SHAPE: RowShape<1> = RowShape {
@@ -20,6 +26,8 @@ const INPUT_SHAPE: RowShape<1> = RowShape {
     requires_object: false,
     needs_payload: true,
 };
+
+const SPOOLED_CHUNK_BYTES: usize = 16 << 10;
 
 /// In the order of the inputs.
 type IdSet = IndexSet<String, FxBuildHasher>;
@@ -40,6 +48,11 @@ pub struct Inputs {
 #[derive(Clone)]
 enum Storage {
     Memory(Vec<Launch>),
+    /// Chunks of serialized launches.
+    Spool {
+        file: Arc<File>,
+        chunk_byte_counts: Vec<usize>,
+    },
     /// The partitions with this prefix. They are not in `ids`.
     Partitions(String),
     /// At the homes of this job.
@@ -96,6 +109,26 @@ impl Inputs {
         Self::from_launches(launches.collect::<Result<_>>()?)
     }
 
+    /// Like [`Inputs::from_json`], but keeps the inputs in an unnamed file in `directory`. Blocks.
+    pub fn spool_json(
+        inputs: impl ExactSizeIterator<Item = (String, impl AsRef<[u8]>)>,
+        directory: &Path,
+    ) -> Result<Self> {
+        let (input_count, mut file) = (inputs.len(), tempfile::tempfile_in(directory).map_err(convert_spool_error)?);
+        let mut ids = IdSet::with_capacity_and_hasher(input_count, FxBuildHasher);
+        let (mut document, mut chunk, mut chunk_byte_counts) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, json) in inputs {
+            let launch = encode_launch(id, json.as_ref(), &mut document)?;
+            chunk = postcard::to_extend(&launch, chunk).expect("a launch is serializable");
+            insert_id(&mut ids, launch.program_id)?;
+            if chunk.len() >= SPOOLED_CHUNK_BYTES || ids.len() == input_count {
+                chunk_byte_counts.push(chunk.len());
+                file.write_all(chunk.drain(..).as_slice()).map_err(convert_spool_error)?;
+            }
+        }
+        Ok(Self::new(ids, Storage::Spool { file: Arc::new(file), chunk_byte_counts }))
+    }
+
     /// One input whose id need not identify it. It repeats an earlier run only if the input is equal too.
     pub fn from_single(id: String, json: impl AsRef<[u8]>) -> Result<Self> {
         let launch = encode_launch(id, json.as_ref(), &mut Vec::new())?;
@@ -115,12 +148,7 @@ impl Inputs {
 
     fn from_launches(launches: Vec<Launch>) -> Result<Self> {
         let mut ids = IdSet::default();
-        for Launch { program_id, .. } in &launches {
-            check_length(INPUT_SHAPE.names[0], program_id.len()).map_err(ClientError::InvalidArgument)?;
-            if !ids.insert(program_id.clone()) {
-                return Err(ClientError::InvalidArgument(format!("the id {program_id:?} is used more than once")));
-            }
-        }
+        launches.iter().try_for_each(|launch| insert_id(&mut ids, launch.program_id.clone()))?;
         Ok(Self::new(ids, Storage::Memory(launches)))
     }
 
@@ -186,11 +214,16 @@ impl Inputs {
     /// Encodes and compresses the inputs in parallel, a bounded distance ahead of the consumer. Partitions are
     /// those that are stored now, all listed at once and in order, for a dry run.
     pub(crate) fn into_launches(self, client: &Client) -> TaskStream<Vec<Launch>> {
-        let (sender, mut stream) = TaskStream::new();
+        let (sender, mut stream) =
+            TaskStream::with_capacity(matches!(self.storage, Storage::Spool { .. }).then_some(1));
         match self.storage {
             Storage::Memory(mut launches) => {
                 launches.retain(|launch| self.ids.contains(&launch.program_id));
                 sender.try_send(launches).expect("a new channel has room");
+            }
+            Storage::Spool { file, chunk_byte_counts } => {
+                let selected_ids = self.is_selection.then_some(self.ids);
+                stream.spawn(send_spooled_launches(file, chunk_byte_counts, selected_ids, sender));
             }
             Storage::Retained(job) => {
                 stream.spawn(client.clone().send_retained_inputs(job, self.ids.iter().cloned().collect(), sender))
@@ -233,6 +266,48 @@ impl Inputs {
         }
         stream
     }
+}
+
+fn insert_id(ids: &mut IdSet, id: String) -> Result<()> {
+    check_length(INPUT_SHAPE.names[0], id.len()).map_err(ClientError::InvalidArgument)?;
+    match ids.insert_full(id) {
+        (_, true) => Ok(()),
+        (index, false) => Err(ClientError::InvalidArgument(format!("the id {:?} is used more than once", ids[index]))),
+    }
+}
+
+fn convert_spool_error(cause: io::Error) -> ClientError {
+    ClientError::Read { file_name: "the inputs through a temporary file".to_owned(), cause }
+}
+
+async fn send_spooled_launches(
+    file: Arc<File>,
+    chunk_byte_counts: Vec<usize>,
+    selected_ids: Option<Arc<IdSet>>,
+    output: mpsc::Sender<Vec<Launch>>,
+) -> Result<()> {
+    let mut offset = 0;
+    for byte_count in chunk_byte_counts {
+        let (Ok(slot), file) = (output.reserve().await, file.clone()) else { break };
+        let mut launches =
+            run_blocking(move || read_spooled_chunk(&file, offset, byte_count).map_err(convert_spool_error)).await?;
+        launches.retain(|launch| selected_ids.as_ref().is_none_or(|ids| ids.contains(&launch.program_id)));
+        slot.send(launches);
+        offset += byte_count as u64;
+    }
+    Ok(())
+}
+
+fn read_spooled_chunk(file: &File, offset: u64, byte_count: usize) -> io::Result<Vec<Launch>> {
+    let mut chunk = vec![0; byte_count];
+    file.read_exact_at(&mut chunk, offset)?;
+    let (mut rest, mut launches) = (&chunk[..], Vec::new());
+    while !rest.is_empty() {
+        let launch;
+        (launch, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+        launches.push(launch);
+    }
+    Ok(launches)
 }
 
 /// Converts the JSON text of an input. `document` is a scratch buffer.

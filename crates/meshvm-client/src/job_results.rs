@@ -15,6 +15,8 @@ use crate::{Client, FinishedProgram, Result, ResultBatch, ResultCounts, TaskStre
 
 /// With a limited read-ahead, batches of this size add little to the memory of the pages.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
+/// A stream that reads on demand makes one batch of each page, and discards the results beyond this size.
+const PAGE_BATCH_BYTES: usize = 4 << 20;
 
 /// Yields the result of each program that was launched when it was opened, once. It may also yield results of later
 /// launches.
@@ -113,18 +115,20 @@ impl Client {
 
     /// Takes the retries of a job, newest first, and then the job.
     fn stream_latest_results(&self, jobs: Vec<(JobRecord, JobSnapshot)>) -> TaskStream<ResultBatch> {
-        let (client, (sender, mut latest_batches)) = (self.clone(), TaskStream::with_capacity(self.page_count_max));
+        let (client, (sender, mut latest_batches)) = (self.clone(), self.create_page_stream());
         latest_batches.spawn(async move {
             let mut replaced_ids = HashSet::new();
             for (job, snapshot) in jobs {
                 let is_retry = job.retried_job.is_some();
-                let mut batches = client.stream_results(job.number, snapshot.shards);
-                while let Some(batch) = batches.next().await? {
+                let mut batches = client.prepare_inner_stream().stream_results(job.number, snapshot.shards);
+                while let Some(slot) = client.reserve_page(&sender).await
+                    && let Some(batch) = batches.next().await?
+                {
                     let batch = batch.select_programs(|FinishedProgram { program_id: id, .. }| {
                         if is_retry { replaced_ids.insert(id.clone()) } else { !replaced_ids.contains(id) }
                     });
-                    if !batch.programs.is_empty() && sender.send(batch).await.is_err() {
-                        return Ok(());
+                    if !batch.programs.is_empty() {
+                        slot.send(batch);
                     }
                 }
                 if is_retry && snapshot.unknown_count > 0 {
@@ -176,12 +180,13 @@ impl Client {
         let unread_count = Arc::new(AtomicU64::new(program_count));
         let client = self.prepare_fan_out(program_count);
         let (sender, mut batches) = TaskStream::with_capacity(self.page_count_max);
+        batches.page_gate = self.page_gate.clone();
         let page_permits = Arc::new(Semaphore::new(self.page_count_max.unwrap_or(shards.len())));
         let batch_bytes = if self.page_count_max.is_some() { SMALL_BATCH_BYTES } else { BATCH_BYTES };
         for (shard, progress) in shards.into_iter().filter(|(_, progress)| progress.get_final_result_count() > 0) {
             let (mut cursor, sender, unread_count) =
                 (ResultCursor::new(&client, shard, job), sender.clone(), unread_count.clone());
-            let page_permits = page_permits.clone();
+            let (client, page_permits) = (client.clone(), page_permits.clone());
             batches.spawn(async move {
                 let mut end_index = progress.get_final_result_count();
                 let mut is_end_confirmed = end_index == progress.finished_count();
@@ -191,6 +196,11 @@ impl Client {
                         continue;
                     }
                     cursor.wait_for_round(unread_count.load(Relaxed)).await;
+                    if client.page_gate.is_some() {
+                        let Some(slot) = client.reserve_page(&sender).await else { return Ok(()) };
+                        unread_count.fetch_sub(cursor.send_batch(slot, end_index, PAGE_BATCH_BYTES).await?, Relaxed);
+                        continue;
+                    }
                     let _permit = page_permits.acquire().await;
                     let mut page = cursor.read_page(0).await?;
                     page.truncate((end_index - cursor.next_index) as usize);
@@ -198,9 +208,8 @@ impl Client {
                     let mut results: VecDeque<_> = page.into_iter().map(|result| (result, None)).collect();
                     unread_count.fetch_sub(results.len() as u64, Relaxed);
                     while !results.is_empty() {
-                        if sender.send(ResultBatch::unpack_up_to(batch_bytes, &mut results)?).await.is_err() {
-                            return Ok(());
-                        }
+                        let Ok(slot) = sender.reserve().await else { return Ok(()) };
+                        slot.send(ResultBatch::unpack_up_to(batch_bytes, &mut results)?);
                     }
                 }
                 Ok(())

@@ -25,7 +25,7 @@
 //! | Records | `import`, `records`, `cut` |
 //! | Operating a cluster | `membership`, `tokens`, `recovery`, `backup`, `restore` |
 //! | The command line and Python | `arguments`, `program_file` |
-//! | Shared | `files`, `output`, `batching`, `task_stream`, `json`, `error` |
+//! | Shared | `files`, `output`, `batching`, `task_stream`, `page_gate`, `json`, `error` |
 
 mod arguments;
 mod backlog;
@@ -50,6 +50,7 @@ mod latency;
 mod launcher;
 mod membership;
 mod output;
+mod page_gate;
 mod partitions;
 mod profile;
 mod program_file;
@@ -80,9 +81,9 @@ pub use call::CallOptions;
 pub use error::{ClientError, Result};
 pub use files::{
     ColumnType, CsvOptions, DecimalSeparator, FileArguments, FileFormat, FileOptions, ImportArguments, QuoteStyle,
-    RecordBatches, Source, Template, parse_column_type,
+    RecordBatches, Source, Template, parse_column_type, write_masked_record,
 };
-pub use import::{ImportProgress, ImportSummary};
+pub use import::{ImportProgress, ImportQuota, ImportSummary};
 pub use inputs::Inputs;
 pub use job_control::{JobStatus, LockWaitStatus};
 pub use job_list::{JobFilter, JobList, JobListing, JobOutcome, JobQuery};

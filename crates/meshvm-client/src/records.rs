@@ -30,6 +30,13 @@ pub(crate) async fn format_records(records: Vec<Record>) -> Result<Vec<u8>> {
     .await
 }
 
+fn unpack_records(response: Response) -> Result<(Vec<Record>, bool)> {
+    match response {
+        Response::Records { records, has_more } if !(has_more && records.is_empty()) => Ok((records, has_more)),
+        _ => Err(ClientError::unexpected_response("records")),
+    }
+}
+
 impl Client {
     /// Returns the value of a record as JSON, or `None` if it does not exist.
     pub async fn get_record(&self, partition: &str, key: &str) -> Result<Option<Vec<u8>>> {
@@ -62,15 +69,14 @@ impl Client {
 
     /// Returns one page of records, and whether more follow.
     pub async fn read_records(&self, shard: ShardId, query: RecordQuery) -> Result<(Vec<Record>, bool)> {
-        match self.send_request(shard, ShardRequest::ReadRecords(query)).await? {
-            Response::Records { records, has_more } if !(has_more && records.is_empty()) => Ok((records, has_more)),
-            _ => Err(ClientError::unexpected_response("records")),
-        }
+        unpack_records(self.send_request(shard, ShardRequest::ReadRecords(query)).await?)
     }
 
-    /// A producer must reserve its item before it reads the page.
+    /// A producer must call `reserve_page` before it reads the page.
     pub(crate) fn create_page_stream<T>(&self) -> (mpsc::Sender<T>, TaskStream<T>) {
-        TaskStream::with_capacity(self.page_count_max.or(Some(EXPORT_CONCURRENCY)))
+        let (sender, mut stream) = TaskStream::with_capacity(self.page_count_max.or(Some(EXPORT_CONCURRENCY)));
+        stream.page_gate = self.page_gate.clone();
+        (sender, stream)
     }
 
     /// Fails only after it has read all other `shards`.
@@ -102,8 +108,9 @@ impl Client {
         output: &mpsc::Sender<Vec<u8>>,
     ) -> Result<()> {
         while query.limit != Some(0) {
-            let Ok(slot) = output.reserve().await else { break };
-            let (records, has_more) = self.read_records(shard, query.clone()).await?;
+            let Some(mut slot) = self.reserve_page(output).await else { break };
+            let send_request = || self.send_request(shard, ShardRequest::ReadRecords(query.clone()));
+            let (records, has_more) = unpack_records(slot.read_page(send_request).await?)?;
             let Some(last) = records.last() else { break };
             query.start_after = Some(RecordCursor { partition: last.partition.clone(), key: last.key.clone() });
             query.limit = query.limit.map(|limit| limit.saturating_sub(records.len() as u64));

@@ -1,5 +1,6 @@
 //! Reads the results of one job from one home shard, in order.
 
+use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use meshvm_protocol::{
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::catalog::JOB_POLL_INTERVAL;
-use crate::{Client, ClientError, Result};
+use crate::page_gate::PageSlot;
+use crate::{Client, ClientError, Result, ResultBatch};
 
 /// The reciprocal of the rate of `ReadResults` requests that one reader aims to stay below.
 const POLL_COST: Duration = Duration::from_micros(100);
@@ -59,6 +61,30 @@ impl ResultCursor {
             round.await;
             client.read_results(shard, job, next_index).await
         }
+    }
+
+    /// Reads a page, sends about `byte_count` of its results before `end_index`, and returns their number.
+    pub(crate) async fn send_batch(
+        &mut self,
+        mut slot: PageSlot<'_, ResultBatch>,
+        end_index: u64,
+        byte_count: usize,
+    ) -> Result<u64> {
+        let request = ShardRequest::ReadResults { job: self.job, first_index: self.next_index };
+        let Response::Results(mut page) =
+            slot.read_page(|| self.client.send_request(self.shard, request.clone())).await?
+        else {
+            return Err(ClientError::unexpected_response("results"));
+        };
+        page.truncate((end_index - self.next_index) as usize);
+        let mut results = VecDeque::from_iter(page.iter().map(|result| (result.clone(), None)));
+        let batch = ResultBatch::unpack_up_to(byte_count, &mut results)?;
+        page.truncate(batch.programs.len());
+        self.advance_past(&page);
+        if !page.is_empty() {
+            slot.send(batch);
+        }
+        Ok(page.len() as u64)
     }
 
     /// Waits for an index that follows the results of the shard's first `launched_count` programs. It exceeds

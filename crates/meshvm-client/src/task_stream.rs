@@ -5,6 +5,7 @@ use meshvm_protocol::panics::catch_conversion_panic;
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 
+use crate::page_gate::PageGate;
 use crate::{ClientError, Result};
 
 /// The number of items that wait for a slow consumer before the producers stop.
@@ -14,6 +15,8 @@ const CAPACITY: usize = 16;
 pub struct TaskStream<T> {
     receiver: mpsc::Receiver<T>,
     tasks: JoinSet<Result<()>>,
+    pub(crate) page_gate: Option<PageGate>,
+    is_item_requested: bool,
 }
 
 impl<T> TaskStream<T> {
@@ -24,7 +27,7 @@ impl<T> TaskStream<T> {
 
     pub(crate) fn with_capacity(capacity: Option<usize>) -> (mpsc::Sender<T>, Self) {
         let (sender, receiver) = mpsc::channel(capacity.unwrap_or(CAPACITY));
-        (sender, Self { receiver, tasks: JoinSet::new() })
+        (sender, Self { receiver, tasks: JoinSet::new(), page_gate: None, is_item_requested: false })
     }
 
     pub(crate) fn spawn(&mut self, task: impl Future<Output = Result<()>> + Send + 'static) {
@@ -33,12 +36,21 @@ impl<T> TaskStream<T> {
 
     /// Returns the next item, `None` at the end, or the error of the first task that fails. Cancel-safe.
     pub async fn next(&mut self) -> Result<Option<T>> {
+        if !std::mem::replace(&mut self.is_item_requested, true) {
+            self.page_gate.iter().for_each(PageGate::request_item);
+        }
         loop {
             tokio::select! {
                 biased;
-                Some(item) = self.receiver.recv() => return Ok(Some(item)),
+                Some(item) = self.receiver.recv() => {
+                    self.is_item_requested = false;
+                    return Ok(Some(item));
+                }
                 Some(outcome) = self.tasks.join_next() => unwrap_task(outcome)?,
-                else => return Ok(None),
+                else => {
+                    self.page_gate.take().iter().for_each(PageGate::cancel_request);
+                    return Ok(None);
+                }
             }
         }
     }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::{TryStreamExt, stream};
 use meshvm_protocol::{
-    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobRecord, ShardId, UndoMode,
-    UndoRequest,
+    BATCH_BYTES, HistoryRequest, HistoryResponse, HistoryState, JobEvent, JobNumber, JobRecord, Response, ShardId,
+    ShardRequest, UndoMode, UndoRequest,
 };
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -121,11 +121,12 @@ impl UndoTask {
         let mut start_after = None;
         loop {
             // A closed channel means that the stream was dropped, which aborts this task.
-            let slot = output.reserve().await;
+            let mut slot = self.client.reserve_page(output).await.ok_or(ClientError::RuntimeShutdown)?;
             let request =
                 UndoRequest { jobs: self.jobs.clone(), mode: self.mode, start_after, page_bytes: BATCH_BYTES };
-            let HistoryResponse::Undo(page) = self.client.request_history(shard, HistoryRequest::Undo(request)).await?
-            else {
+            let request = ShardRequest::History(HistoryRequest::Undo(request));
+            let response = slot.read_page(|| self.client.send_request(shard, request.clone())).await?;
+            let Response::History(HistoryResponse::Undo(page)) = response else {
                 return Err(ClientError::unexpected_response("a page of an undo"));
             };
             self.reverted_count.fetch_add(page.reverted_count, Ordering::Relaxed);
@@ -136,9 +137,7 @@ impl UndoTask {
                 write_member(br#","key":"#, &record.key, &mut lines);
                 lines.extend_from_slice(b",\"status\":\"conflict\"}\n");
             }
-            if let Ok(slot) = slot
-                && !lines.is_empty()
-            {
+            if !lines.is_empty() {
                 slot.send(lines);
             }
             if !page.has_more {

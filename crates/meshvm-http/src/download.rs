@@ -1,117 +1,186 @@
-//! Streams records or results in the requested format.
+//! Streams records or results in the requested format. A few downloads read ahead. Any other holds a thread, a permit or
+//! a page only while it converts that page, and waits for its client with the output in a file.
 
-use std::io::{self, BufWriter, Seek, Write};
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
+use axum::extract::FromRequestParts;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
+use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use meshvm_client::{Client, ClientError, OutputEncoder, OutputFormat, TableKind};
-use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tempfile::{SpooledData, SpooledTempFile};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 
 use crate::Api;
+use crate::error::ApiError;
+use crate::non_finite::{accepts_json5, mask_records, quote_literals};
 
-/// So many downloads read `PARALLEL_PAGE_COUNT` pages at a time. Any further one reads a single page, and waits for none.
-pub(crate) const PARALLEL_DOWNLOAD_COUNT_MAX: usize = 4;
+/// So many downloads read `PARALLEL_PAGE_COUNT` pages ahead.
+pub(crate) const PARALLEL_DOWNLOAD_COUNT_MAX: usize = 2;
 const PARALLEL_PAGE_COUNT: usize = 8;
-
-pub(crate) struct Download {
-    /// Its streams hold little memory when the HTTP client stops reading.
-    pub client: Client,
-    _permit: Option<OwnedSemaphorePermit>,
-}
-
-impl Download {
-    /// Keeps the permit until `blocks` is dropped.
-    pub(crate) fn attach_to<S: Stream>(self, blocks: S) -> impl Stream<Item = S::Item> {
-        blocks.inspect(move |_| {
-            let _owned_by_stream = &self;
-        })
-    }
-}
-
-impl Api {
-    pub(crate) async fn begin_download(&self) -> Result<Download, ClientError> {
-        let _permit = self.parallel_downloads.clone().try_acquire_owned().ok();
-        let page_count = if _permit.is_some() { PARALLEL_PAGE_COUNT } else { 1 };
-        Ok(Download { client: self.get_client().await?.limit_read_ahead(page_count), _permit })
-    }
-}
+/// The pages that all further downloads convert at a time.
+pub(crate) const SHARED_PAGE_COUNT: usize = 4;
+/// The output that such a download keeps in memory.
+const FRAME_BYTES: usize = 64 << 10;
 
 /// Each writer holds a row group in memory.
 static PARQUET_WRITERS: Semaphore = Semaphore::const_new(2);
 
-struct BodyWriter(mpsc::Sender<io::Result<Vec<u8>>>);
+type Frames = BoxStream<'static, io::Result<Bytes>>;
 
-impl Write for BodyWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(bytes.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+impl Api {
+    /// Returns a client for one stream, and the permit with which it reads ahead, if any.
+    pub(crate) async fn create_stream_client(&self) -> Result<(Client, Option<OwnedSemaphorePermit>), ClientError> {
+        let client = self.get_client().await?;
+        Ok(match self.parallel_downloads.clone().try_acquire_owned() {
+            Ok(permit) => (client.limit_read_ahead(PARALLEL_PAGE_COUNT), Some(permit)),
+            Err(_) => (client.read_on_demand(self.download_pages.clone()), None),
+        })
     }
 }
 
-/// An error after the first block aborts the chunked body, so that it cannot pass for a complete one.
-pub(crate) fn stream_json_lines(blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static) -> Response {
-    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(blocks)).into_response()
+pub(crate) struct Download {
+    pub client: Client,
+    parallel_permit: Option<OwnedSemaphorePermit>,
+    accepts_json5: bool,
+    api: Arc<Api>,
 }
 
-/// Like `stream_json_lines`, and converts the lines to `format`.
-pub(crate) fn stream_rows(
+impl FromRequestParts<Arc<Api>> for Download {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        if request.version < Version::HTTP_11 {
+            let message = "a streamed response requires HTTP/1.1, because in HTTP/1.0 a truncated one looks complete; \
+                           in nginx, set `proxy_http_version 1.1`";
+            return Err(ApiError::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, "invalid_request", message));
+        }
+        let (client, parallel_permit) = api.create_stream_client().await?;
+        Ok(Self { client, parallel_permit, accepts_json5: accepts_json5(&request.headers), api: api.clone() })
+    }
+}
+
+impl Download {
+    /// Converts the JSON lines of `first_block` and `blocks`. An error aborts the chunked body, so that it cannot pass
+    /// for a complete one.
+    pub(crate) async fn stream_rows(
+        self,
+        format: OutputFormat,
+        kind: TableKind,
+        first_block: Vec<u8>,
+        blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let content_type = match format {
+            OutputFormat::JsonLines => "application/x-ndjson",
+            OutputFormat::Gzip => "application/gzip",
+            OutputFormat::Zstandard => "application/zstd",
+            OutputFormat::Parquet => "application/vnd.apache.parquet",
+        };
+        let converter = Converter::new(self, format, kind).map_err(ApiError::internal)?;
+        let (first_frames, converter) = converter.convert_block(first_block).await.map_err(ApiError::internal)?;
+        let frames = stream::try_unfold(Some((converter, Box::pin(blocks))), |state| async move {
+            let Some((converter, mut blocks)) = state else { return io::Result::Ok(None) };
+            let Some(block) = blocks.try_next().await.map_err(io::Error::other)? else {
+                return Ok(Some((converter.finish_output().await?, None)));
+            };
+            let (frames, converter) = converter.convert_block(block).await?;
+            Ok(Some((frames, Some((converter, blocks)))))
+        });
+        Ok(([(CONTENT_TYPE, content_type)], Body::from_stream(first_frames.chain(frames.try_flatten())))
+            .into_response())
+    }
+
+    /// `stream_rows` for lines that are not records.
+    pub(crate) async fn stream_json_lines(
+        self,
+        blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        self.stream_rows(OutputFormat::JsonLines, TableKind::Results, Vec::new(), blocks).await
+    }
+
+    fn create_spool(&self, memory_bytes_max: usize) -> SpooledTempFile {
+        SpooledTempFile::new_in(memory_bytes_max, &self.api.metric_sources.data_directory)
+    }
+}
+
+struct Converter {
     download: Download,
     format: OutputFormat,
     kind: TableKind,
-    blocks: impl Stream<Item = Result<Vec<u8>, ClientError>> + Send + 'static,
-) -> Response {
-    let blocks = download.attach_to(blocks);
-    let content_type = match format {
-        OutputFormat::JsonLines => return stream_json_lines(blocks),
-        OutputFormat::Gzip => "application/gzip",
-        OutputFormat::Zstandard => "application/zstd",
-        OutputFormat::Parquet => "application/vnd.apache.parquet",
-    };
-    let (sender, mut receiver) = mpsc::channel(4);
-    tokio::task::spawn_blocking(move || {
-        if let Err(error) = encode_rows(format, kind, blocks, &sender) {
-            let _ = sender.blocking_send(Err(error));
-        }
-    });
-    let body = Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)));
-    ([(CONTENT_TYPE, content_type)], body).into_response()
+    encoder: OutputEncoder,
 }
 
-fn encode_rows(
-    format: OutputFormat,
-    kind: TableKind,
-    blocks: impl Stream<Item = Result<Vec<u8>, ClientError>>,
-    sender: &mpsc::Sender<io::Result<Vec<u8>>>,
-) -> io::Result<()> {
-    let (runtime, mut blocks) = (Handle::current(), std::pin::pin!(blocks));
-    let mut read_block = async || {
-        tokio::select! {
-            block = blocks.try_next() => block.map_err(io::Error::other),
-            () = sender.closed() => Err(io::ErrorKind::BrokenPipe.into()),
+impl Converter {
+    fn new(download: Download, format: OutputFormat, kind: TableKind) -> io::Result<Self> {
+        let mut encoder = OutputEncoder::new(format, kind, &std::env::temp_dir())?;
+        if download.parallel_permit.is_none() {
+            encoder.limit_memory()?;
         }
-    };
-    let mut encoder = OutputEncoder::new(format, kind, &std::env::temp_dir())?;
-    let mut output = BufWriter::with_capacity(64 << 10, BodyWriter(sender.clone()));
-    while let Some(block) = runtime.block_on(read_block())? {
-        encoder.write_lines(&block, &mut output)?;
+        Ok(Self { download, format, kind, encoder })
     }
-    if format == OutputFormat::Parquet {
-        // Through a file, so that a client that stops reading holds no permit.
-        let mut file = tempfile::tempfile()?;
-        let permit = runtime.block_on(PARQUET_WRITERS.acquire());
-        encoder.finish(&mut file)?;
-        drop(permit);
-        file.rewind()?;
-        io::copy(&mut file, &mut output)?;
-    } else {
-        encoder.finish(&mut output)?;
+
+    async fn convert_block(mut self, block: Vec<u8>) -> io::Result<(Frames, Self)> {
+        let convert = move || {
+            let frames = self.encode_lines(block.into())?;
+            self.download.client.release_page();
+            Ok((frames, self))
+        };
+        spawn_blocking(convert).await?
     }
-    output.flush()
+
+    fn encode_lines(&mut self, mut lines: Bytes) -> io::Result<Frames> {
+        let is_parallel = self.download.parallel_permit.is_some();
+        if self.format == OutputFormat::JsonLines {
+            if !self.download.accepts_json5 {
+                lines = quote_literals(if self.kind == TableKind::Records { mask_records(lines)? } else { lines });
+            }
+            if is_parallel {
+                return Ok(stream::iter([Ok(lines)]).boxed());
+            }
+        }
+        let mut output = self.download.create_spool(if is_parallel { usize::MAX } else { FRAME_BYTES });
+        self.encoder.write_lines(&lines, &mut output)?;
+        read_spool(output)
+    }
+
+    async fn finish_output(self) -> io::Result<Frames> {
+        let permit = if self.format == OutputFormat::Parquet { PARQUET_WRITERS.acquire().await.ok() } else { None };
+        let finish = move || {
+            // A whole Parquet file could fill the disk of the data directory.
+            let mut output = match permit {
+                Some(_) => SpooledTempFile::new(FRAME_BYTES),
+                None => self.download.create_spool(FRAME_BYTES),
+            };
+            self.encoder.finish(&mut output)?;
+            drop(permit);
+            read_spool(output)
+        };
+        spawn_blocking(finish).await?
+    }
+}
+
+fn read_spool(mut spool: SpooledTempFile) -> io::Result<Frames> {
+    spool.rewind()?;
+    Ok(match spool.into_inner() {
+        SpooledData::InMemory(bytes) => stream::iter([Ok(bytes.into_inner().into())]).boxed(),
+        SpooledData::OnDisk(file) => {
+            stream::try_unfold(file, async |file| spawn_blocking(|| read_frame(file)).await?).boxed()
+        }
+    })
+}
+
+/// A frame ends with a line, unless that is longer.
+fn read_frame(mut file: File) -> io::Result<Option<(Bytes, File)>> {
+    let mut frame = Vec::with_capacity(FRAME_BYTES);
+    (&file).take(FRAME_BYTES as u64).read_to_end(&mut frame)?;
+    let rest = frame.split_off(memchr::memrchr(b'\n', &frame).map_or(frame.len(), |index| index + 1));
+    file.seek_relative(-(rest.len() as i64))?;
+    Ok((!frame.is_empty()).then(|| (frame.into(), file)))
 }

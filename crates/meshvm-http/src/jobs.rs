@@ -1,9 +1,8 @@
 //! Existing jobs: `/v1/jobs` and `/v1/retention`.
 
 use axum::Json;
-use axum::body::Bytes;
-use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use meshvm_client::{
@@ -15,8 +14,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::ApiState;
-use crate::download::{stream_json_lines, stream_rows};
+use crate::download::Download;
 use crate::error::ApiError;
+use crate::json_body::process_body;
 use crate::query::parse_arguments;
 
 pub(crate) type JobId = Result<Path<String>, PathRejection>;
@@ -68,11 +68,9 @@ pub(crate) async fn get_retention(State(api): ApiState) -> Result<Json<Retention
     Ok(Json(api.get_client().await?.get_retention().await?))
 }
 
-pub(crate) async fn set_retention(
-    State(api): ApiState,
-    body: Result<Bytes, BytesRejection>,
-) -> Result<Json<Retention>, ApiError> {
-    let retention = serde_json::from_slice(&body?).map_err(ApiError::invalid)?;
+pub(crate) async fn set_retention(State(api): ApiState, request: Request) -> Result<Json<Retention>, ApiError> {
+    let (retention, _) =
+        process_body(&api, request, |body| serde_json::from_slice(body).map_err(ApiError::invalid)).await?;
     Ok(Json(api.get_client().await?.set_retention(retention).await?))
 }
 
@@ -85,8 +83,8 @@ pub(crate) async fn profile_job(State(api): ApiState, id: JobId) -> Result<Json<
 }
 
 pub(crate) async fn group_results(State(api): ApiState, id: JobId) -> Result<Json<ResultGroups>, ApiError> {
-    let download = api.begin_download().await?;
-    Ok(Json(download.client.group_results(&id?).await?))
+    let (client, _permit) = api.create_stream_client().await?;
+    Ok(Json(client.group_results(&id?).await?))
 }
 
 pub(crate) async fn get_job_status(State(api): ApiState, id: JobId) -> Result<Json<JobStatus>, ApiError> {
@@ -112,10 +110,9 @@ pub(crate) async fn delete_job(State(api): ApiState, id: JobId) -> Result<Json<V
     Ok(Json(json!({"deleted": id})))
 }
 
-pub(crate) async fn read_changes(State(api): ApiState, id: JobId) -> Result<Response, ApiError> {
-    let download = api.begin_download().await?;
+pub(crate) async fn read_changes(download: Download, id: JobId) -> Result<Response, ApiError> {
     let blocks = download.client.read_changes(&id?).await?.into_stream();
-    Ok(stream_json_lines(download.attach_to(blocks)))
+    download.stream_json_lines(blocks).await
 }
 
 pub(crate) fn is_undo_dry_run(uri: &axum::http::Uri) -> bool {
@@ -124,9 +121,13 @@ pub(crate) fn is_undo_dry_run(uri: &axum::http::Uri) -> bool {
 }
 
 /// Streams the conflicts, and then the summary.
-pub(crate) async fn undo_job(State(api): ApiState, id: JobId, query: Parameters) -> Result<Response, ApiError> {
+pub(crate) async fn undo_job(
+    State(api): ApiState,
+    download: Download,
+    id: JobId,
+    query: Parameters,
+) -> Result<Response, ApiError> {
     let UndoQuery { dry_run } = parse_arguments(query?.0).map_err(ApiError::invalid)?;
-    let download = api.begin_download().await?;
     // A limited read-ahead would also limit the shards that revert at a time.
     let client = if dry_run { &download.client } else { api.get_client().await? };
     let undo = client.start_undo(&id?, dry_run).await?;
@@ -137,17 +138,17 @@ pub(crate) async fn undo_job(State(api): ApiState, id: JobId, query: Parameters)
             None => (format!("{}\n", json!(undo.get_summary())).into_bytes(), None),
         }))
     });
-    Ok(stream_json_lines(download.attach_to(blocks)))
+    download.stream_json_lines(blocks).await
 }
 
 pub(crate) async fn read_results(
-    State(api): ApiState,
+    download: Result<Download, ApiError>,
     id: JobId,
     query: Result<Query<ResultsQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let Query(ResultsQuery { status, format }) = query?;
     let statuses = status.split_terminator(',').map(parse_variant).collect::<Result<Vec<_>, _>>()?;
-    let download = api.begin_download().await?;
+    let download = download?;
     let results = download.client.open_results(&id?).await?;
     let headers = [
         ("meshvm-program-count", results.program_count.to_string()),
@@ -157,5 +158,5 @@ pub(crate) async fn read_results(
     let blocks = stream::try_unfold((results, statuses), async |(mut results, statuses)| {
         Ok(results.next_batch().await?.map(|batch| (batch.select_lines(&statuses), (results, statuses))))
     });
-    Ok((headers, stream_rows(download, format, TableKind::Results, blocks)).into_response())
+    Ok((headers, download.stream_rows(format, TableKind::Results, Vec::new(), blocks).await?).into_response())
 }

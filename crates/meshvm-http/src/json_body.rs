@@ -1,18 +1,19 @@
-//! Bounds the memory of JSON request bodies. A body is charged for the bytes that have arrived, so a slow sender, or a
-//! launch that takes long, occupies no more than its size.
+//! Bounds the memory of JSON request bodies. A body is charged for the bytes that have arrived, so a slow sender
+//! occupies no more than its size.
 
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::StatusCode;
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use meshvm_protocol::panics::catch_conversion_panic;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use crate::error::ApiError;
-use crate::{Api, JSON_BODY_BYTES_MAX};
+use crate::{Api, BODY_IDLE_TIMEOUT, JSON_BODY_BYTES_MAX};
 
 /// A body up to this size never waits.
-const UNCHARGED_BYTES_MAX: usize = 256 << 10;
+pub(crate) const UNCHARGED_BYTES_MAX: usize = 256 << 10;
 const SHARED_BYTES: usize = 2 * JSON_BODY_BYTES_MAX;
 /// When the shared bytes are used up, so many bodies continue regardless. Otherwise all could wait for each other.
 const OVERFLOW_COUNT_MAX: usize = 2;
@@ -36,7 +37,9 @@ impl BodyQuota {
 
     pub(crate) async fn read_body(&self, body: Body) -> Result<(Vec<u8>, BodyPermit<'_>), ApiError> {
         let (mut frames, mut bytes, mut permit) = (body.into_data_stream(), Vec::new(), BodyPermit::default());
-        while let Some(frame) = frames.try_next().await.map_err(ApiError::invalid)? {
+        let describe_timeout = |_| ApiError::invalid(format!("no part of the body arrived for {BODY_IDLE_TIMEOUT:?}"));
+        while let Some(frame) = timeout(BODY_IDLE_TIMEOUT, frames.next()).await.map_err(describe_timeout)? {
+            let frame = frame.map_err(ApiError::invalid)?;
             let length = bytes.len() + frame.len();
             if length > JSON_BODY_BYTES_MAX {
                 let message = format!("the request body exceeds the limit of {JSON_BODY_BYTES_MAX} bytes");
@@ -73,9 +76,12 @@ pub(crate) async fn process_body<T: Send + 'static>(
 pub(crate) async fn run_parser<T: Send + 'static>(
     api: &Api,
     body: Vec<u8>,
-    parse: fn(&[u8]) -> Result<T, ApiError>,
+    parse: impl FnOnce(&[u8]) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    let _parser_permit = api.admit_parser().await;
-    let task = tokio::task::spawn_blocking(move || catch_conversion_panic(|| parse(&body)));
+    let permit = api.parsers.clone().acquire_owned().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        catch_conversion_panic(|| parse(&body))
+    });
     task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)?
 }

@@ -1,6 +1,7 @@
 //! The requests that compile or launch programs: `/v1/check`, `POST /v1/jobs`, retries and `/v1/call`.
 
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
 
 use axum::Json;
 use axum::extract::{Path, Request, State};
@@ -8,9 +9,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use meshvm_client::{
-    CallOptions, Client, DefinitionArguments, Inputs, JobRetry, MissingResults, RetryOptions, RunOptions, RunPlan,
+    CallOptions, DefinitionArguments, Inputs, JobRetry, JobRun, MissingResults, RetryOptions, RunOptions,
 };
-use meshvm_compiler::{Modules, collect_modules, compile_with_modules};
+use meshvm_compiler::{Modules, collect_modules};
 use meshvm_protocol::{JobSource, Placement};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -20,7 +21,7 @@ use crate::ApiState;
 use crate::access::get_token_name;
 use crate::error::ApiError;
 use crate::jobs::JobId;
-use crate::json_body::{process_body, run_parser};
+use crate::json_body::{UNCHARGED_BYTES_MAX, process_body, run_parser};
 
 /// A call with a longer body is parsed on a blocking thread.
 const SMALL_CALL_BYTES_MAX: usize = 64 << 10;
@@ -117,39 +118,55 @@ fn create_source(source: String, modules: &Modules) -> JobSource {
 }
 
 pub(crate) async fn check_program(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
-    let compile_body = |body: &[u8]| {
-        let request: CheckRequest = serde_json::from_slice(body).map_err(ApiError::invalid)?;
-        Ok(compile_with_modules(&request.source, &request.modules)?)
-    };
-    let (module, _) = process_body(&api, request, compile_body).await?;
-    Ok(Json(json!({"module_bytes": module.len()})))
+    let parse_check = |body: &[u8]| serde_json::from_slice(body).map_err(ApiError::invalid);
+    let (CheckRequest { source, modules }, _permit) = process_body(&api, request, parse_check).await?;
+    let source = JobSource { source, modules, ..Default::default() };
+    let (definition, _) = DefinitionArguments::default().compile_job(source, None).await?;
+    Ok(Json(json!({"module_bytes": definition.module.len()})))
 }
 
 pub(crate) async fn launch_job(State(api): ApiState, request: Request) -> Result<Json<Value>, ApiError> {
     let submitter = get_token_name(&request);
-    let ((source, arguments, origin, options), _permit) = process_body(&api, request, parse_launch).await?;
-    let parser_permit = api.admit_parser().await;
+    let (body, body_permit) = api.json_bodies.read_body(request.into_body()).await?;
+    let (mut id_permit, mut spool_directory) = (None, None);
+    if body.len() > UNCHARGED_BYTES_MAX {
+        id_permit = api.launch_bytes.clone().acquire_many_owned(body.len() as u32).await.ok();
+        spool_directory = Some(api.metric_sources.data_directory.clone());
+    }
+    let parse_body = move |body: &[u8]| Ok((parse_launch(body, spool_directory)?, id_permit));
+    let ((source, arguments, origin, options), id_permit) = run_parser(&api, body, parse_body).await?;
+    // The other origins have no ids in memory, and may wait for a job.
+    let id_permit = id_permit.filter(|_| matches!(origin, InputOrigin::Request(_)));
     let (definition, source) = arguments.compile_job(source, None).await?;
-    drop(parser_permit);
     let client = api.get_client().await?;
     let inputs = match origin {
         InputOrigin::Request(inputs) => inputs,
         InputOrigin::Results(job_id) => client.read_result_inputs(&job_id, options.allows_empty).await?,
         InputOrigin::Retained(job_id) => Inputs::from_retained(client.get_job(&job_id).await?.number),
     };
-    launch_programs(
-        client,
-        RunPlan { definition, inputs, options: RunOptions { source: Some(source), submitter, ..options } },
-    )
-    .await
+    // With a rate, the launch may take any time.
+    let body_permit = options.rate.is_none().then_some(body_permit);
+    let run = client.start_run(definition, inputs, RunOptions { source: Some(source), submitter, ..options }).await?;
+    drop(id_permit);
+    let response = finish_launch(run).await;
+    drop(body_permit);
+    response
 }
 
-fn parse_launch(body: &[u8]) -> Result<(JobSource, DefinitionArguments, InputOrigin, RunOptions), ApiError> {
+/// With `spool_directory`, the inputs are kept in a file there.
+fn parse_launch(
+    body: &[u8],
+    spool_directory: Option<PathBuf>,
+) -> Result<(JobSource, DefinitionArguments, InputOrigin, RunOptions), ApiError> {
     let request: LaunchRequest<'_> = serde_json::from_slice(body).map_err(ApiError::invalid)?;
     let arguments = request.get_definition();
     let origin = match (request.inputs, request.partitions, request.inputs_from.clone(), request.retry_failed.clone()) {
         (Some(rows), None, None, None) => {
-            InputOrigin::Request(Inputs::from_json(rows.into_iter().map(|row| (row.id, row.input.get())))?)
+            let rows = rows.into_iter().map(|row| (row.id, row.input.get()));
+            InputOrigin::Request(match spool_directory {
+                Some(directory) => Inputs::spool_json(rows, &directory)?,
+                None => Inputs::from_json(rows)?,
+            })
         }
         (None, Some(prefix), None, None) => InputOrigin::Request(Inputs::from_partitions(prefix)),
         (None, None, Some(job_id), None) => InputOrigin::Results(job_id),
@@ -172,8 +189,7 @@ fn parse_launch(body: &[u8]) -> Result<(JobSource, DefinitionArguments, InputOri
     Ok((create_source(request.source, &request.modules), arguments, origin, options))
 }
 
-async fn launch_programs(client: &Client, plan: RunPlan) -> Result<Json<Value>, ApiError> {
-    let run = client.start_run(plan.definition, plan.inputs, plan.options).await?;
+async fn finish_launch(run: JobRun) -> Result<Json<Value>, ApiError> {
     let job_id = run.get_job_id().to_owned();
     let summary = run.finish().await.map_err(|error| ApiError::from(error).with_field("job_id", job_id.clone()))?;
     refuse_interrupted_job(summary.missing_results, &job_id)?;
@@ -218,7 +234,7 @@ pub(crate) async fn retry_job(State(api): ApiState, id: JobId, request: Request)
     let client = api.get_client().await?;
     let options = RunOptions { submitter, ..retry.options };
     match client.plan_retry(&JobRetry { job_id: job_id.clone(), options, ..retry }).await? {
-        Some(plan) => launch_programs(client, plan).await,
+        Some(plan) => finish_launch(client.start_run(plan.definition, plan.inputs, plan.options).await?).await,
         None => {
             let missing = client.find_missing_results(&job_id).await?;
             refuse_interrupted_job(missing, &job_id).map(|()| describe_launch(&job_id, 0, 0, missing.abandoned_count))
@@ -236,15 +252,14 @@ pub(crate) async fn call_program(State(api): ApiState, request: Request) -> Resu
         Ok((options, request.id, request.input.to_owned()))
     };
     let (body, upload_permit) = api.json_bodies.read_body(request.into_body()).await?;
-    let byte_count = body.len();
-    let (options, id, input) = if byte_count <= SMALL_CALL_BYTES_MAX {
+    let (options, id, input) = if body.len() <= SMALL_CALL_BYTES_MAX {
         parse_call(&{ body })?
     } else {
         run_parser(&api, body, parse_call).await?
     };
-    let _permit = api.call_bytes.acquire_many(byte_count as u32).await.map_err(ApiError::internal)?;
-    drop(upload_permit);
-    let result =
-        api.get_client().await?.call_program(&CallOptions { submitter, ..options }, id, input.get().as_bytes()).await?;
+    let options = CallOptions { submitter, ..options };
+    let call = api.get_client().await?.begin_call(&options, id, input.get().as_bytes()).await?;
+    drop((options, input, upload_permit));
+    let result = call.await?;
     Ok(([(CONTENT_TYPE, "application/json")], result.json_lines).into_response())
 }

@@ -22,31 +22,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware;
 use axum::routing::{delete, get, post};
-use meshvm_client::{Client, ClientError, ClientOptions, Credentials, query_node_status};
+use meshvm_client::{Client, ClientError, ClientOptions, Credentials, ImportQuota, query_node_status};
 use meshvm_protocol::NodeStatus;
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
-use tower_http::timeout::RequestBodyTimeoutLayer;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::error::ApiError;
 use crate::json_body::BodyQuota;
 pub use crate::metrics::MetricSources;
+use crate::upload::ImportSlots;
 
 const OPENAPI_DESCRIPTION: &str = include_str!("openapi.json");
 /// The limit of a JSON request body. Imports are streamed and have none.
 const JSON_BODY_BYTES_MAX: usize = 32 << 20;
-/// Together with the next three limits, this bounds the memory that imports take from the node.
-const CONCURRENT_UPLOAD_COUNT_MAX: usize = 4;
+/// For all launches, and again for all imports.
 const UNACKNOWLEDGED_BYTES_MAX: u32 = 16 << 20;
-const IMPORT_THREAD_COUNT_MAX: usize = 1;
-/// Includes slow feeds, which are not uploads. Each has two threads.
-const CONCURRENT_IMPORT_COUNT_MAX: usize = 64;
-/// The JSON bodies that are parsed or compiled at a time.
+/// The JSON bodies that are parsed at a time.
 const CONCURRENT_PARSER_COUNT_MAX: usize = 4;
+/// Imports have none, because a feed may pause for any time. TCP keepalives detect a client that is gone.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Api {
@@ -55,13 +52,14 @@ struct Api {
     readiness: probes::ReadinessCache,
     options: ClientOptions,
     client: OnceCell<Client>,
-    uploads: Arc<Semaphore>,
-    imports: Semaphore,
+    import_slots: ImportSlots,
+    import_quota: Arc<ImportQuota>,
     json_bodies: BodyQuota,
-    parsers: Semaphore,
+    parsers: Arc<Semaphore>,
+    /// Bounds the large launches whose ids are in memory, by the sizes of their bodies. Ids take up to 5 times as much.
+    launch_bytes: Arc<Semaphore>,
     parallel_downloads: Arc<Semaphore>,
-    /// Bounds the bodies of the calls that wait for their results.
-    call_bytes: Semaphore,
+    download_pages: Arc<Semaphore>,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -75,35 +73,25 @@ impl Api {
     async fn get_node_status(&self) -> Result<NodeStatus, ClientError> {
         query_node_status(&self.node_address, &self.options).await
     }
-
-    async fn admit_parser(&self) -> SemaphorePermit<'_> {
-        self.parsers.acquire().await.expect("the semaphore is never closed")
-    }
 }
 
 /// Creates the API of the node at `node_address`. With `credentials`, requests need a bearer token; without, they
 /// must be addressed to a loopback host. No connection exists before the first request.
 pub fn create_router(node_address: String, credentials: Option<Credentials>, metric_sources: MetricSources) -> Router {
-    let options = ClientOptions {
-        credentials,
-        unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX,
-        import_thread_count_max: IMPORT_THREAD_COUNT_MAX,
-        ..Default::default()
-    };
-    let uploads = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT_MAX));
-    let imports = Semaphore::new(CONCURRENT_IMPORT_COUNT_MAX);
-    let call_bytes = Semaphore::new(JSON_BODY_BYTES_MAX);
+    let options =
+        ClientOptions { credentials, unacknowledged_bytes_max: UNACKNOWLEDGED_BYTES_MAX, ..Default::default() };
     let api = Arc::new(Api {
         node_address,
+        import_quota: ImportQuota::new(metric_sources.data_directory.clone()),
         metric_sources,
         options,
         client: OnceCell::new(),
         readiness: Default::default(),
-        uploads,
-        imports,
-        call_bytes,
+        import_slots: ImportSlots::new(),
         json_bodies: BodyQuota::new(),
-        parsers: Semaphore::new(CONCURRENT_PARSER_COUNT_MAX),
+        parsers: Arc::new(Semaphore::new(CONCURRENT_PARSER_COUNT_MAX)),
+        launch_bytes: Arc::new(Semaphore::new(JSON_BODY_BYTES_MAX)),
+        download_pages: Arc::new(Semaphore::new(download::SHARED_PAGE_COUNT)),
         parallel_downloads: Arc::new(Semaphore::new(download::PARALLEL_DOWNLOAD_COUNT_MAX)),
     });
     let router = Router::new()
@@ -137,8 +125,6 @@ pub fn create_router(node_address: String, credentials: Option<Credentials>, met
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid_request", "no such method; see /openapi.json")
         })
         .layer(middleware::from_fn(non_finite::encode_non_finite_floats))
-        .layer(DefaultBodyLimit::max(JSON_BODY_BYTES_MAX))
-        .layer(RequestBodyTimeoutLayer::new(BODY_IDLE_TIMEOUT))
         .layer(middleware::from_fn_with_state(api.clone(), access::check_access))
         .route("/healthz", get(probes::get_liveness).layer(middleware::from_fn(operations::check_request)))
         .route("/readyz", get(probes::get_readiness).layer(middleware::from_fn(operations::check_request)))

@@ -1,21 +1,25 @@
 //! `/v1/record` and `/v1/records`.
 
+use std::pin::pin;
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
 use meshvm_client::{FileFormat, ImportArguments, ImportProgress, ImportSummary, OutputFormat, Source, TableKind};
 use serde::Deserialize;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::ApiState;
-use crate::download::stream_rows;
+use crate::download::Download;
 use crate::error::ApiError;
 use crate::query::parse_arguments;
-use crate::upload::{PermitSlot, admit_body};
+use crate::upload::{BodyState, LASTING_IMPORT_COUNT_MAX};
+
+const CURL_HINT: &str = "send the file itself as the body, as `curl --data-binary @FILE` does";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,10 +52,9 @@ pub(crate) async fn get_record(
 }
 
 pub(crate) async fn read_records(
-    State(api): ApiState,
+    download: Download,
     query: Result<Query<ScanQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let download = api.begin_download().await?;
     let client = &download.client;
     let Query(query @ ScanQuery { format, .. }) = query?;
     let mut blocks = match query {
@@ -67,8 +70,8 @@ pub(crate) async fn read_records(
         _ => return Err(ApiError::invalid("prefix, start_after and limit require the parameter partition")),
     };
     // Waiting for the first block lets an early failure set the status code.
-    let first_block = stream::iter(blocks.next().await?.map(Ok));
-    Ok(stream_rows(download, format, TableKind::Records, first_block.chain(blocks.into_stream())))
+    let first_block = blocks.next().await?.unwrap_or_default();
+    download.stream_rows(format, TableKind::Records, first_block, blocks.into_stream()).await
 }
 
 pub(crate) async fn import_records(
@@ -77,12 +80,30 @@ pub(crate) async fn import_records(
     request: Request,
 ) -> Result<Json<ImportSummary>, ApiError> {
     let mut options = parse_arguments::<ImportArguments>(query?.0).map_err(ApiError::invalid)?.into_options();
-    if request.headers().get(CONTENT_TYPE).is_some_and(|value| value.as_bytes().starts_with(b"text/csv")) {
+    let content_type =
+        request.headers().get(CONTENT_TYPE).map_or(Vec::new(), |value| value.as_bytes().to_ascii_lowercase());
+    if content_type.starts_with(b"multipart/") {
+        return Err(ApiError::invalid(format!("a multipart body cannot be imported; {CURL_HINT}")));
+    } else if content_type.starts_with(b"text/csv") {
         options.format = Some(FileFormat::Csv);
     }
-    let _import_permit = api.imports.acquire().await;
-    let (progress, upload_permit) = (ImportProgress::default(), PermitSlot::default());
-    let body = admit_body(request.into_body(), api.uploads.clone(), progress.clone(), upload_permit.clone());
-    let source = Source::from_reader("the request body", SyncIoBridge::new(StreamReader::new(body)));
-    Ok(Json(api.get_client().await?.import_records(source, &options, &progress).await?))
+    let (client, mut slot) = (api.get_client().await?, api.import_slots.acquire_slot().await);
+    let (progress, body_state) = (ImportProgress::default(), Arc::<BodyState>::default());
+    let (frames, _reader_guard) = body_state.clone().observe_body(request.into_body());
+    let body = SyncIoBridge::new(StreamReader::new(frames));
+    let source = Source::from_reader("the request body", body).with_quota(api.import_quota.clone());
+    let mut import = pin!(client.import_records(source, &options, &progress));
+    let summary = tokio::select! {
+        summary = &mut import => summary?,
+        () = api.import_slots.wait_for_refusal(&mut slot, &body_state) => {
+            progress.request_stop();
+            let message = format!("this node has {LASTING_IMPORT_COUNT_MAX} other slow imports; use another node");
+            import.await.map_err(|error| ApiError::from(error).with_field("message", message))?
+        }
+    };
+    if summary.record_count == 0 && body_state.is_unterminated_line() {
+        let message = format!("the body has a header but no line break, which `curl -d` removes; {CURL_HINT}");
+        return Err(ApiError::invalid(message));
+    }
+    Ok(Json(summary))
 }

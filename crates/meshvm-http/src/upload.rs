@@ -1,63 +1,88 @@
-//! The body of an import. It counts as one of the node's few concurrent uploads only while it needs their memory, so
-//! slow feeds delay nothing. Fast ones take turns.
+//! The body of an import. Each import has two threads, so their number is limited. Lasting imports, such as feeds, have a
+//! limit of their own, and so delay no other.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
-use axum::body::{Body, BodyDataStream, Bytes};
-use futures_util::{Stream, TryStreamExt, stream};
-use meshvm_client::ImportProgress;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use axum::body::{Body, Bytes};
+use futures_util::{Stream, StreamExt, stream};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::sleep;
 
-/// A body needs a permit once it has delivered this much since an interval in which its rows were stored.
-const UNADMITTED_BYTES_MAX: usize = 256 << 10;
-const INTERVAL: Duration = Duration::from_secs(1);
+const NEW_IMPORT_COUNT_MAX: usize = 64;
+pub(crate) const LASTING_IMPORT_COUNT_MAX: usize = 256;
+/// An import that is older is lasting.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Beyond `LASTING_IMPORT_COUNT_MAX`, an import is refused once so many checks have found it waiting for its client.
+const IDLE_CHECK_COUNT_MAX: usize = 20;
 
-struct Upload {
-    body: BodyDataStream,
-    uploads: Arc<Semaphore>,
-    progress: ImportProgress,
-    permit: PermitSlot,
-    interval_end: Instant,
-    record_count: u64,
-    byte_count: usize,
+pub(crate) struct ImportSlots {
+    new_imports: Semaphore,
+    lasting_imports: Semaphore,
 }
 
-/// The handler keeps it until the last row is stored, which is after the end of the body.
-pub(crate) type PermitSlot = Arc<tokio::sync::Mutex<Option<OwnedSemaphorePermit>>>;
-
-pub(crate) fn admit_body(
-    body: Body,
-    uploads: Arc<Semaphore>,
-    progress: ImportProgress,
-    permit: PermitSlot,
-) -> impl Stream<Item = io::Result<Bytes>> + Send + Unpin {
-    let (body, interval_end) = (body.into_data_stream(), Instant::now() + INTERVAL);
-    let upload = Upload { body, uploads, progress, permit, interval_end, record_count: 0, byte_count: 0 };
-    Box::pin(stream::try_unfold(upload, async |mut upload| Ok(upload.read_frame().await?.map(|frame| (frame, upload)))))
-}
-
-impl Upload {
-    async fn read_frame(&mut self) -> io::Result<Option<Bytes>> {
-        let mut permit = self.permit.lock().await;
-        let frame = loop {
-            if Instant::now() >= self.interval_end {
-                self.interval_end = Instant::now() + INTERVAL;
-                *permit = None;
-                if std::mem::replace(&mut self.record_count, self.progress.record_count()) < self.record_count {
-                    self.byte_count = 0;
-                }
-            }
-            if let Ok(frame) = timeout_at(self.interval_end, self.body.try_next()).await {
-                break frame.map_err(io::Error::other)?;
-            }
-        };
-        self.byte_count += frame.as_ref().map_or(0, Bytes::len);
-        if self.byte_count > UNADMITTED_BYTES_MAX && permit.is_none() {
-            *permit = Some(self.uploads.clone().acquire_owned().await.expect("the semaphore is never closed"));
+impl ImportSlots {
+    pub(crate) fn new() -> Self {
+        Self {
+            new_imports: Semaphore::new(NEW_IMPORT_COUNT_MAX),
+            lasting_imports: Semaphore::new(LASTING_IMPORT_COUNT_MAX),
         }
-        Ok(frame)
+    }
+
+    pub(crate) async fn acquire_slot(&self) -> SemaphorePermit<'_> {
+        self.new_imports.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// Exchanges `slot` for that of a lasting import. Returns only if there is none, and the client is slow.
+    pub(crate) async fn wait_for_refusal<'a>(&'a self, slot: &mut SemaphorePermit<'a>, body: &BodyState) {
+        let mut idle_count = 0;
+        while idle_count < IDLE_CHECK_COUNT_MAX {
+            sleep(CHECK_INTERVAL).await;
+            if let Ok(lasting_slot) = self.lasting_imports.try_acquire() {
+                *slot = lasting_slot;
+                return std::future::pending().await;
+            }
+            idle_count += usize::from(body.is_waiting_for_client.load(Relaxed));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct BodyState {
+    is_waiting_for_client: AtomicBool,
+    has_text: AtomicBool,
+    /// A line break, or a byte that only a binary format has.
+    has_control_byte: AtomicBool,
+}
+
+impl BodyState {
+    /// Returns the frames and a guard. Dropping that fails them, so a silent client keeps no thread after its response.
+    pub(crate) fn observe_body(
+        self: Arc<Self>,
+        body: Body,
+    ) -> (impl Stream<Item = io::Result<Bytes>> + Send + Unpin, oneshot::Receiver<()>) {
+        let (mut frames, (mut sender, guard)) = (body.into_data_stream(), oneshot::channel());
+        let observed_frames = stream::poll_fn(move |context| {
+            if sender.poll_closed(context).is_ready() {
+                return Poll::Ready(Some(Err(io::ErrorKind::ConnectionAborted.into())));
+            }
+            let frame = frames.poll_next_unpin(context);
+            self.is_waiting_for_client.store(frame.is_pending(), Relaxed);
+            if let Poll::Ready(Some(Ok(bytes))) = &frame
+                && !self.has_control_byte.load(Relaxed)
+            {
+                self.has_text.fetch_or(!bytes.trim_ascii().is_empty(), Relaxed);
+                self.has_control_byte.store(bytes.iter().any(|&byte| byte < b' ' && byte != b'\t'), Relaxed);
+            }
+            frame.map_err(io::Error::other)
+        });
+        (observed_frames, guard)
+    }
+
+    pub(crate) fn is_unterminated_line(&self) -> bool {
+        self.has_text.load(Relaxed) && !self.has_control_byte.load(Relaxed)
     }
 }

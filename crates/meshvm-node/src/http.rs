@@ -21,7 +21,9 @@ use crate::connection_slots::Slot;
 
 /// A connection is stalled once a write has waited for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// A stalled download holds about a quarter of this.
+/// What a connection buffers in each direction.
+const BUFFER_BYTES_MAX: usize = 128 << 10;
+/// A stalled response holds its buffers and a temporary file, or one record or result.
 const BUDGET_BYTES_PER_STALL: usize = 8 << 20;
 
 /// Keeps HTTP off the threads that carry the node's own traffic. Started by the first connection.
@@ -55,7 +57,12 @@ impl HttpServer {
         let (stream, service) =
             (TokioIo::new(tokio::io::join(reader, writer)), TowerToHyperService::new(self.router.clone()));
         // The timer enables hyper's timeout for request headers.
-        let mut connection = pin!(http1::Builder::new().timer(TokioTimer::new()).serve_connection(stream, service));
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .max_buf_size(BUFFER_BYTES_MAX)
+                .serve_connection(stream, service)
+        );
         let result = tokio::select! {
             biased;
             result = &mut connection => result,

@@ -4,10 +4,16 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use meshvm_protocol::{Budget, JobDefinition, JobSource, Placement};
+use tokio::sync::Semaphore;
 
 use crate::program_file::{compile_source, normalize_parameters};
 use crate::task_stream::run_blocking;
 use crate::{Result, parse_variant};
+
+/// A program with more text can take seconds and hundreds of megabytes to compile, so smaller ones do not wait for it.
+const SMALL_PROGRAM_BYTES_MAX: usize = 32 << 10;
+static SMALL_PROGRAM_COMPILERS: Semaphore = Semaphore::const_new(4);
+static LARGE_PROGRAM_COMPILERS: Semaphore = Semaphore::const_new(2);
 
 #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, clap::Args)]
 pub struct DefinitionArguments {
@@ -34,7 +40,12 @@ impl DefinitionArguments {
         path: Option<PathBuf>,
     ) -> Result<(JobDefinition, JobSource)> {
         let arguments = self.clone();
+        let texts = source.modules.values().chain([&source.source]).chain(&self.parameters).chain(&source.parameters);
+        let is_small = texts.map(String::len).sum::<usize>() <= SMALL_PROGRAM_BYTES_MAX;
+        let permit = if is_small { &SMALL_PROGRAM_COMPILERS } else { &LARGE_PROGRAM_COMPILERS }.acquire().await;
         run_blocking(move || {
+            // The compiler continues if the caller is dropped.
+            let _permit = permit;
             source.parameters =
                 arguments.parameters.as_deref().map(normalize_parameters).transpose()?.or(source.parameters);
             let module = compile_source(&source, path.as_deref())?.into();

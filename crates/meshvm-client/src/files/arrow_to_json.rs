@@ -7,12 +7,14 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, OffsetSizeTrait, RecordBatch, RecordBatchReader, new_empty_array};
 use arrow_schema::{DataType, FieldRef, Schema};
+use meshvm_protocol::RECORD_BYTES_MAX;
 
 use super::arrow_values::{ObjectEncoder, create_encoder};
 use super::chunks::{Block, CHUNK_BYTES, JsonLines};
 use super::pandas_index::{append_range_index, is_redundant_index};
 use super::rows::RowLayout;
 use super::template::find_column;
+use crate::import::QuotaShare;
 use crate::{ClientError, Result};
 
 pub type RecordBatches = Box<dyn RecordBatchReader + Send>;
@@ -69,6 +71,7 @@ pub(super) fn convert_batches(
     batches: RecordBatches,
     row_count: Option<usize>,
     mut layout: RowLayout,
+    quota_share: Option<Arc<QuotaShare>>,
 ) -> Result<JsonLines> {
     let name = file_name.clone();
     let refuse = move |message| ClientError::InvalidFile { file_name: name.clone(), message };
@@ -85,6 +88,9 @@ pub(super) fn convert_batches(
     let blocks =
         std::iter::from_fn(move || -> Option<Block> {
             let mut batch = rest.take()?;
+            if let Some(share) = &quota_share {
+                share.finish_block(share.admit_block(0), RECORD_BYTES_MAX);
+            }
             while batch.num_rows() == 0 {
                 batch = match batches.next()?.map_err(|error| refuse(error.to_string())) {
                     Ok(batch) => batch,

@@ -16,6 +16,7 @@ use super::{
     BYTE_ORDER_MARK, LINE_BYTES_MAX, PARSER_STACK_BYTES, RowShape, convert_read_error, convert_spool_error,
     run_on_parser_stack,
 };
+use crate::import::{BlockPermit, QuotaShare};
 use crate::task_stream::{run_blocking, run_conversion};
 use crate::{ClientError, Result};
 
@@ -53,6 +54,7 @@ impl JsonLinesFile {
             name: self.name.clone(),
             flat_layout: self.flat_layout.clone(),
             type_causes: Vec::new(),
+            quota_share: None,
             cursor: Cursor::File { file: self.clone(), offset: 0 },
         }
     }
@@ -87,6 +89,7 @@ pub(crate) struct JsonLines {
     pub(super) type_causes: Vec<String>,
     /// Present if the fields of each line are columns.
     flat_layout: Option<Arc<RowLayout>>,
+    pub(super) quota_share: Option<Arc<QuotaShare>>,
     cursor: Cursor,
 }
 
@@ -135,7 +138,13 @@ pub(super) fn split_text(reader: TextReader) -> impl Iterator<Item = Block> + Se
 
 impl JsonLines {
     pub(super) fn from_blocks(name: String, blocks: impl Iterator<Item = Block> + Send + 'static) -> Self {
-        Self { name, type_causes: Vec::new(), flat_layout: None, cursor: Cursor::Blocks(Box::new(blocks.fuse())) }
+        Self {
+            name,
+            type_causes: Vec::new(),
+            flat_layout: None,
+            quota_share: None,
+            cursor: Cursor::Blocks(Box::new(blocks.fuse())),
+        }
     }
 
     pub(super) fn with_flat_layout(self, flat_layout: Option<RowLayout>) -> Self {
@@ -144,7 +153,7 @@ impl JsonLines {
 
     /// Copies a stream into an unnamed temporary file.
     pub(crate) async fn into_file(self) -> Result<JsonLinesFile> {
-        let Self { name, type_causes, flat_layout, cursor } = self;
+        let Self { name, type_causes, flat_layout, cursor, .. } = self;
         let blocks = match cursor {
             Cursor::File { file, .. } => return Ok(JsonLinesFile { flat_layout, ..file }),
             Cursor::Blocks(blocks) => blocks,
@@ -169,7 +178,7 @@ impl JsonLines {
         self,
         shape: RowShape<N>,
         thread_count_max: usize,
-        convert_row: impl Fn([String; N], &[u8]) -> Row + Clone + Send + 'static,
+        convert_row: impl Fn([String; N], &[u8]) -> Row + Clone + Send + Sync + 'static,
         convert_chunk: fn(Vec<(u64, Row)>) -> Output,
     ) -> ChunkStream<Output>
     where
@@ -183,7 +192,7 @@ impl JsonLines {
         let cursor = Arc::new(Mutex::new(self.cursor));
         for _ in 0..thread_count {
             let (cursor, order_sender, convert_row) = (cursor.clone(), order_sender.clone(), convert_row.clone());
-            let flat_layout = self.flat_layout.clone();
+            let (flat_layout, quota_share) = (self.flat_layout.clone(), self.quota_share.clone());
             let parse_chunks = move || {
                 let (mut buffer, mut document) = (Vec::new(), Vec::new());
                 let mut parse_chunk = |claim| {
@@ -204,14 +213,22 @@ impl JsonLines {
                     let mut rows = Vec::new();
                     let (line_count, line_outcome) = visit_lines(text, |line_index, line| {
                         let (names, payload) = shape.parse_row(line, flat_layout.as_deref(), &mut document)?;
-                        rows.push((line_index, convert_row(names, payload)));
+                        rows.push((line_index, convert_row(names, &payload)));
                         Ok(())
                     });
                     let (hash, output) = (XxHash3_128::oneshot(text), convert_chunk(rows));
-                    Ok(ParsedChunk { output, hash, line_count, line_outcome, read_outcome })
+                    let permit = quota_share.as_ref().and_then(|share| share.take_permit());
+                    if permit.is_some() {
+                        (buffer, document) = Default::default();
+                    }
+                    Ok(ParsedChunk { output, permit, hash, line_count, line_outcome, read_outcome })
                 };
                 while let Some((claim, sender)) = claim_in_order(&cursor, &order_sender) {
-                    let _ = sender.send(run_conversion(|| parse_chunk(claim)));
+                    let _ = sender.send(match quota_share {
+                        // The allocator keeps the memory of freed rows for their thread, while that waits for its turn.
+                        Some(_) => run_on_parser_stack(|| parse_chunk(claim)),
+                        None => run_conversion(|| parse_chunk(claim)),
+                    });
                 }
             };
             let thread = thread::Builder::new().stack_size(PARSER_STACK_BYTES).spawn(parse_chunks);
@@ -256,6 +273,7 @@ fn visit_lines(mut text: &[u8], mut visit: impl FnMut(u64, &[u8]) -> Result<(), 
 
 struct ParsedChunk<Output> {
     output: Output,
+    permit: Option<BlockPermit>,
     hash: u128,
     line_count: u64,
     line_outcome: Result<(), String>,
@@ -264,6 +282,8 @@ struct ParsedChunk<Output> {
 
 pub(crate) struct Chunk<Output> {
     pub(crate) output: Output,
+    /// Covers the memory of `output`.
+    pub(crate) permit: Option<BlockPermit>,
     /// A hash of the chunk's text.
     pub(crate) hash: u128,
     pub(crate) first_line_number: u64,
@@ -297,6 +317,6 @@ impl<Output> ChunkStream<Output> {
                 message,
             }),
         };
-        Ok(Some(Chunk { output: parsed.output, hash: parsed.hash, first_line_number }))
+        Ok(Some(Chunk { output: parsed.output, permit: parsed.permit, hash: parsed.hash, first_line_number }))
     }
 }

@@ -13,6 +13,7 @@ mod csv_numbers;
 mod csv_rows;
 mod csv_to_json;
 mod flat_rows;
+mod non_finite;
 mod options;
 mod pandas_index;
 mod parquet_footer;
@@ -24,9 +25,11 @@ mod text;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
 use encoding_rs::{Encoding, UTF_8};
+use tokio::sync::oneshot;
 
 pub use self::arguments::{FileArguments, ImportArguments};
 pub use self::arrow_to_json::RecordBatches;
@@ -36,13 +39,15 @@ use self::chunks::{JsonLines, split_text};
 use self::compression::{COMPRESSION_SIGNATURES, open_compressed};
 pub use self::csv_columns::{ColumnType, DecimalSeparator, parse_column_type};
 use self::csv_to_json::CsvBlocks;
+pub use self::non_finite::write_masked_record;
 pub use self::options::{CsvOptions, FileFormat, FileOptions, QuoteStyle};
 use self::parquet_reader::open_parquet;
 use self::rows::RowLayout;
 pub(crate) use self::rows::{RowShape, check_length};
 pub use self::template::Template;
 use self::text::{BYTE_ORDER_MARKS, StopSignal, TextReader};
-use crate::task_stream::{run_blocking, run_conversion};
+use crate::import::{ImportQuota, QuotaShare};
+use crate::task_stream::run_conversion;
 use crate::{ClientError, Result};
 
 /// The maximum length of a line of JSON or a row of CSV.
@@ -72,6 +77,7 @@ pub struct Source {
     name: String,
     content: Content,
     stop_signal: Option<StopSignal>,
+    quota_share: Option<Arc<QuotaShare>>,
 }
 
 enum Content {
@@ -83,6 +89,10 @@ enum Content {
 }
 
 impl Source {
+    fn new(name: &str, content: Content) -> Self {
+        Self { name: name.to_owned(), content, stop_signal: None, quota_share: None }
+    }
+
     /// Opens `path`, or standard input if it is `-`.
     pub fn open(path: &Path) -> Result<Self> {
         if path == Path::new("-") {
@@ -99,22 +109,22 @@ impl Source {
             return Ok(Self::from_reader(name, file));
         }
         file.rewind().map_err(|error| convert_read_error(name, error))?;
-        Ok(Self { name: name.to_owned(), content: Content::File(file, metadata.len()), stop_signal: None })
+        Ok(Self::new(name, Content::File(file, metadata.len())))
     }
 
     pub fn from_reader(name: &str, reader: impl Read + Send + 'static) -> Self {
-        Self { name: name.to_owned(), content: Content::Stream(Box::new(reader)), stop_signal: None }
+        Self::new(name, Content::Stream(Box::new(reader)))
     }
 
     /// Reads a table like a Parquet file.
     pub fn from_arrow(name: &str, batches: RecordBatches) -> Self {
-        Self { name: name.to_owned(), content: Content::Batches(batches), stop_signal: None }
+        Self::new(name, Content::Batches(batches))
     }
 
     /// Takes blocks of whole UTF-8 JSON lines, which go to the parsers without decoding or copying. An import
     /// stores all of them, so their producer must end them when it requests a stop.
     pub fn from_json_blocks(name: &str, blocks: impl Iterator<Item = Result<Vec<u8>>> + Send + 'static) -> Self {
-        Self { name: name.to_owned(), content: Content::JsonBlocks(Box::new(blocks)), stop_signal: None }
+        Self::new(name, Content::JsonBlocks(Box::new(blocks)))
     }
 
     /// Calls `is_complete` at the end of a stream. If it returns false, the import is interrupted after the last whole
@@ -122,6 +132,15 @@ impl Source {
     pub fn with_end_check(self, is_complete: impl FnOnce() -> bool + Send + 'static) -> Self {
         let Content::Stream(stream) = self.content else { return self };
         Self { content: Content::Stream(Box::new(stream.chain(EndCheck(Some(is_complete))))), ..self }
+    }
+
+    /// Makes an import share its memory with the others that have `quota`.
+    pub fn with_quota(self, quota: Arc<ImportQuota>) -> Self {
+        Self { quota_share: Some(QuotaShare::new(quota)), ..self }
+    }
+
+    pub(crate) fn get_quota(&self) -> Option<&ImportQuota> {
+        self.quota_share.as_ref().map(|share| &*share.quota)
     }
 
     /// Makes a stream pass its lines on as they arrive, until `stop_signal` ends it. Returns whether the source ends by
@@ -137,16 +156,23 @@ impl Source {
         shape: RowShape<N>,
     ) -> Result<JsonLines> {
         let layout = RowLayout::new(shape, &options.csv).map_err(ClientError::InvalidArgument)?;
-        let options = options.clone();
-        run_blocking(move || self.convert_content(options, layout)).await
+        let (options, quota_share, (sender, receiver)) =
+            (options.clone(), self.quota_share.clone(), oneshot::channel());
+        // Not in the runtime's pool, because a feed may take any time to deliver its header.
+        thread::spawn(move || drop(sender.send(run_conversion(|| self.convert_content(options, layout)))));
+        let mut lines = receiver.await.expect("the thread catches its panics")?;
+        lines.quota_share = quota_share;
+        Ok(lines)
     }
 
     fn convert_content(self, options: FileOptions, layout: RowLayout) -> Result<JsonLines> {
-        let Self { name, content, stop_signal } = self;
+        let Self { name, content, stop_signal, quota_share } = self;
         let convert_error = |error| convert_read_error(&name, error);
         let refuse = |message| ClientError::InvalidFile { file_name: name.clone(), message };
         let (stream, file): (Stream, _) = match content {
-            Content::Batches(batches) => return run_on_parser_stack(|| convert_batches(name, batches, None, layout)),
+            Content::Batches(batches) => {
+                return run_on_parser_stack(|| convert_batches(name, batches, None, layout, quota_share));
+            }
             Content::JsonBlocks(blocks) => {
                 let blocks =
                     blocks.map(|lines| -> chunks::Block { Box::new(|output| lines.map(|lines| *output = lines)) });
@@ -178,8 +204,9 @@ impl Source {
                 let file = file.map_or_else(spool, |(file, _)| Ok(file));
                 let file = file.map_err(|error| convert_spool_error(&name, error))?;
                 return run_on_parser_stack(|| {
-                    let (batches, row_count) = open_parquet(file).map_err(|error| refuse(error.to_string()))?;
-                    convert_batches(name.clone(), batches, Some(row_count), layout)
+                    let (batches, row_count) =
+                        open_parquet(file, quota_share.as_deref()).map_err(|error| refuse(error.to_string()))?;
+                    convert_batches(name.clone(), batches, Some(row_count), layout, quota_share)
                 });
             }
             (Some(FileFormat::JsonLines), Some((file, length))) if encoding.is_none() => {
@@ -189,7 +216,7 @@ impl Source {
             }
             _ => {}
         }
-        let mut reader = TextReader::spawn(name.clone(), stream, encoding, stop_signal);
+        let mut reader = TextReader::spawn(name.clone(), stream, encoding, stop_signal, quota_share);
         let is_json = || options.csv.columns.is_empty() && reader.peek_first_byte() == Some(b'{');
         if format.map_or_else(is_json, |format| format == FileFormat::JsonLines) {
             return Ok(JsonLines::from_blocks(name, split_text(reader))

@@ -17,11 +17,17 @@ use parquet::schema::types::Type;
 use super::arrow_to_json::{BLOCK_ROW_COUNT_MAX, RecordBatches};
 use super::chunks::CHUNK_BYTES;
 use super::parquet_footer::read_metadata;
+use crate::import::QuotaShare;
+
+/// A file whose pages have more bytes needs a permit of the quota.
+const UNCHARGED_BYTES_MAX: i64 = 1 << 20;
 
 /// Returns the batches and their total row count.
-pub(super) fn open_parquet(file: File) -> Result<(RecordBatches, usize)> {
+pub(super) fn open_parquet(file: File, quota_share: Option<&QuotaShare>) -> Result<(RecordBatches, usize)> {
     let metadata = Arc::new(read_metadata(&file)?);
     check_logical_types(metadata.file_metadata().schema())?;
+    let byte_count = metadata.row_groups().iter().map(|group| group.total_byte_size()).fold(0, i64::saturating_add);
+    let permit = quota_share.filter(|_| byte_count > UNCHARGED_BYTES_MAX).map(QuotaShare::admit_parquet_reader);
     let default_schema = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?.schema().clone();
     let mut converter = SchemaConverter { file: &file, metadata: &metadata, leaf_index: 0 };
     let fields = converter.convert_fields(default_schema.fields())?;
@@ -33,7 +39,9 @@ pub(super) fn open_parquet(file: File) -> Result<(RecordBatches, usize)> {
     }
     let metadata = ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema.clone()))?;
     let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-    let batches = builder.with_batch_size(batch_length.max(1)).build()?;
+    let batches = builder.with_batch_size(batch_length.max(1)).build()?.inspect(move |_| {
+        let _owned_by_iterator = &permit;
+    });
     // The reader's own schema lacks the metadata.
     Ok((Box::new(RecordBatchIterator::new(batches, schema)), row_count))
 }

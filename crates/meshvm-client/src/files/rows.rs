@@ -1,8 +1,11 @@
 //! One line of JSON Lines: a record or a program's input.
 
+use std::borrow::Cow;
+
 use meshvm_document::{DocumentError, Item, encode_json_fields, encode_json_scalar_fields, read_item, read_map};
 
 use super::csv_columns::Currency;
+use super::non_finite::{MASK_FIELD, restore_floats};
 use super::template::Template;
 use super::{ColumnType, CsvOptions, DecimalSeparator};
 
@@ -126,7 +129,7 @@ impl<const N: usize> RowShape<N> {
         line: &[u8],
         flat_layout: Option<&RowLayout>,
         document: &'a mut Vec<u8>,
-    ) -> Result<([String; N], &'a [u8]), String> {
+    ) -> Result<([String; N], Cow<'a, [u8]>), String> {
         match line.trim_ascii_start() {
             [b'{', ..] => {}
             [b'[', ..] => return Err(format!("expected {}, not an array; `jq -c '.[]'` converts it", self.describe())),
@@ -146,15 +149,16 @@ impl<const N: usize> RowShape<N> {
             let mut names = [const { String::new() }; N];
             layout.split_flat_row(document, &mut names)?;
             self.names.iter().zip(&names).try_for_each(|(&field, name)| check_length(field, name.len()))?;
-            return self.check_payload(document).map(|()| (names, &document[..]));
+            return self.check_payload(document).map(|()| (names, document[..].into()));
         }
         let mut names = [const { None }; N];
-        let mut payload = None;
+        let (mut payload, mut mask) = (None, None);
         for entry in read_map(document).map_err(|error| error.to_string())?.assume_valid() {
             let (key, value) = entry.map_err(|error| error.to_string())?;
             if key == self.payload.0 {
-                self.check_payload(value)?;
                 payload = Some(value);
+            } else if key == MASK_FIELD {
+                mask = Some(value);
             } else if let Some(index) = self.names.iter().position(|&(name, _)| name == key) {
                 names[index] = Some(read_name(self.names[index], value)?);
             }
@@ -166,7 +170,17 @@ impl<const N: usize> RowShape<N> {
         if let Some(index) = names.iter().position(Option::is_none) {
             return Err(describe_missing(self.names[index].0));
         }
-        Ok((names.map(Option::unwrap_or_default), payload.ok_or_else(|| describe_missing(self.payload.0))?))
+        let payload = payload.ok_or_else(|| describe_missing(self.payload.0))?;
+        let payload = match mask {
+            Some(mask) => {
+                let mut restored = Vec::new();
+                restore_floats(payload, mask, &mut restored).map_err(|error| error.to_string())?;
+                Cow::Owned(restored)
+            }
+            None => Cow::Borrowed(payload),
+        };
+        self.check_payload(&payload)?;
+        Ok((names.map(Option::unwrap_or_default), payload))
     }
 
     fn check_payload(&self, payload: &[u8]) -> Result<(), String> {

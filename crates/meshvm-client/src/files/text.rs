@@ -1,6 +1,9 @@
 //! Turns a stream of bytes into blocks of whole lines of UTF-8, on a thread of its own.
 
-use std::io::{ErrorKind, Read};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -9,10 +12,15 @@ use memchr::{memchr, memchr_iter, memrchr, memrchr2};
 use tokio::sync::watch;
 
 use super::{LINE_BYTES_MAX, Stream, convert_read_error, peek_prefix};
+use crate::import::{BlockPermit, QuotaShare};
 use crate::task_stream::run_conversion;
 use crate::{ClientError, Result};
 
 const READ_BYTES: usize = 128 << 10;
+/// Under a quota, which does not cover the queue.
+const SMALL_READ_BYTES: usize = 16 << 10;
+/// Under a quota, a longer block needs a permit, and a longer incomplete line is spooled.
+const UNCHARGED_BYTES_MAX: usize = READ_BYTES;
 const QUEUED_READ_COUNT_MAX: usize = 8;
 /// How long a line of a feed waits for further lines to fill its block.
 const FLUSH_DELAY: Duration = Duration::from_millis(300);
@@ -22,9 +30,42 @@ pub(super) const BYTE_ORDER_MARKS: [&[u8]; 3] = [b"\xef\xbb\xbf", b"\xff\xfe", b
 /// Becomes true when a feed is to end after the lines that have arrived.
 pub(crate) type StopSignal = watch::Receiver<bool>;
 
+/// Whole lines: the first `spooled_bytes` in `spool`, and then `text`.
+#[derive(Default)]
+struct Lines {
+    spool: Option<File>,
+    spooled_bytes: usize,
+    text: Vec<u8>,
+}
+
+impl Lines {
+    fn spool_text(&mut self, text: &[u8], share: &QuotaShare) -> io::Result<()> {
+        let spool = self.spool.take().map_or_else(|| tempfile::tempfile_in(&share.quota.spool_directory), Ok)?;
+        self.spooled_bytes += text.len();
+        self.spool.insert(spool).write_all(text)
+    }
+
+    fn append_to(self, output: &mut Vec<u8>) -> io::Result<()> {
+        let start = output.len();
+        output.reserve(self.spooled_bytes + self.text.len());
+        if let Some(spool) = self.spool {
+            output.resize(start + self.spooled_bytes, 0);
+            spool.read_exact_at(&mut output[start..], 0).inspect_err(|_| output.truncate(start))?;
+        }
+        output.extend_from_slice(&self.text);
+        Ok(())
+    }
+}
+
 pub(super) struct TextReader {
+    file_name: String,
+    quota_share: Option<Arc<QuotaShare>>,
+    /// Covers `pending_text`.
+    permit: Option<BlockPermit>,
+    /// When a feed passes `pending_text` on.
+    flush_deadline: Option<Instant>,
     /// `None` marks the end of the text.
-    receiver: Receiver<Result<Option<Vec<u8>>>>,
+    receiver: Receiver<Result<Option<Lines>>>,
     /// Lines that were received and not yet returned, and the outcome that follows them.
     pending_text: Vec<u8>,
     outcome: Option<Result<()>>,
@@ -38,14 +79,29 @@ impl TextReader {
         stream: Stream,
         encoding: Option<&'static Encoding>,
         stop_signal: Option<StopSignal>,
+        quota_share: Option<Arc<QuotaShare>>,
     ) -> Self {
         let (sender, receiver) = sync_channel(QUEUED_READ_COUNT_MAX);
-        let producer = LineProducer { file_name, sender, stop_signal: stop_signal.clone() };
+        let producer = LineProducer {
+            file_name: file_name.clone(),
+            sender,
+            stop_signal: stop_signal.clone(),
+            quota_share: quota_share.clone(),
+        };
         std::thread::spawn(move || {
             let outcome = run_conversion(|| producer.send_lines(stream, encoding));
             let _ = producer.sender.send(outcome.map(|()| None));
         });
-        Self { receiver, pending_text: Vec::new(), outcome: None, stop_signal }
+        Self {
+            file_name,
+            quota_share,
+            permit: None,
+            flush_deadline: None,
+            receiver,
+            pending_text: Vec::new(),
+            outcome: None,
+            stop_signal,
+        }
     }
 
     /// Returns the first byte that is not white space, without consuming it.
@@ -62,10 +118,10 @@ impl TextReader {
     /// Returns the lines that start within the next `byte_count` bytes, or those that a feed delivers within
     /// `FLUSH_DELAY`. The last block comes with the outcome of the stream.
     pub(super) fn read_block(&mut self, byte_count: usize) -> (Vec<u8>, Option<Result<()>>) {
-        let mut deadline = None;
+        self.flush_deadline = None;
         while self.pending_text.len() < byte_count && self.outcome.is_none() {
             if self.stop_signal.is_some() && !self.pending_text.is_empty() {
-                let deadline = *deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
+                let deadline = *self.flush_deadline.get_or_insert_with(|| Instant::now() + FLUSH_DELAY);
                 if !self.receive_lines(deadline.saturating_duration_since(Instant::now())) {
                     break;
                 }
@@ -76,14 +132,31 @@ impl TextReader {
         let excess = self.pending_text.get(byte_count - 1..).and_then(|excess| memchr(b'\n', excess));
         let rest = self.pending_text.split_off(excess.map_or(self.pending_text.len(), |index| byte_count + index));
         let block = std::mem::replace(&mut self.pending_text, rest);
+        if let Some((share, permit)) = self.quota_share.as_ref().zip(self.permit.take()) {
+            share.finish_block(permit, block.len());
+        }
         (block, self.outcome.take_if(|_| self.pending_text.is_empty()))
+    }
+
+    fn add_lines(&mut self, lines: Lines) {
+        let byte_count = self.pending_text.len() + lines.spooled_bytes + lines.text.len();
+        if let Some(share) = &self.quota_share
+            && byte_count > UNCHARGED_BYTES_MAX
+            && self.permit.is_none()
+        {
+            // The wait must not shorten the sample of a CSV file.
+            (self.permit, self.flush_deadline) = (Some(share.admit_block(byte_count)), None);
+        }
+        if let Err(error) = lines.append_to(&mut self.pending_text) {
+            self.outcome = Some(Err(convert_read_error(&self.file_name, error)));
+        }
     }
 
     /// Returns false if nothing arrived within `timeout`.
     fn receive_lines(&mut self, timeout: Duration) -> bool {
         let was_stopped = is_stopped(&self.stop_signal);
         match self.receiver.recv_timeout(timeout) {
-            Ok(Ok(Some(lines))) => self.pending_text.extend_from_slice(&lines),
+            Ok(Ok(Some(lines))) => self.add_lines(lines),
             Ok(outcome) => self.outcome = Some(outcome.map(drop)),
             Err(RecvTimeoutError::Timeout) if was_stopped => self.outcome = Some(Err(ClientError::ImportInterrupted)),
             Err(RecvTimeoutError::Timeout) => return false,
@@ -99,7 +172,8 @@ fn is_stopped(stop_signal: &Option<StopSignal>) -> bool {
 
 struct LineProducer {
     file_name: String,
-    sender: SyncSender<Result<Option<Vec<u8>>>>,
+    sender: SyncSender<Result<Option<Lines>>>,
+    quota_share: Option<Arc<QuotaShare>>,
     stop_signal: Option<StopSignal>,
 }
 
@@ -109,11 +183,12 @@ impl LineProducer {
         let convert_error = |error| convert_read_error(&self.file_name, error);
         let (prefix, mut stream) = peek_prefix(stream, &BYTE_ORDER_MARKS).map_err(convert_error)?;
         let (encoding, mark_length) = Encoding::for_bom(&prefix).unwrap_or((encoding.unwrap_or(UTF_8), 0));
-        let mut buffer = vec![0; READ_BYTES];
+        let mut buffer = vec![0; if self.quota_share.is_some() { SMALL_READ_BYTES } else { READ_BYTES }];
         stream.read_exact(&mut buffer[..mark_length]).map_err(convert_error)?;
         // The parsers validate UTF-8.
         let mut decoder = (encoding != UTF_8).then(|| encoding.new_decoder_without_bom_handling());
         let (mut text, mut line_number, mut first_byte) = (Vec::new(), 1, None);
+        let mut lines = Lines::default();
         loop {
             let input = match stream.read(&mut buffer) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
@@ -131,15 +206,18 @@ impl LineProducer {
             if let Some(end) = lines_end {
                 let rest = text.split_off(end);
                 line_number += memchr_iter(b'\n', &text).count() as u64;
-                if self.sender.send(Ok(Some(std::mem::replace(&mut text, rest)))).is_err() {
+                lines.text = std::mem::replace(&mut text, rest);
+                if self.sender.send(Ok(Some(std::mem::take(&mut lines)))).is_err() {
                     return Ok(());
                 }
+            } else if let Some(share) = self.quota_share.as_ref().filter(|_| text.len() > UNCHARGED_BYTES_MAX) {
+                lines.spool_text(text.drain(..).as_slice(), share).map_err(convert_error)?;
             }
             let message = if was_stopped {
                 return Err(ClientError::ImportInterrupted);
             } else if !is_valid {
                 format!("the text is not valid {}; pass the file's encoding with --encoding", encoding.name())
-            } else if text.len() > LINE_BYTES_MAX {
+            } else if lines.spooled_bytes + text.len() > LINE_BYTES_MAX {
                 format!("the line is longer than {LINE_BYTES_MAX} bytes")
             } else if input.is_empty() {
                 return Ok(());

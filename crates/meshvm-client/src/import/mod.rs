@@ -1,6 +1,7 @@
 //! Loading records from a file.
 
 mod duplicates;
+mod quota;
 mod session;
 
 use std::sync::Arc;
@@ -13,9 +14,11 @@ use serde::Serialize;
 use tokio::sync::watch;
 
 use self::duplicates::{DuplicateCounter, hash_name};
+pub use self::quota::ImportQuota;
+pub(crate) use self::quota::{BlockPermit, QuotaShare};
 use self::session::{FenceGuard, ImportSession};
 use crate::batching::{Group, ShardQueues, group_by_shard};
-use crate::files::{ChunkStream, FileOptions, RowShape, Source};
+use crate::files::{ChunkStream, FileOptions, RowShape, Source, THREAD_COUNT_MAX};
 use crate::window::Window;
 use crate::{Client, ClientError, Result};
 
@@ -93,7 +96,8 @@ impl Client {
     ) -> Result<ImportSummary> {
         let started_at = Instant::now();
         let guard = FenceGuard(ImportSession::new(self.clone(), progress.clone(), restored_backup));
-        let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize);
+        let hash_quota = source.get_quota().map(|quota| quota.hashes.clone());
+        let mut duplicates = DuplicateCounter::new(self.options().unacknowledged_bytes_max as usize, hash_quota);
         let outcome = tokio::select! {
             outcome = self.store_rows(source, options, progress, &guard.0, &mut duplicates) => outcome,
             () = progress.wait_for_stop_timeout() => Err(ClientError::ImportInterrupted),
@@ -135,15 +139,14 @@ impl Client {
     ) -> Result<Result<u64>> {
         // A feed cannot be read again, so it stops itself after the rows that it has consumed.
         let is_feed = source.enable_feed(progress.stop_signal.subscribe());
+        let bytes_max = self.options().unacknowledged_bytes_max as usize;
+        let create_window = || Window::new(self.map().members.len(), self.map().count_hosts(), bytes_max);
+        let window =
+            source.get_quota().map_or_else(create_window, |quota| quota.window.get_or_init(create_window).clone());
         let mut chunks = match self.parse_records(source, options).await {
             Ok(chunks) => chunks,
             Err(error) => return Ok(Err(error)),
         };
-        let window = Window::new(
-            self.map().members.len(),
-            self.map().count_hosts(),
-            self.options().unacknowledged_bytes_max as usize,
-        );
         let mut queues =
             ShardQueues::new(&window, |shard, queue| session.clone().import_shard(shard, queue, options.is_merge));
         let mut record_count = 0;
@@ -161,6 +164,10 @@ impl Client {
             for group in groups {
                 queues.push_group(group).await?;
             }
+            if let Some(_permit) = chunk.permit {
+                // The last group may have exceeded the window.
+                queues.acquire_bytes(0).await?;
+            }
             record_count += name_hashes.len() as u64;
             for (line_index, name_hash) in name_hashes.into_iter().filter(|_| !options.is_merge) {
                 duplicates.add_row(name_hash, chunk.first_line_number + line_index);
@@ -172,9 +179,11 @@ impl Client {
 
     async fn parse_records(&self, source: Source, options: &FileOptions) -> Result<ChunkStream<RecordChunk>> {
         let client = self.clone();
+        // A permit goes to the next chunk that is parsed.
+        let thread_count_max = if source.get_quota().is_some() { 1 } else { THREAD_COUNT_MAX };
         Ok(source.into_json_lines(options, RECORD_SHAPE).await?.parse_rows(
             RowShape { requires_object: options.is_merge, ..RECORD_SHAPE },
-            self.options().import_thread_count_max,
+            thread_count_max,
             move |[partition, key], value| {
                 let byte_count = size_of::<Record>() + partition.len() + key.len() + value.len();
                 let shard = client.map().locate_partition(&partition);

@@ -10,10 +10,11 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
 use super::pipeline::Pipeline;
-use super::table::{BATCH_BYTES, TableBuilder, TableKind};
+use super::table::{TableBuilder, TableKind};
 
 const GZIP_LEVEL: u32 = 2;
 const ZSTD_LEVEL: i32 = 1;
+const SMALL_ZSTD_WINDOW_LOG: u32 = 15;
 /// The writer holds a row group in memory.
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -66,6 +67,17 @@ impl OutputEncoder {
         }))
     }
 
+    /// Makes a new encoder slower, so that it holds only about 256 KiB between calls.
+    pub fn limit_memory(&mut self) -> io::Result<()> {
+        match &mut self.0 {
+            State::JsonLines => {}
+            State::Gzip(_, compressors) => compressors.limit_memory(),
+            State::Zstandard(encoder) => encoder.window_log(SMALL_ZSTD_WINDOW_LOG)?,
+            State::Parquet(table) => table.parsers.limit_memory(),
+        }
+        Ok(())
+    }
+
     /// Takes whole `json_lines`, and writes to `output` what is ready.
     pub fn write_lines(&mut self, json_lines: &[u8], output: impl Write) -> io::Result<()> {
         catch_conversion_panic(|| self.encode_lines(json_lines, output)).map_err(io::Error::other)?
@@ -81,13 +93,13 @@ impl OutputEncoder {
             State::Parquet(table) => table.write_lines(json_lines),
             State::Gzip(pending_lines, compressors) => {
                 pending_lines.extend_from_slice(json_lines);
-                let lines = (pending_lines.len() >= BATCH_BYTES).then(|| std::mem::take(pending_lines));
+                let lines = (pending_lines.len() >= compressors.batch_bytes).then(|| std::mem::take(pending_lines));
                 let member = lines.and_then(|lines| compressors.push_step(move || compress_member(&lines)));
                 member.map_or(Ok(()), |member| output.write_all(&member?))
             }
             State::Zstandard(encoder) => {
                 encoder.write_all(json_lines)?;
-                output.write_all(encoder.get_mut().drain(..).as_slice())
+                output.write_all(&std::mem::take(encoder.get_mut()))
             }
         }
     }

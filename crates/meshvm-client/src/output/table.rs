@@ -14,9 +14,6 @@ use super::pipeline::Pipeline;
 use super::value_type::{ValueType, build_columns, create_fields};
 use crate::RecordBatches;
 
-/// The JSON text that one thread converts at a time.
-pub(super) const BATCH_BYTES: usize = 1 << 20;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableKind {
     Records,
@@ -47,7 +44,7 @@ pub struct TableBuilder {
     columns: Vec<(String, ValueType)>,
     pending_lines: Vec<u8>,
     /// Gives the documents of the rows of each batch.
-    parsers: Pipeline<Result<Vec<u8>, DocumentError>>,
+    pub(super) parsers: Pipeline<Result<Vec<u8>, DocumentError>>,
     spool: File,
     batch_byte_counts: Vec<usize>,
 }
@@ -71,7 +68,7 @@ impl TableBuilder {
     pub fn write_lines(&mut self, json_lines: &[u8]) -> io::Result<()> {
         for line in split_lines(json_lines) {
             self.pending_lines.extend_from_slice(line);
-            if self.pending_lines.len() >= BATCH_BYTES {
+            if self.pending_lines.len() >= self.parsers.batch_bytes {
                 self.parse_pending_lines()?;
             }
         }

@@ -22,6 +22,7 @@ use self::shard_requests::Route;
 pub(crate) use self::stopwatch::Stopwatch;
 use self::topology::Topology;
 use crate::call::CallTargets;
+use crate::page_gate::PageGate;
 use crate::window::Window;
 use crate::{ClientError, Result};
 
@@ -38,8 +39,6 @@ pub struct ClientOptions {
     pub request_timeout: Duration,
     /// The launches or records that the runs of a client, or one import, hold in memory until they are acknowledged.
     pub unacknowledged_bytes_max: u32,
-    /// The threads that parse the rows of one import.
-    pub import_thread_count_max: usize,
     /// How long the cluster keeps the cut of an export whose client is silent.
     pub cut_timeout: Duration,
     /// The nodes that forward the requests of large runs; 0 connects to every node. By default 20 in a cluster of at
@@ -55,7 +54,6 @@ impl Default for ClientOptions {
             request_timeout: Duration::from_secs(120),
             // With gateways half of it is in transit, which covers 600 MB/s at a commit latency of 200 ms.
             unacknowledged_bytes_max: 256 << 20,
-            import_thread_count_max: crate::files::THREAD_COUNT_MAX,
             cut_timeout: Duration::from_secs(30),
             gateway_count: None,
         }
@@ -69,6 +67,8 @@ pub struct Client {
     pub(crate) uses_gateways: bool,
     /// See [`Client::limit_read_ahead`].
     pub(crate) page_count_max: Option<usize>,
+    /// See [`Client::read_on_demand`].
+    pub(crate) page_gate: Option<PageGate>,
 }
 
 struct Shared {
@@ -112,7 +112,7 @@ impl Client {
             call_targets: CallTargets::default(),
             last_warning_at: Mutex::default(),
         });
-        Ok(Self { shared, uses_gateways: false, page_count_max: None })
+        Ok(Self { shared, uses_gateways: false, page_count_max: None, page_gate: None })
     }
 
     /// Returns a handle whose streams hold at most `page_count` pages of about 1 MiB each.

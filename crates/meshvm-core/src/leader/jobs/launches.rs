@@ -81,6 +81,8 @@ impl Launcher {
             match known_hash.map(|hash| hash == launch.input_hash) {
                 Some(true) => {}
                 Some(false) => return Err(Failure::Confirmed(RequestError::LaunchConflict(launch.program_id))),
+                // A call omits its input once its launch is durable, so only a recovery can have lost that.
+                None if launch.packed_input.is_empty() => return Err(Failure::Confirmed(RequestError::JobAbandoned)),
                 None => {
                     writes.put(key, launch.input_hash[..].into());
                     new_launches.push(launch);

@@ -1,0 +1,85 @@
+//! Bounds the memory of any number of concurrent imports. Text is charged after its decompression, and an import that
+//! waits for its source holds no permit.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::window::Window;
+
+/// The text of the blocks that are being read, parsed or queued. Parsing takes several times as much.
+const BLOCK_BYTES_MAX: usize = 24 << 20;
+/// What a block is charged until its length is known: the sample of a CSV file.
+const RESERVED_BLOCK_BYTES: usize = 8 << 20;
+/// A reader holds a page of each column.
+const PARQUET_READER_COUNT_MAX: usize = 4;
+/// The keys that are kept to count replaced rows.
+const HASH_COUNT_MAX: usize = 2 << 20;
+
+/// See [`crate::Source::with_quota`].
+pub struct ImportQuota {
+    block_bytes: Arc<Semaphore>,
+    parquet_readers: Arc<Semaphore>,
+    pub(super) hashes: Arc<Semaphore>,
+    pub(super) window: OnceLock<Arc<Window>>,
+    pub(crate) spool_directory: PathBuf,
+}
+
+impl ImportQuota {
+    /// A long line stays in an unnamed file in `spool_directory` until it is complete.
+    pub fn new(spool_directory: PathBuf) -> Arc<Self> {
+        let [block_bytes, parquet_readers, hashes] =
+            [BLOCK_BYTES_MAX, PARQUET_READER_COUNT_MAX, HASH_COUNT_MAX].map(|count| Arc::new(Semaphore::new(count)));
+        Arc::new(Self { block_bytes, parquet_readers, hashes, window: OnceLock::new(), spool_directory })
+    }
+}
+
+/// One import's use of the quota. Its methods block.
+pub(crate) struct QuotaShare {
+    pub(crate) quota: Arc<ImportQuota>,
+    runtime: Handle,
+    /// An import has one charged block at a time, so one that waits for a shard leaves the quota to the others.
+    own_block: Arc<Semaphore>,
+    /// Passes from the reader of a block to its parser.
+    last_permit: Mutex<Option<BlockPermit>>,
+}
+
+pub(crate) struct BlockPermit {
+    bytes: OwnedSemaphorePermit,
+    _own_block: OwnedSemaphorePermit,
+}
+
+impl QuotaShare {
+    pub(crate) fn new(quota: Arc<ImportQuota>) -> Arc<Self> {
+        let own_block = Arc::new(Semaphore::new(1));
+        Arc::new(Self { quota, runtime: Handle::current(), own_block, last_permit: Mutex::default() })
+    }
+
+    fn acquire_permits(&self, semaphore: &Arc<Semaphore>, count: usize) -> OwnedSemaphorePermit {
+        let permits = self.runtime.block_on(semaphore.clone().acquire_many_owned(count as u32));
+        permits.expect("the semaphore is never closed")
+    }
+
+    pub(crate) fn admit_parquet_reader(&self) -> OwnedSemaphorePermit {
+        self.acquire_permits(&self.quota.parquet_readers, 1)
+    }
+
+    pub(crate) fn admit_block(&self, byte_count_min: usize) -> BlockPermit {
+        self.take_permit();
+        let _own_block = self.acquire_permits(&self.own_block, 1);
+        let byte_count = byte_count_min.clamp(RESERVED_BLOCK_BYTES, BLOCK_BYTES_MAX - RESERVED_BLOCK_BYTES);
+        BlockPermit { bytes: self.acquire_permits(&self.quota.block_bytes, byte_count), _own_block }
+    }
+
+    /// Reduces `permit` to `byte_count`, and keeps it for `take_permit`.
+    pub(crate) fn finish_block(&self, mut permit: BlockPermit, byte_count: usize) {
+        drop(permit.bytes.split(permit.bytes.num_permits().saturating_sub(byte_count)));
+        *self.last_permit.lock().unwrap() = Some(permit);
+    }
+
+    pub(crate) fn take_permit(&self) -> Option<BlockPermit> {
+        self.last_permit.lock().unwrap().take()
+    }
+}

@@ -1,0 +1,225 @@
+"""HTTP transfers are whole, a node keeps its memory budget under them, and no client blocks another."""
+
+import gzip
+import json
+import math
+import os
+import random
+import re
+import resource
+import selectors
+import signal
+import socket
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import TIMEOUT_SECONDS, StartCluster, wait_until
+
+BUDGET_MIB = 512
+ECHO_SOURCE = "def main(value): return value"
+ENDLESS_JOB = {
+    "source": "from meshvm import hop\ndef main(_):\n    while True:\n        hop('a')\n        hop('b')\n",
+    "gas": 10**15,
+    "max_hops": 10**9,
+    "placement": "move",
+}
+ROW = b'{"partition": "feeds", "key": "%d", "value": 1}\n'
+JSON5 = {"Accept": "application/json5"}
+
+
+class Node:
+    def __init__(self, description: dict[str, Any], cleanup: ExitStack) -> None:
+        self.address, self.pid, self.cleanup = description["address"], description["pid"], cleanup
+
+    def begin_request(self, line: str, body: Any = None, headers: dict[str, str] | None = None) -> HTTPConnection:
+        connection = self.cleanup.enter_context(closing(HTTPConnection(self.address, timeout=TIMEOUT_SECONDS)))
+        method, path = line.split()
+        connection.request(method, path, json.dumps(body) if isinstance(body, dict) else body, headers or {})
+        return connection
+
+    def send_request(
+        self, line: str, body: Any = None, headers: dict[str, str] | None = None, expected_status: int = 200
+    ) -> bytes:
+        with closing(self.begin_request(line, body, headers)) as connection:
+            response = connection.getresponse()
+            content = response.read()
+        assert response.status == expected_status, content[:500]
+        return content
+
+    def begin_feed(self, rows: bytes) -> HTTPConnection:
+        feed = self.begin_request("POST /v1/records", headers={"Transfer-Encoding": "chunked"})
+        if rows:
+            send_chunk(feed, rows)
+        return feed
+
+    def measure_peak_mib(self, function: Callable[[int], object], thread_count: int) -> int:
+        """Call `function` on `thread_count` threads, and return the most anonymous memory of the node meanwhile."""
+        peak_kib = 0
+        with ThreadPoolExecutor(thread_count) as executor:
+            futures = [executor.submit(function, index) for index in range(thread_count)]
+            while not all(future.done() for future in futures):
+                status = Path(f"/proc/{self.pid}/status").read_text()
+                peak_kib = max(peak_kib, *map(int, re.findall(r"RssAnon:\s+(\d+)", status)))
+                time.sleep(0.01)
+            for future in futures:
+                future.result()
+        print(f"the node had {peak_kib >> 10} MiB")
+        return peak_kib >> 10
+
+
+def send_chunk(feed: HTTPConnection, content: bytes) -> None:
+    feed.send(b"%x\r\n%s\r\n" % (len(content), content))
+
+
+@pytest.fixture
+def node(start_cluster: StartCluster) -> Iterator[Node]:
+    _, descriptor_count_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count_max, descriptor_count_max))
+    with ExitStack() as cleanup:
+        nodes = start_cluster()
+        yield Node(nodes[0], cleanup)
+    for description in nodes:
+        os.kill(description["pid"], signal.SIGKILL)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def idle_requests(start_cluster: StartCluster) -> Iterator[list[HTTPConnection]]:
+    """Yield a feed and a later, incomplete JSON request. They are idle while the other tests run."""
+    with ExitStack() as cleanup:
+        node = Node(start_cluster()[0], cleanup)
+        feed = node.begin_feed(ROW % 1)
+        wait_until(lambda: node.send_request("GET /v1/records"))
+        yield [feed, node.begin_request("POST /v1/check", b"{", {"Content-Length": "2"})]
+
+
+def test_export_with_non_finite_floats_imports_unchanged(node: Node) -> None:
+    values = [math.nan, "NaN", {"high": math.inf, "text": "NaN", "list": ["Infinity", [], {"": -math.inf}, math.nan]}]
+    rows = [json.dumps({"partition": "p", "key": str(key), "value": value}) for key, value in enumerate(values)]
+    node.send_request("POST /v1/records", "\n".join(rows))
+    expected = node.send_request("GET /v1/records", headers=JSON5)
+    for path in ["/v1/records", "/v1/records?partition=p"]:
+        export = node.send_request(f"GET {path}")
+        assert json.loads(export.splitlines()[0])["value"] == "NaN"
+        node.send_request("POST /v1/records", export)
+        assert node.send_request("GET /v1/records", headers=JSON5) == expected
+
+
+def test_http_1_0_gets_only_responses_whose_truncation_it_can_detect(node: Node) -> None:
+    node.send_request("POST /v1/call", {"job_id": "a", "source": ECHO_SOURCE, "id": "a", "input": 1})
+    host, port = node.address.split(":")
+    streams = ["GET /v1/records", "GET /v1/jobs/a/results", "GET /v1/jobs/a/changes", "POST /v1/jobs/a/undo"]
+    for line in [*streams, "GET /v1/jobs/a", "GET /v1/jobs/a/result-groups", "GET /metrics", "GET /readyz"]:
+        with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as connection:
+            connection.sendall(f"{line} HTTP/1.0\r\nHost: localhost\r\n\r\n".encode())
+            response = connection.makefile("rb").read()
+        assert response.split()[1] == (b"505" if line in streams else b"200")
+        assert b"content-length" in response
+
+
+def test_bodies_that_curl_has_altered_are_refused(node: Node) -> None:
+    multipart = b'--edge\r\nContent-Disposition: form-data; name="file"\r\n\r\nid\r\n7\r\n\r\n--edge--\r\n'
+    line, headers = "POST /v1/records?partition_column=id&key_column=id", {"Content-Type": "Multipart/form-data; a=b"}
+    assert b"--data-binary" in node.send_request(line, multipart, headers, 400)
+    for content_type in ["text/csv", "application/x-www-form-urlencoded"]:
+        line, headers = "POST /v1/records?format=csv", {"Content-Type": content_type}
+        assert b"--data-binary" in node.send_request(line, b"partition,key,gramsp,a,1p,b,2", headers, 400)
+        assert json.loads(node.send_request(line, b"partition,key,grams\n", headers))["record_count"] == 0
+    assert node.send_request("GET /v1/records") == b""
+
+
+def test_slow_feeds_block_no_import(node: Node) -> None:
+    feeds = [node.begin_feed(ROW % index) for index in range(256)]
+    wait_until(lambda: node.send_request("GET /v1/records").count(b"\n") == len(feeds))
+    long_row = json.dumps({"partition": "long", "key": "k", "value": "x" * 1_000_000}).encode()
+    for feed in feeds[:8]:
+        send_chunk(feed, long_row[:-1])
+    feeds.append(node.begin_feed(ROW % 0))
+    with selectors.DefaultSelector() as selector:
+        for feed in feeds:
+            selector.register(feed.sock, selectors.EVENT_READ, feed)
+        [(refused, _)] = selector.select(TIMEOUT_SECONDS)
+    assert refused.data.getresponse().status == 503
+    feeds.remove(refused.data)
+    node.send_request("POST /v1/records", ROW % 1000)
+    node.send_request("POST /v1/records", long_row)
+    send_chunk(feeds[0], b"}")
+    send_chunk(feeds[0], b"")
+    assert json.loads(feeds[0].getresponse().read())["record_count"] == 2
+    assert json.loads(node.send_request("GET /v1/records?partition=long")) == json.loads(long_row)
+
+
+def test_waiting_compressed_downloads_block_no_request(node: Node) -> None:
+    inputs = [{"id": "a", "input": 1}]
+    node.send_request("POST /v1/jobs", {**ENDLESS_JOB, "job_id": "endless", "inputs": inputs})
+    formats = ["jsonl.gz", "jsonl.zst", "parquet"] * 175
+    downloads = [node.begin_request(f"GET /v1/jobs/endless/results?format={name}").getresponse() for name in formats]
+    node.send_request("POST /v1/jobs", {"job_id": "short", "source": ECHO_SOURCE, "inputs": inputs})
+    rows = b"".join(ROW % index for index in range(100_000, 130_000))
+    node.send_request("POST /v1/records", rows)
+    for name in formats[:3]:
+        export = node.send_request(f"GET /v1/records?format={name}")
+        assert json.loads(node.send_request("POST /v1/records", export))["record_count"] == 30_000
+    assert node.send_request("GET /v1/records?partition=feeds") == rows.replace(b" ", b"")
+    node.send_request("POST /v1/jobs/endless/cancel")
+    assert json.loads(gzip.decompress(downloads[-3].read()))["status"] == "cancelled"
+
+
+def test_waiting_calls_with_large_inputs_block_no_call(node: Node) -> None:
+    call = {**ENDLESS_JOB, "job_id": "endless", "input": random.Random(1).randbytes(3_500_000).hex()}
+    short_call = {"job_id": "short", "source": ECHO_SOURCE, "id": "a", "input": call["input"]}
+    node.send_request("POST /v1/jobs", {**ENDLESS_JOB, "job_id": "endless", "inputs": [{"id": "a", "input": 1}]})
+    calls = [node.begin_request("POST /v1/call", {**call, "id": str(index)}) for index in range(5)]
+    wait_until(lambda: json.loads(node.send_request("GET /v1/jobs/endless"))["launched_count"] == 1 + len(calls))
+    assert json.loads(node.send_request("POST /v1/call", short_call))["value"] == call["input"]
+    node.send_request("POST /v1/call", {**short_call, "input": [call["input"]]}, expected_status=409)
+    node.send_request("POST /v1/jobs/endless/cancel")
+    assert [json.load(call.getresponse())["status"] for call in calls] == ["cancelled"] * len(calls)
+
+
+def test_compressed_imports_stay_within_the_memory_budget(node: Node) -> None:
+    rows = "".join(f"p{index % 50},k{index % 1000},{'text ' * 40},{index}\n" for index in range(40_000))
+    body = gzip.compress(f"partition,key,note,grams\n{rows}".encode())
+
+    def import_body(_: int) -> None:
+        assert json.loads(node.send_request("POST /v1/records?format=csv", body))["record_count"] == 40_000
+
+    assert node.measure_peak_mib(import_body, 24) < BUDGET_MIB
+
+
+def test_launches_of_many_small_inputs_stay_within_the_memory_budget(node: Node) -> None:
+    inputs = b",".join(b'{"id":"%d","input":1}' % index for index in range(1_200_000))
+    body = b'{"job_id": "large", "source": "def main(_): return undefined", "inputs": [%s]}' % inputs
+    assert node.measure_peak_mib(lambda _: node.send_request("POST /v1/jobs", body, None, 422), 4) < BUDGET_MIB
+
+
+def test_stalled_downloads_of_large_rows_stay_within_the_memory_budget(node: Node) -> None:
+    source = "from meshvm import hop, put\ndef main(n):\n    hop('p')\n    put(n, n * 2000000)\n    return n * 2000000"
+    inputs = [{"id": str(index), "input": str(index)} for index in range(10)]
+    node.send_request("POST /v1/jobs", {"job_id": "large", "source": source, "inputs": inputs})
+    for path in ["/v1/jobs/large/results", "/v1/jobs/large/changes", "/v1/records?partition=p"]:
+
+        def download_rows(_: int, line: str = f"GET {path}") -> None:
+            expected = sorted(node.send_request(line).splitlines())
+            downloads = [node.begin_request(line) for _ in range(150)]
+            responses = [download.getresponse() for download in downloads]
+            # The others fill their buffers meanwhile.
+            assert sorted(node.send_request(line).splitlines()) == expected and len(expected) == len(inputs)
+            assert {response.status for response in responses} == {200}
+            for download in downloads:
+                download.close()
+
+        assert node.measure_peak_mib(download_rows, 1) < BUDGET_MIB
+
+
+def test_idle_timeout_ends_a_json_request_but_no_feed(idle_requests: list[HTTPConnection]) -> None:
+    feed, json_request = idle_requests
+    assert json_request.getresponse().status == 400
+    send_chunk(feed, ROW % 2)
+    send_chunk(feed, b"")
+    assert json.load(feed.getresponse())["record_count"] == 2
