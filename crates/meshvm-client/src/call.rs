@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use meshvm_protocol::{
-    Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardId, ShardRequest,
+    Call, JobDefinition, JobEvent, JobNumber, JobSource, RequestError, Response, ShardId, ShardRequest, Status,
 };
 use tokio::sync::OnceCell;
 use twox_hash::XxHash3_128;
@@ -75,7 +75,7 @@ impl Client {
             launch.packed_input = Bytes::new();
         }
         let call = Box::new(Call { job: *job, launch, definition: None, searched_indexes: None });
-        Ok(self.poll_call(options.job_id.clone(), home, call, definition.clone()))
+        Ok(self.poll_latest_result(options.job_id.clone(), home, call, definition.clone()))
     }
 
     /// A home does not know why a job is closed.
@@ -84,6 +84,33 @@ impl Client {
             refuse_undone(&refuse_deleted(Box::pin(self.get_job(job_id)).await?)?)?;
         }
         outcome
+    }
+
+    /// Returns the result of `call`, or of the latest retry that has launched its program again.
+    async fn poll_latest_result(
+        &self,
+        job_id: String,
+        home: ShardId,
+        call: Box<Call>,
+        definition: JobDefinition,
+    ) -> Result<ResultBatch> {
+        let batch = self.poll_call(job_id.clone(), home, call.clone(), definition.clone()).await?;
+        if batch.programs[0].outcome.status == Status::Completed {
+            return Ok(batch);
+        }
+        Box::pin(async {
+            let program_id = &call.launch.program_id;
+            for retry in self.get_retries(&self.get_job(&job_id).await?).await?.into_iter().rev() {
+                if !self.find_launches(retry.number, vec![program_id.clone()]).await?.is_empty() {
+                    // That home has the launch, so it needs neither the input nor a definition.
+                    let home = self.map().locate_program(retry.number, program_id);
+                    let call = Box::new(Call { job: retry.number, ..*call.clone() });
+                    return self.poll_call(job_id, home, call, definition).await;
+                }
+            }
+            Ok(batch)
+        })
+        .await
     }
 
     async fn poll_call(

@@ -136,14 +136,17 @@ impl Client {
         // In format version 1, launches beyond the recorded count are the only trace of an interrupted batch.
         let has_unrecorded_launches = job.submission_count == 0 && job.program_count < Some(launched_count);
         let mut unknown_count = 0;
-        if shards.iter().any(|(_, shard)| shard.is_abandoned) {
+        let is_abandoned = shards.iter().any(|(_, shard)| shard.is_abandoned);
+        if is_abandoned {
             // The catalog also counts the launches that a home shard may have lost.
             let planned_count =
                 incomplete_submission.as_ref().and_then(|submission| Some(submission.ids?.program_count));
             let result_count: u64 = shards.iter().map(|(_, shard)| shard.get_final_result_count()).sum();
             unknown_count = launched_count.max(planned_count.max(job.program_count).unwrap_or(0)) - result_count;
         }
-        let is_launch_complete = incomplete_submission.is_none() && !has_unrecorded_launches;
+        // Only its home had the launch of a call.
+        let may_have_lost_calls = is_abandoned && job.accepts_calls;
+        let is_launch_complete = incomplete_submission.is_none() && !has_unrecorded_launches && !may_have_lost_calls;
         Ok(JobSnapshot { shards, is_launch_complete, unknown_count, incomplete_submission })
     }
 

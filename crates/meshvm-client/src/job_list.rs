@@ -226,7 +226,7 @@ impl Lister<'_> {
             return Ok((counts.clone(), false));
         }
         let mut counts = self.query_homes(job).await?;
-        if !counts.is_launch_complete && job.cached_counts.is_none() {
+        if !counts.is_launch_complete && job.cached_counts.is_none() && job.open_submission_count > 0 {
             if self.client.has_live_launcher(job).await? {
                 return Ok((counts, true));
             }

@@ -74,6 +74,9 @@ impl Client {
             retries.push((retry, snapshot));
         }
         let snapshot = self.read_job_snapshot(&job).await?;
+        if job.accepts_calls && snapshot.is_abandoned() {
+            tracing::warn!("a recovery may have lost calls of job {job_id}, so it counts as interrupted");
+        }
         let program_count = count_final_results(&snapshot.shards).saturating_sub(unknown_count);
         is_launch_complete &= snapshot.is_launch_complete;
         unknown_count += snapshot.unknown_count;
@@ -91,7 +94,7 @@ impl Client {
         for record in self.get_retries(&job).await?.into_iter().chain([job]) {
             let snapshot = self.read_job_snapshot(&record).await?;
             missing.abandoned_count += snapshot.unknown_count;
-            if !snapshot.is_launch_complete && !snapshot.is_abandoned() {
+            if !snapshot.is_launch_complete && snapshot.unknown_count == 0 {
                 missing.is_launch_interrupted |=
                     record.phase != JobPhase::Open || !self.has_live_launcher(&record).await?;
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::deserialize_since;
-use crate::{BATCH_BYTES, JobDefinition, JobNumber, RequestError, Status, pack, unpack};
+use crate::{BATCH_BYTES, Incarnation, JobDefinition, JobNumber, RequestError, Status, pack, unpack};
 
 /// The maximum length of an [`IdBlock`], packed or unpacked. Clients close a block at `BATCH_BYTES`.
 pub const ID_BLOCK_BYTES_MAX: usize = 2 * BATCH_BYTES;
@@ -63,6 +63,9 @@ pub struct JobRecord {
     /// The jobs whose `separate_retry` this is, if some of the retried programs had written.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub writing_predecessors: Vec<String>,
+    /// That of the catalog when `cached_counts` and `heartbeat_count` were stored.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub incarnation: Incarnation,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

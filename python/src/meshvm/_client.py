@@ -26,6 +26,7 @@ from meshvm._options import (
     RunOptions,
     format_duration,
     format_options,
+    format_value,
 )
 from meshvm._release import wait_for_releases
 from meshvm._result import Result
@@ -49,15 +50,16 @@ class Partitions:
 
 
 Inputs = Rows | Partitions | None
+_VARIABLE_NAMES = ("MESHVM_ADDRESS", "MESHVM_CREDENTIALS", "MESHVM_TOKEN", "MESHVM_REQUEST_TIMEOUT", "MESHVM_GATEWAYS")
 
 
 class Client:
     """A cluster, reached at `address` (`HOST:PORT[,...]`). Threads and forked processes may share a client.
 
     The defaults of the arguments are `MESHVM_ADDRESS`, `MESHVM_CREDENTIALS`, `MESHVM_TOKEN`, `MESHVM_REQUEST_TIMEOUT`
-    (seconds) and `MESHVM_GATEWAYS`, from `environment` or else from that of the process. Every method raises
-    `MeshvmError` for a compile error, a refused request or an unreachable cluster. `options` are those of the
-    corresponding command.
+    (seconds) and `MESHVM_GATEWAYS`, from `environment` or else from that of the process. They are fixed once the client
+    has an address. Every method raises `MeshvmError` for a compile error, a refused request or an unreachable cluster.
+    `options` are those of the corresponding command.
     """
 
     def __init__(
@@ -81,7 +83,10 @@ class Client:
             "GATEWAYS": gateways,
         }
         self._environment = dict(environment or {})
-        self._environment |= {f"MESHVM_{name}": str(value) for name, value in arguments.items() if value is not None}
+        for name, value in arguments.items():
+            if value is not None:
+                self._environment[f"MESHVM_{name}"] = format_value(value)
+        self._fix_settings()
         self._connections = ConnectionCache()
 
     def check(self, program: FilePath) -> None:
@@ -97,8 +102,9 @@ class Client:
         """Stream the records of the cluster as of one instant."""
         return Stream(self._start_call("export", options=options), lambda row: cast(Record, row))
 
-    def get(self, partition: str, key: str) -> Any:
+    def get(self, partition: str, key: str | int) -> Any:
         """Return the value of a record, or `None` if there is none."""
+        key = format_value(key)
         # A key sorts before every longer key that it is a prefix of.
         return dict(self.scan(partition, key, limit=1)).get(key)
 
@@ -179,6 +185,12 @@ class Client:
         """Revoke a token, also for its open connections. Return the ids of the nodes that have not confirmed that."""
         return list(self._start_call("revoke-token", name).read_summary()["pending_nodes"])
 
+    def _fix_settings(self) -> None:
+        """Take the missing settings from the process once there is an address, so that the cluster never changes."""
+        settings = {name: os.environ.get(name, "") for name in _VARIABLE_NAMES} | self._environment
+        if settings["MESHVM_ADDRESS"]:
+            self._environment = settings
+
     def _start_run(self, mode: str, program: FilePath, inputs: Inputs, options: Mapping[str, Any]) -> CallReader:
         modes, rows = {"detach": mode == "launch", "dry_run": mode == "dry-run"}, None
         if names := options.keys() & modes:
@@ -193,8 +205,10 @@ class Client:
     def _start_call(
         self, command: str, *operands: FilePath, options: Mapping[str, Any] = {}, rows: object = None
     ) -> CallReader:
+        self._fix_settings()
+
         def get_variable(name: str) -> str:
-            return self._environment.get(name, os.environ.get(name, ""))
+            return self._environment.get(name, "")
 
         settings = {
             "addresses": [address for address in get_variable("MESHVM_ADDRESS").split(",") if address],

@@ -16,6 +16,7 @@ Duration = str | timedelta
 """Text has a unit, as in `"90s"`, `"12h"` or `"30d"`."""
 JobOutcome = Literal["running", "completed", "failed", "cancelled", "interrupted", "deleting", "unavailable"]
 
+FILTER_OPTIONS = {"outcome", "status"}
 RENAMED_OPTIONS = {"column_types": "column_type"}
 
 
@@ -116,8 +117,16 @@ def format_options(options: Mapping[str, Any]) -> list[str]:
         elif value is True:
             arguments.append(option)
         elif value is not None and value is not False:
-            arguments += [f"{option}={item}" for item in _list_values(value)]
+            items = _list_values(value)
+            if not items and name in FILTER_OPTIONS:
+                raise ValueError(f"{name} is empty; pass at least one value, or None to select all")
+            arguments += [f"{option}={format_value(item)}" for item in items]
     return arguments
+
+
+def format_value(value: object) -> str:
+    """Unlike `str`, return the value of a member of `class Name(str, Enum)`, as an import stores it."""
+    return str.__str__(value) if isinstance(value, str) else str(value)
 
 
 def format_duration(duration: Duration) -> str:
@@ -130,5 +139,5 @@ def _list_values(value: object) -> list[object]:
     if isinstance(value, str | os.PathLike):
         return [os.fspath(value)]
     if isinstance(value, Mapping):
-        return [f"{key}={item}" for key, item in value.items()]
+        return [f"{format_value(key)}={format_value(item)}" for key, item in value.items()]
     return list(value) if isinstance(value, Iterable) else [value]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use meshvm_client::{Client, RecoveryClient};
-use meshvm_protocol::{JobEvent, JobPhase, NodeId, RecoveryError, RecoveryPlan, ShardId};
+use meshvm_protocol::{JobPhase, NodeId, RecoveryError, RecoveryPlan, ShardId};
 use meshvm_transport::hash_token;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -143,10 +143,6 @@ async fn create_plan(transport: &RecoveryClient) -> Result<RecoveryPlan> {
 async fn list_affected_jobs(client: &Client) -> Result<Vec<JobReport>> {
     let mut reports = Vec::new();
     let jobs = client.list_job_records().await?;
-    // The homes may have lost results that these counts include.
-    for job in jobs.iter().filter(|job| job.cached_counts.is_some()) {
-        client.update_job(&job.name, JobEvent::Heartbeat).await?;
-    }
     for job in jobs.into_iter().filter(|job| job.phase < JobPhase::Deleting && job.retried_job.is_none()) {
         let status = client.get_job_status(&job.name).await?.counts;
         let (finished_count, unknown_count, is_launch_complete) =

@@ -174,3 +174,18 @@ fn retry_needs_confirmation_if_a_replaced_program_has_written() {
     check_refusals("b-retry");
     assert_eq!(count_stops(&cluster), 2);
 }
+
+#[test]
+fn repeated_call_returns_the_result_of_its_latest_retry() {
+    let cluster = start_cluster(&[]);
+    let source =
+        "from meshvm import get_parameters\ndef main(x):\n assert x < get_parameters()\n return get_parameters()";
+    cluster.sandbox.write_file("limit.py", source);
+    let call_program = |id: u32| run_command(&cluster, &format!("call a limit.py --id {id} --input {id}")).parse_json();
+    assert_eq!([1, 2, 3].map(|id| call_program(id)["error"]["type"].clone()), ["TypeError"; 3]);
+    for limit in [2, 3] {
+        run_command(&cluster, &format!("job retry a --parameters {limit}"));
+    }
+    assert_eq!([1, 2].map(|id| call_program(id)["value"].clone()), [2, 3]);
+    assert_eq!(call_program(3)["error"]["type"], "AssertionError");
+}

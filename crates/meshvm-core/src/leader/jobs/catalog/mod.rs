@@ -95,7 +95,22 @@ struct Catalog<'a> {
 impl Catalog<'_> {
     fn find_job(&self, name: &str) -> Result<Option<JobRecord>, Failure> {
         check_length("the job id", name.len(), NAME_BYTES_MAX)?;
-        Ok(self.reader.overlay([&self.writes]).get_inline(&keys::encode_catalog(name))?.map(decode_job).transpose()?)
+        Ok(self
+            .reader
+            .overlay([&self.writes])
+            .get_inline(&keys::encode_catalog(name))?
+            .map(|value| self.load_job(value))
+            .transpose()?)
+    }
+
+    /// A recovery may have lost results, so it counts as a heartbeat. That voids all counts that were read before it.
+    fn load_job(&self, value: &[u8]) -> Result<JobRecord, FatalError> {
+        let mut job = decode_job(value)?;
+        if job.incarnation < self.shard.ledger.incarnation {
+            job.incarnation = self.shard.ledger.incarnation;
+            job.apply_event(JobEvent::Heartbeat);
+        }
+        Ok(job)
     }
 
     fn get_job(&self, name: String) -> Result<JobRecord, Failure> {
@@ -133,6 +148,7 @@ impl Catalog<'_> {
             definition_hash,
             created_at_ms,
             history: HistoryState::Recorded,
+            incarnation: self.shard.ledger.incarnation,
             ..Default::default()
         })
     }
@@ -169,7 +185,9 @@ impl Catalog<'_> {
 
     fn read_indexed_job(&self, name: &[u8]) -> Result<JobRecord, FatalError> {
         let record = self.reader.get_inline(&keys::extend(&keys::encode_catalog(""), name))?;
-        decode_job(record.ok_or_else(|| FatalError::ViolatedInvariant(format!("indexed job {name:?} has no record")))?)
+        self.load_job(
+            record.ok_or_else(|| FatalError::ViolatedInvariant(format!("indexed job {name:?} has no record")))?,
+        )
     }
 
     fn list_jobs(&mut self, before: Option<JobNumber>) -> Result<Response, FatalError> {
