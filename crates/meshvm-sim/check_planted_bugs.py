@@ -332,7 +332,7 @@ BUGS = {
         "raft/rejoin.rs", "(rejoin.may_initialize && !has_entries)", "rejoin.may_initialize"
     ),
     "one-disk-continues-a-shard": plant_in_recovery(
-        "raft/rejoin.rs", "if lost_count < 2", "if lost_count < 2 || has_entries"
+        "raft/rejoin.rs", "if has_every_commit", "if has_every_commit || has_entries"
     ),
     "superseded-process-counts": Bug(
         (Edit("node/admission.rs", "process.generation <= admitted.generation", "false"),),
@@ -353,6 +353,14 @@ BUGS = {
     "answer-of-an-earlier-round-counts": Bug(
         (Edit("raft/rejoin.rs", "(nonce, answer.round)", "(nonce, rejoin.round)"),),
         test_name="delayed_duplicate_of_an_answer_does_not_make_a_peer_an_old_copy",
+    ),
+    "audit-fences-no-offer": Bug(
+        (Edit("node/messages.rs", "shards.iter().zip(epochs)", "shards.iter().zip(epochs).take(0)"),),
+        test_name="offer_of_a_lost_history_is_fenced_once_the_audit_has_been_answered",
+    ),
+    "new-shard-serves-with-two-disks": Bug(
+        (Edit("replica/mod.rs", "self.group.has_entry_on_every_voter()", "true"),),
+        test_name="initialization_does_not_found_a_shard_that_has_lost_a_confirmed_write",
     ),
     "overlapping-restarts-not-marked": plant_in_audit("raft/rejoin.rs", "if has_overlap {", "if false {"),
     "any-peer-confirms": Bug(

@@ -38,6 +38,8 @@ pub enum RejoinDefect {
     NoRevocationByVote,
     /// A starting replica takes a confirmation from one answer although another is unconfirmed.
     NoRevocationByAnswer,
+    /// A new shard serves before every disk has an entry.
+    EarlyFirstCommit,
 }
 
 /// The disk losses that the search injects.
@@ -63,6 +65,9 @@ pub struct RejoinModel {
     /// Whether overlapping restarts mark the shard. The audit cannot detect every loss, so only
     /// `DiskLosses::Unrestricted` may depend on that.
     pub has_marks: bool,
+    /// Whether two disks may lose the first commit while `cluster init` runs. Commits then count only once every disk has
+    /// had an entry, as in the core. Otherwise all count, which reaches the other cases within smaller bounds.
+    pub has_founding_losses: bool,
     pub defect: Option<RejoinDefect>,
 }
 
@@ -362,7 +367,8 @@ impl RejoinModel {
         let has_lost_everything = cluster.replicas.iter().all(|replica| replica.disk.get_position() < first_commit);
         let is_founding = cluster.is_initializing
             || cluster.replicas.iter().any(|replica| replica.may_initialize && replica.loss.is_some());
-        (is_allowed && !(has_lost_everything && is_founding)).then_some(())
+        let is_covered = self.has_founding_losses && usize::from(cluster.fault_count) < REPLICA_COUNT;
+        (is_allowed && (is_covered || !(has_lost_everything && is_founding))).then_some(())
     }
 }
 
@@ -377,6 +383,11 @@ fn count_vote(cluster: &mut RejoinCluster, index: usize) {
 
 /// The peer takes the leader's whole log, which commits it.
 fn replicate_log(model: &RejoinModel, cluster: &mut RejoinCluster, leader: usize, peer: usize) -> Option<()> {
+    let has_entry = |index: usize| index == peer || !cluster.replicas[index].disk.log.is_empty();
+    let is_serving = !model.has_founding_losses
+        || model.has_defect(RejoinDefect::EarlyFirstCommit)
+        || !cluster.committed.is_empty()
+        || (0..REPLICA_COUNT).all(has_entry);
     let [leader, peer] = cluster.replicas.get_disjoint_mut([leader, peer]).ok()?;
     let (epoch, last_entry) = (leader.disk.epoch, leader.disk.get_last_entry());
     (leader.role == Role::Leader && last_entry.0 == epoch && peer.observe_epoch(epoch)).then_some(())?;
@@ -388,7 +399,7 @@ fn replicate_log(model: &RejoinModel, cluster: &mut RejoinCluster, leader: usize
     cluster.has_contradiction |= !leader.disk.mark.is_unconfirmed()
         && !log.starts_with(&cluster.committed)
         && !cluster.committed.starts_with(log);
-    if log.starts_with(&cluster.committed) {
+    if is_serving && log.starts_with(&cluster.committed) {
         cluster.committed = log.clone();
     }
     for disk in [&mut leader.disk, &mut peer.disk].into_iter().filter(|disk| last_entry >= disk.floor) {
@@ -543,8 +554,9 @@ impl Model for RejoinModel {
                 let lacks_commit = |replica: &Replica| replica.disk.log.is_empty() && replica.disk.floor.1 > 0;
                 cluster.fault_count > 0 && !cluster.committed.is_empty() && cluster.replicas.iter().any(lacks_commit)
             }),
-            Property::sometimes("a commit precedes the third founder", |_, cluster: &RejoinCluster| {
-                !cluster.committed.is_empty() && cluster.replicas.iter().any(|replica| replica.may_initialize)
+            Property::sometimes("a commit precedes the third founder", |model: &Self, cluster: &RejoinCluster| {
+                model.has_founding_losses
+                    || (!cluster.committed.is_empty() && cluster.replicas.iter().any(|replica| replica.may_initialize))
             }),
         ]
     }

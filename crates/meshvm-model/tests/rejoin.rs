@@ -14,6 +14,7 @@ const MODEL: RejoinModel = RejoinModel {
     disk_losses: DiskLosses::BeyondPromise,
     has_marks: false,
     has_delayed_votes: false,
+    has_founding_losses: false,
     defect: None,
 };
 const DELAYING_MODEL: RejoinModel = RejoinModel { epoch_max: 1, has_delayed_votes: true, ..MODEL };
@@ -78,6 +79,13 @@ fn old_copies_lose_a_commit_only_in_a_marked_shard() {
     assert_safe(MARKING_MODEL);
     assert_counterexample(RejoinModel { has_marks: false, ..MARKING_MODEL });
     assert_counterexample(RejoinModel { defect: Some(RejoinDefect::NoMarkInVote), ..MARKING_MODEL });
+}
+
+#[test]
+fn initialization_loses_no_commit_only_if_a_new_shard_waits_for_all_disks() {
+    let model = RejoinModel { has_founding_losses: true, epoch_max: 1, ..MODEL };
+    assert_safe(model);
+    assert_counterexample(RejoinModel { defect: Some(RejoinDefect::EarlyFirstCommit), ..model });
 }
 
 #[test]

@@ -21,7 +21,8 @@ pub struct Configuration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Joiner {
     pub node: NodeId,
-    /// Identifies the start of the replica that was admitted as a learner.
+    /// Identifies the start of the replica that was admitted as a learner. Once it votes, this is instead the id of the
+    /// voter that it replaces, from format version 3 on.
     pub nonce: u64,
     pub is_voter: bool,
 }
@@ -33,6 +34,26 @@ impl Configuration {
 
     pub fn iter_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
         self.voters.into_iter().chain(self.joiner.filter(|joiner| joiner.is_voter).map(|joiner| joiner.node))
+    }
+
+    /// The voter that the next configuration removes, unless it removes the joiner.
+    pub fn get_leaving_voter(&self) -> Option<NodeId> {
+        let joiner = self.joiner.filter(|joiner| joiner.is_voter)?;
+        self.voters.into_iter().find(|node| u64::from(node.0) == joiner.nonce)
+    }
+
+    /// Yields `voters`, and those that can follow this configuration. Every commit is on two nodes of one such set.
+    pub fn iter_voter_sets(&self) -> impl Iterator<Item = [NodeId; REPLICA_COUNT]> + use<> {
+        let (voters, joiner, leaving_voter) = (self.voters, self.joiner, self.get_leaving_voter());
+        let successors = voters.into_iter().filter_map(move |removed| {
+            let joiner = joiner.filter(|joiner| joiner.is_voter && leaving_voter.is_none_or(|node| node == removed))?;
+            Some(voters.map(|node| if node == removed { joiner.node } else { node }))
+        });
+        [voters].into_iter().chain(successors)
+    }
+
+    pub fn has_quorum(&self, is_counted: impl Fn(&NodeId) -> bool) -> bool {
+        self.iter_voter_sets().all(|voters| voters.into_iter().filter(&is_counted).count() > REPLICA_COUNT / 2)
     }
 
     pub fn has_member(&self, node: NodeId) -> bool {

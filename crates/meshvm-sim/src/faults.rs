@@ -40,6 +40,8 @@ pub enum Target {
     AllNodes,
     /// The founding replicas of a shard.
     Replicas(ShardId),
+    /// The leaving and the joining voter of the next move that has four voters.
+    MovingVoters,
     /// The sender of a message of the custody protocol, after skipping this many from the time of the fault.
     TransferSender {
         skipped_count: u32,
@@ -119,9 +121,10 @@ impl Simulation<'_> {
                     self.inject_fault(node, fault.kind, fault.duration);
                 }
             }
-            Target::TransferSender { .. } | Target::TransferRecipient { .. } | Target::SenderOf { .. } => {
-                self.armed_faults.push(fault)
-            }
+            Target::TransferSender { .. }
+            | Target::TransferRecipient { .. }
+            | Target::MovingVoters
+            | Target::SenderOf { .. } => self.armed_faults.push(fault),
         }
     }
 
@@ -136,7 +139,7 @@ impl Simulation<'_> {
                 Target::SenderOf { kind } if *kind == message.kind() => {
                     (message.get_source().unwrap_or(sender), commit_duration / 4, &mut 0)
                 }
-                Target::SenderOf { .. } => return true,
+                Target::MovingVoters | Target::SenderOf { .. } => return true,
                 Target::Node(_) | Target::AllNodes | Target::Replicas(_) => {
                     unreachable!("{fault:?} waits for no message")
                 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use meshvm_protocol::{Configuration, NodeId, ShardId};
 
-use crate::FaultKind;
 use crate::faults::Phase;
 use crate::scheduler::Event;
 use crate::simulation::Simulation;
+use crate::{FaultKind, Target};
 
 const LEADER_ISOLATION: Duration = Duration::from_secs(3);
 const JOINER_DOWNTIME: Duration = Duration::from_millis(10);
@@ -24,20 +24,38 @@ pub(crate) enum MoveFaultStage {
 }
 
 impl Simulation<'_> {
+    /// Returns the shard, the leaving voter and the joiner of each configuration of `node` that has four voters.
+    fn list_moves(&self, node: NodeId) -> Vec<(ShardId, NodeId, NodeId)> {
+        let machine = &self.machines[&node];
+        let find_move = |(shard, configuration): (ShardId, Configuration)| {
+            let joiner = configuration.joiner.filter(|joiner| joiner.is_voter)?.node;
+            let target = machine.get_map()?.get_replica_set(shard).target;
+            Some((shard, configuration.voters.into_iter().find(|voter| !target.contains(voter))?, joiner))
+        };
+        machine.list_configurations().into_iter().filter_map(find_move).collect()
+    }
+
     /// Call after each step of `node`. The first node to have a configuration is the leader that proposed it.
     pub(crate) fn advance_move_faults(&mut self, node: NodeId) {
+        if let Some(index) = self.armed_faults.iter().position(|fault| fault.target == Target::MovingVoters)
+            && let Some(&(_, leaver, joiner)) = self.list_moves(node).first()
+        {
+            let fault = self.armed_faults.remove(index);
+            for node in [leaver, joiner] {
+                let event = Event::Inject { node, kind: fault.kind, duration: fault.duration };
+                self.context.get_scheduler().schedule_event(Duration::ZERO, event);
+            }
+        }
         let Some(duration) = self.scenario.move_fault_duration.filter(|_| self.phase == Phase::Faulty) else { return };
         let (machine, now) = (&self.machines[&node], self.context.get_time());
-        let Some(map) = machine.get_map() else { return };
+
         match self.move_fault_stage {
             MoveFaultStage::AwaitingPromotion => {
-                let find_move = |(shard, configuration): (ShardId, Configuration)| {
-                    let joiner = configuration.joiner.filter(|joiner| joiner.is_voter)?.node;
-                    let is_leaving = |voter: &NodeId| !map.get_replica_set(shard).target.contains(voter);
-                    Some((shard, configuration.voters.into_iter().find(is_leaving)?, joiner))
+                let Some((shard, leaver, joiner)) =
+                    self.list_moves(node).into_iter().find(|&(_, leaver, _)| leaver != node)
+                else {
+                    return;
                 };
-                let mut moves = machine.list_configurations().into_iter().filter_map(find_move);
-                let Some((shard, leaver, joiner)) = moves.find(|&(_, leaver, _)| leaver != node) else { return };
                 self.move_fault_stage = MoveFaultStage::AwaitingRemoval { shard, leaver, joiner, end: now + duration };
                 self.inject_fault(leaver, FaultKind::Isolate, duration);
             }

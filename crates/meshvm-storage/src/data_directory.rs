@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use meshvm_protocol::{ClusterId, ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::Store;
@@ -13,7 +14,10 @@ use crate::files::{
     IoContext, build_write_options, create_directory, is_corruption, report_corruption, restrict_to_owner,
     sync_directory,
 };
+use crate::origin::{CopiedDirectory, ORIGIN_FILE};
 
+const CHECKSUM_FIELD: &str = "checksum";
+const FIRST_CHECKSUM_VERSION: u64 = 3;
 const LOCK_FILE: &str = "lock";
 const METADATA_FILE: &str = "node.json";
 const LOG_DIRECTORY: &str = "wal";
@@ -23,7 +27,8 @@ const STORE_DIRECTORY: &str = "store";
 const LOCK_ATTEMPT_COUNT: u32 = 50;
 const LOCK_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(20);
 
-/// The content of `node.json`. In every format version, it is a JSON object with the field `format_version`.
+/// The content of `node.json`. In every format version, it is a JSON object with the field `format_version`. From
+/// version 3 on, it also has `checksum`, the CRC-32 of the other fields as compact JSON. Later versions must keep both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeMetadata {
     pub format_version: u32,
@@ -95,7 +100,7 @@ impl DataDirectory {
     /// Format version 1 created its files with the default permissions, and a copy may have them too.
     fn restrict_permissions(&self) -> io::Result<()> {
         let is_own_entry = |name: &str| {
-            [LOCK_FILE, METADATA_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
+            [LOCK_FILE, METADATA_FILE, ORIGIN_FILE, LOG_DIRECTORY, STORE_DIRECTORY].contains(&name)
                 || name.starts_with(QUARANTINE_PREFIX)
         };
         let entries = WalkDir::new(&self.path).into_iter();
@@ -169,17 +174,47 @@ impl DataDirectory {
     }
 
     fn write_metadata(&self) -> io::Result<()> {
-        let path = self.path.join(METADATA_FILE);
-        let temporary_path = path.with_extension("tmp");
-        let replace_file = || {
-            let mut file = build_write_options().truncate(true).open(&temporary_path)?;
-            file.write_all(&serde_json::to_vec(&self.metadata)?)?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &path)
-        };
-        replace_file().add_context("write", &path)?;
-        sync_directory(&self.path)
+        replace_file(&self.path, METADATA_FILE, |_| Ok(encode_metadata(serde_json::to_value(&self.metadata)?)))
     }
+
+    /// Call before the log is opened.
+    pub fn detect_copy(&self) -> io::Result<Option<CopiedDirectory>> {
+        CopiedDirectory::detect(&self.path, &self.log_path())
+    }
+}
+
+/// Replaces the file `name` atomically and durably. `build_content` gets the new file.
+pub(crate) fn replace_file(
+    directory: &Path,
+    name: &str,
+    build_content: impl FnOnce(&File) -> io::Result<String>,
+) -> io::Result<()> {
+    let path = directory.join(name);
+    let temporary_path = path.with_extension("tmp");
+    let write_file = || {
+        let mut file = build_write_options().truncate(true).open(&temporary_path)?;
+        file.write_all(build_content(&file)?.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path)
+    };
+    write_file().add_context("write", &path)?;
+    sync_directory(directory)
+}
+
+/// Returns the content of `node.json` for the JSON object `fields`.
+pub fn encode_metadata(mut fields: Value) -> String {
+    if let Some(checksum) = compute_checksum(&fields) {
+        fields[CHECKSUM_FIELD] = checksum;
+    }
+    fields.to_string()
+}
+
+/// Returns `None` if the format version of `fields` has no checksum.
+fn compute_checksum(fields: &Value) -> Option<Value> {
+    let mut fields = fields.as_object()?.clone();
+    fields.shift_remove(CHECKSUM_FIELD);
+    (fields.get("format_version")?.as_u64()? >= FIRST_CHECKSUM_VERSION)
+        .then(|| crc32fast::hash(Value::from(fields).to_string().as_bytes()).into())
 }
 
 /// Returns the identity stored in `directory`, or `None` if no node has used it.
@@ -189,16 +224,19 @@ pub fn read_metadata(directory: &Path) -> io::Result<Option<NodeMetadata>> {
 
 fn parse_metadata<T: serde::de::DeserializeOwned>(directory: &Path) -> io::Result<Option<T>> {
     let path = directory.join(METADATA_FILE);
-    match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        content => serde_json::from_slice(&content.add_context("read", &path)?).map(Some).map_err(|error| match error
-            .classify()
-        {
-            // Valid JSON with other fields may come from another release.
-            serde_json::error::Category::Data => io::Error::other(format!("cannot decode {}: {error}", path.display())),
-            _ => report_corruption(format!("{} is damaged: {error}", path.display())),
-        }),
+    let content = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        content => content.add_context("read", &path)?,
+    };
+    let report_damage = |cause: String| report_corruption(format!("{} is damaged: {cause}", path.display()));
+    let fields: Value = serde_json::from_slice(&content).map_err(|error| report_damage(error.to_string()))?;
+    if fields.get(CHECKSUM_FIELD) != compute_checksum(&fields).as_ref() {
+        return Err(report_damage("its checksum does not match".to_owned()));
     }
+    // Intact JSON with other fields may come from another release.
+    serde_json::from_value(fields)
+        .map(Some)
+        .map_err(|error| io::Error::other(format!("cannot decode {}: {error}", path.display())))
 }
 
 /// Whether a running node uses `directory`.

@@ -5,12 +5,14 @@
 mod data_directory;
 mod files;
 mod log;
+mod origin;
 mod page_loader;
 mod store;
 
-pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, is_locked, read_metadata};
+pub use data_directory::{DataDirectory, DataDirectoryError, NodeMetadata, encode_metadata, is_locked, read_metadata};
 pub use files::{create_directory, is_corruption};
 pub use log::{LogAppender, LogReader, LogReplay, LogStatistics, SEGMENT_BYTES};
+pub use origin::CopiedDirectory;
 pub use page_loader::PageLoader;
 pub use store::{
     CompactionProgress, FaultAction, Store, StoreSize, StoreSnapshot, StoreTransaction, StoreWriter, WriteBatch,

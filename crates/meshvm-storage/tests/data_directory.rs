@@ -61,3 +61,23 @@ fn metadata_with_other_fields_is_refused_and_the_data_stays() {
     assert!(open().err().unwrap().to_string().contains("missing field `node`"));
     assert!(directory.path().join("wal").exists());
 }
+
+#[test]
+fn every_flipped_bit_of_the_metadata_is_reported_as_damage() {
+    let directory = TempDir::new().unwrap();
+    let metadata = NodeMetadata { format_version: 3, ..build_metadata(5, "a", 1) };
+    let open = || DataDirectory::open(directory.path(), metadata.clone()).unwrap();
+    fs::create_dir(open().log_path()).unwrap();
+    let path = directory.path().join("node.json");
+    let content = fs::read(&path).unwrap();
+    for bit_index in 0..content.len() * 8 {
+        let mut damaged = content.clone();
+        damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+        std::io::Write::write_all(&mut fs::File::options().write(true).open(&path).unwrap(), &damaged).unwrap();
+        let is_reported = read_metadata(directory.path()).is_err_and(|error| meshvm_storage::is_corruption(&error));
+        assert!(is_reported, "{}", String::from_utf8_lossy(&damaged));
+    }
+    fs::write(&path, String::from_utf8(content).unwrap().replace(r#""version":0"#, r#""version":1"#)).unwrap();
+    assert!(!open().log_path().exists());
+    assert_eq!(read_metadata(directory.path()).unwrap(), Some(metadata));
+}

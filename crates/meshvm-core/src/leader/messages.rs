@@ -9,7 +9,7 @@ use super::services::LeaderServices;
 use super::tail::Inbound;
 use crate::context::Context;
 use crate::error::Result;
-use crate::state::Shard;
+use crate::state::{Ledger, Shard};
 use crate::token::{FencingToken, TransferKind, hash_state};
 use crate::wire::{Acknowledgement, CustodyMessage, PayloadId};
 
@@ -114,6 +114,16 @@ impl Leader {
         context: &mut Context,
     ) {
         self.custody.handle_acknowledgement((destination, id.sequence), &mut self.payloads, context);
+    }
+
+    /// Yields the source and the sequence number of each offer that is admitted and not yet consumed.
+    pub(crate) fn iter_admitted_transfers(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.custody.inbox.iter_transfers().map(|id| (id.source, id.sequence))
+    }
+
+    /// Yields the destination and the sequence number of each acknowledgement that `ledger` does not have yet.
+    pub(crate) fn iter_unapplied_acknowledgements(&self, ledger: &Ledger) -> impl Iterator<Item = (ShardId, u64)> {
+        ledger.outbox.unacknowledged.keys().copied().filter(|&key| self.custody.outbox.get_transfer(key).is_none())
     }
 
     pub(crate) fn handle_route_changes(

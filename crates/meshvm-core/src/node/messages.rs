@@ -89,7 +89,12 @@ impl Node {
             Body::Consensus { process, recipient, map_version, is_stopping, is_idle, is_lagging, mut messages } => {
                 // A message for an earlier process may be from a history that both nodes have lost.
                 if recipient != context.process {
-                    messages.retain(|(_, message)| matches!(message, GroupMessage::RejoinQuery(_)));
+                    // A rejoining replica only learns from it whom to query.
+                    let is_rejoining =
+                        |shard: &_| replicas.get(shard).is_some_and(|replica| replica.group.is_rejoining());
+                    messages.retain(|(shard, message)| {
+                        matches!(message, GroupMessage::RejoinQuery(_)) || is_rejoining(shard)
+                    });
                 }
                 context.memory.checkpoint_lag.record_peer(sender, is_lagging, context.now);
                 self.raft_services.record_peer(sender, is_stopping);
@@ -167,7 +172,11 @@ impl Node {
             Body::Finished(serials) => {
                 serials.into_iter().for_each(|(home, serials)| self.services.finished_programs.update(home, serials))
             }
-            Body::AuditRequest { nonce, shards } => {
+            Body::AuditRequest { nonce, shards, epochs } => {
+                // The answer misses the offers that are still on their way, so it fences them.
+                for (&shard, epoch) in shards.iter().zip(epochs) {
+                    context.routes.learn_leader(shard, epoch, sender, &context.map);
+                }
                 context.send(sender, Body::AuditResponse(AuditResponse::new(nonce, &shards, replicas, context)))
             }
             Body::AuditResponse(response) => {

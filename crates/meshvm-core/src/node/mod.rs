@@ -144,6 +144,16 @@ impl Node {
         Ok(self.deadline)
     }
 
+    /// Call before the first input if the disk is a copy. Beside another restart, its shards then need an intact witness.
+    pub fn distrust_disk(&mut self) {
+        self.replicas.values_mut().for_each(|replica| replica.group.distrust_disk());
+    }
+
+    /// Whether every replica has all that it may have acknowledged before the start.
+    pub fn has_caught_up(&self) -> bool {
+        self.replicas.values().all(|replica| replica.group.has_caught_up(&self.context))
+    }
+
     /// Updates [`crate::Config::clock_origin`], which changes when the system's clock is set.
     pub fn set_clock_origin(&mut self, clock_origin: Duration) {
         self.context.config.clock_origin = clock_origin;

@@ -1,12 +1,15 @@
 //! Moves a replica to another node: add a learner, promote it, remove the old voter.
 //!
-//! These are Raft's single-server changes. A configuration is in effect as soon as it is in the log, and a leader
+//! While both vote, the configuration is a joint one, so the two voters that stay are a quorum. Those that move are
+//! often in one failure domain.
+//!
+//! A configuration is in effect as soon as it is in the log, and a leader
 //! proposes one only after it has applied the previous one and an entry of its own epoch. A replica that hears of a
 //! later committed configuration than its log has uses that one: it cannot win an election there with its old log.
 
-use meshvm_protocol::{Configuration, Joiner, NodeId};
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use raft::{INVALID_ID, StateRole};
+use meshvm_protocol::{Configuration, Joiner, NodeId, REPLICA_COUNT};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfState};
+use raft::{Changer, INVALID_ID, StateRole};
 
 use super::group::Peer;
 use super::{Group, RaftLog, RaftServices};
@@ -40,6 +43,18 @@ fn list_pending(committed: Configuration, entries: &RaftLog) -> Vec<Configuratio
     configurations.filter(|configuration| configuration.version > committed.version).collect()
 }
 
+pub(super) fn convert_configuration(configuration: &Configuration) -> ConfState {
+    let (get_id, leaving_voter) = (|node: NodeId| u64::from(node.0), configuration.get_leaving_voter());
+    ConfState {
+        voters: configuration.iter_voters().filter(|&node| Some(node) != leaving_voter).map(get_id).collect(),
+        learners: configuration.iter_members().filter(|&node| !configuration.has_voter(node)).map(get_id).collect(),
+        voters_outgoing: leaving_voter.iter().flat_map(|_| configuration.voters).map(get_id).collect(),
+        // Keeps its progress if the leader chooses another voter to remove.
+        learners_next: leaving_voter.into_iter().map(get_id).collect(),
+        ..ConfState::default()
+    }
+}
+
 impl Group {
     pub(crate) fn get_committed_configuration(&self) -> &Configuration {
         &self.configurations.committed
@@ -47,6 +62,12 @@ impl Group {
 
     pub(crate) fn get_effective_configuration(&self) -> &Configuration {
         self.configurations.get_effective()
+    }
+
+    /// Any two of these voters include a member of every quorum. They include this node if it votes.
+    pub(crate) fn get_own_voter_set(&self) -> [NodeId; REPLICA_COUNT] {
+        let (configuration, node) = (self.configurations.get_effective(), NodeId(self.raw.raft.id as u32));
+        configuration.iter_voter_sets().find(|voters| voters.contains(&node)).unwrap_or(configuration.voters)
     }
 
     pub(crate) fn is_member(&self, node: NodeId) -> bool {
@@ -79,18 +100,34 @@ impl Group {
         }
     }
 
+    /// raft-rs takes one change at a time. It computes the commit index only after the last one.
     fn configure_raft(&mut self, old: &Configuration, new: &Configuration) {
-        let additions = new.iter_voters().filter(|&node| !old.has_voter(node));
-        let learner = new.joiner.filter(|joiner| !joiner.is_voter).map(|joiner| joiner.node);
-        let removals = old.iter_members().filter(|&node| !new.has_member(node));
-        let changes = (additions.map(|node| (ConfChangeType::AddNode, node)))
-            .chain(learner.map(|node| (ConfChangeType::AddLearnerNode, node)))
-            .chain(removals.map(|node| (ConfChangeType::RemoveNode, node)));
-        for (change_type, node) in changes {
-            let change = ConfChangeSingle { change_type, node_id: node.0.into(), ..ConfChangeSingle::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
-            self.raw.raft.apply_conf_change(&change).expect("a change of one member leaves a voter");
+        use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+        let create_change = |(change_type, node): (_, NodeId)| ConfChangeSingle {
+            change_type,
+            node_id: node.0.into(),
+            ..ConfChangeSingle::default()
+        };
+        let (last_index, tracker) = (self.raw.raft.raft_log.last_index(), self.raw.raft.mut_prs());
+        let mut apply_change = |change: &dyn Fn(Changer<'_>) -> raft::Result<(_, _)>| {
+            let (configuration, members) = change(Changer::new(tracker)).expect("each change leaves a voter");
+            tracker.apply_conf(configuration, members, last_index);
+        };
+        if old.get_leaving_voter().is_some() {
+            apply_change(&|changer| changer.leave_joint());
         }
+        let replacement = new.joiner.zip(new.get_leaving_voter());
+        let is_voter = |node| new.voters.contains(&node) || (replacement.is_none() && new.has_voter(node));
+        let additions = new.iter_members().map(|node| (if is_voter(node) { AddNode } else { AddLearnerNode }, node));
+        let removals = old.iter_members().filter(|&node| !new.has_member(node)).map(|node| (RemoveNode, node));
+        for change in additions.chain(removals) {
+            apply_change(&|mut changer| changer.simple(&[create_change(change)]));
+        }
+        if let Some((joiner, leaving_voter)) = replacement {
+            let changes = [(AddNode, joiner.node), (AddLearnerNode, leaving_voter)].map(create_change);
+            apply_change(&|changer| changer.enter_joint(false, &changes));
+        }
+        self.raw.raft.post_conf_change();
         self.peers = Peer::list(new, NodeId(self.raw.raft.id as u32));
     }
 
@@ -122,6 +159,7 @@ impl Group {
         }
         let is_alive = |node| node == context.node || raft_services.liveness.is_alive(node, context.now);
         let mut new = Configuration { plan_version: replicas.plan_version, ..old };
+        let surplus = old.iter_voters().filter(|node| !replicas.target.contains(node));
         match old.joiner {
             // Clients find a shard through its voters in the map, which is not updated while the metadata shard is stalled.
             None if !replicas.configuration.voters.iter().all(|&node| old.has_voter(node)) => return None,
@@ -132,15 +170,20 @@ impl Group {
             Some(joiner @ Joiner { is_voter: false, .. }) => {
                 new.joiner = replicas.target.contains(&joiner.node).then(|| match self.configurations.learner_nonce {
                     Some(nonce) if nonce != joiner.nonce => Joiner { nonce, ..joiner },
-                    _ => {
-                        Joiner { is_voter: is_alive(joiner.node) && self.has_learner_caught_up(joiner.node), ..joiner }
+                    _ if is_alive(joiner.node) && self.has_learner_caught_up(joiner.node) => {
+                        let leaving_voter = surplus.min_by_key(|&node| (is_alive(node), node == context.node));
+                        let nonce = leaving_voter.expect("the target has the joiner in place of a voter").0.into();
+                        Joiner { nonce, is_voter: true, ..joiner }
                     }
+                    _ => joiner,
                 });
             }
             Some(joiner) => {
-                let surplus =
-                    old.iter_voters().filter(|&node| !replicas.target.contains(&node) && node != context.node);
-                let removed = surplus.min_by_key(|&node| is_alive(node))?;
+                let removed = surplus.filter(|&node| node != context.node).min_by_key(|&node| is_alive(node))?;
+                // A rejoin relies on the committed configuration to name the voter that leaves.
+                if removed != joiner.node && old.get_leaving_voter() != Some(removed) {
+                    return Some(Configuration { joiner: Some(Joiner { nonce: removed.0.into(), ..joiner }), ..new });
+                }
                 // A live voter stays while another is silent, unless that one has to be replaced anyway.
                 let is_awaited = |node| !is_alive(node) && context.map.may_hold_replicas(node);
                 if is_alive(removed) && old.iter_voters().any(is_awaited) {

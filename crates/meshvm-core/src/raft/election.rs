@@ -243,10 +243,10 @@ impl Group {
     fn check_leader_health(&mut self, raft_services: &RaftServices, context: &Context) {
         // Followers that cannot hear the leader elect another anyway, so resigning early would gain nothing.
         let timeout = 2 * raft_services.liveness.get_timeout();
-        let voters = || self.configurations.get_effective().iter_voters();
+
         let is_heard =
             |&node: &NodeId| node == context.node || raft_services.liveness.get_silence(node, context.now) <= timeout;
-        let has_quorum = voters().filter(is_heard).count() > voters().count() / 2;
+        let has_quorum = self.configurations.get_effective().has_quorum(is_heard);
         let log = &self.raw.raft.raft_log;
         let is_disk_stalled = log.committed > log.persisted && context.disk.get_sync_delay(context.now) > STALL_TIMEOUT;
         // The leader proposes an entry every second meanwhile, which followers that wait for a checkpoint drop.

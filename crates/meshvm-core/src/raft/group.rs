@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshvm_protocol::{Configuration, Epoch, NodeId, ShardId};
-use raft::eraftpb::{ConfState, HardState};
+use raft::eraftpb::HardState;
 use raft::{INVALID_ID, RaftState, RawNode, StateRole};
 
-use super::configuration::Configurations;
+use super::configuration::{Configurations, convert_configuration};
 use super::election::Election;
 use super::raft_log::RaftStorage;
 use super::rejoin::Rejoin;
@@ -425,6 +425,10 @@ impl Group {
             LogRecord::Mark { shard: self.shard, mark: self.mark }.append_to(&context.disk.log, Bytes::new());
             (self.saved_mark, self.written_position) = (self.mark, context.disk.log.end());
         }
+        // The first one ends the founding of the shard, so it is logged at once.
+        if self.logged_replication.0 == 0 {
+            self.logged_replication.0 = self.replicated_index;
+        }
         let vote = self.get_vote();
         if self.rejoin.is_none() && self.saved_vote != Some(vote) {
             LogRecord::Vote { shard: self.shard, vote }.append_to(&context.disk.log, Bytes::new());
@@ -518,9 +522,8 @@ fn create_raw_node(
         commit: applied,
         ..HardState::default()
     };
-    let voters = configuration.iter_voters().map(|node| u64::from(node.0));
-    let learner = configuration.joiner.filter(|joiner| !joiner.is_voter).map(|joiner| u64::from(joiner.node.0));
-    let initial_state = RaftState::new(hard_state, ConfState::from((voters, learner)));
+
+    let initial_state = RaftState::new(hard_state, convert_configuration(configuration));
     let storage = RaftStorage { entries, log: context.disk.log.clone(), initial_state, failure: RefCell::default() };
     RawNode::new(&config, storage, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the Raft configuration is valid")

@@ -11,7 +11,8 @@
 //! `meshvm cluster init` starts a shard.
 //!
 //! That is safe if one disk has lost entries. Two that are blank, or that lack an entry which all voters are known to
-//! have had, stop the shard until the operator overrides it (`shard_override`). Any other two restarts that overlap
+//! have had, stop the shard until the operator overrides it (`shard_override`), unless they are the leaving and the
+//! joining voter of a move, which commit nothing alone. Any other two restarts that overlap
 //! could hide such a loss, so they mark the shard as unconfirmed (`mark`).
 //!
 //! The peers may have changed, too. Every change of the configuration is on the disks of two members of the previous
@@ -41,6 +42,7 @@ impl RejoinAnswer {
             position,
             reported_position,
             is_blank: true,
+            is_copy: false,
             has_restarted: true,
             is_founder: false,
             has_diverged: false,
@@ -97,6 +99,7 @@ pub(super) struct Rejoin {
     obstacle: Option<Obstacle>,
     /// The operator has said that the cluster is new.
     may_initialize: bool,
+    is_copy: bool,
 }
 
 impl Rejoin {
@@ -105,7 +108,7 @@ impl Rejoin {
     }
 
     pub(super) fn restart(self, nonce: u64) -> Self {
-        Self { may_initialize: self.may_initialize, ..Self::new(nonce) }
+        Self { may_initialize: self.may_initialize, is_copy: self.is_copy, ..Self::new(nonce) }
     }
 
     /// Ends a round in which the nodes of `processes` have answered, and returns whether its answers can be relied on.
@@ -198,6 +201,7 @@ impl Group {
             position: self.get_last_entry().max(self.get_floor()),
             reported_position: self.rejoin.as_ref().map(Rejoin::get_best_position).unwrap_or_default(),
             is_blank: self.saved_vote.is_none(),
+            is_copy: self.rejoin.as_ref().is_some_and(|rejoin| rejoin.is_copy),
             has_restarted: self.is_rejoining(),
             is_founder: self.saved_vote.is_none() && self.rejoin.as_ref().is_some_and(|rejoin| rejoin.may_initialize),
             has_diverged: false,
@@ -269,6 +273,7 @@ impl Group {
             (self.describe_disk(nonce), self.list_witnesses(context), self.has_moved());
         let voters: BTreeSet<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voters).collect();
         let is_lasting = |node| self.iter_possible_configurations().all(|configuration| configuration.has_voter(node));
+        let voter_sets: Vec<_> = self.iter_possible_configurations().flat_map(Configuration::iter_voter_sets).collect();
         let lasting_voters: Vec<_> = voters.iter().copied().filter(|&node| is_lasting(node)).collect();
         let rejoin = self.rejoin.as_mut().expect("the replica is rejoining");
         let mut required_witnesses = witnesses.iter().filter(|&&node| Some(node) != absent_node);
@@ -298,19 +303,27 @@ impl Group {
                 && disk.position.index < replicated_index
                 && (*node == context.node || !may_have_caught_up(disk))
         };
-        let lost_disks = || voters.iter().zip(disks()).filter(|(node, disk)| disk.is_blank || is_old(node, disk));
-        let lost_count = lost_disks().count();
-        if lost_count < 2 || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
+        let get_disk = |node: &NodeId| rejoin.answers.get(node).unwrap_or(&own_disk);
+        let is_lost = |node: &NodeId| get_disk(node).is_blank || is_old(node, get_disk(node));
+        let may_commit_alone = |is_selected: &dyn Fn(&NodeId) -> bool| {
+            voter_sets.iter().any(|voters| voters.iter().filter(|node| is_selected(node)).count() >= 2)
+        };
+        let has_every_commit = !may_commit_alone(&is_lost);
+        if has_every_commit || disks().any(RejoinAnswer::shows_override) || (rejoin.may_initialize && !has_entries) {
             // A blank learner is new. If it had been promoted, a voter that has not restarted would know.
             let has_restarted = |node: &NodeId| {
-                let disk = rejoin.answers.get(node).unwrap_or(&own_disk);
+                let disk = get_disk(node);
                 disk.has_restarted && (voters.contains(node) || !disk.is_blank) && (has_entries || !disk.is_founder)
             };
             let has_overlap = has_restarted(&context.node)
                 && witnesses.iter().any(has_restarted)
                 && !disks().any(RejoinAnswer::shows_override);
-            let has_lost_disk =
-                lost_disks().any(|(_, disk)| disk.has_restarted && !disk.is_founder) && (has_entries || lost_count < 2);
+            let is_suspect = |(node, disk): (&NodeId, &RejoinAnswer)| {
+                (is_lost(node) && disk.has_restarted && !disk.is_founder) || (disk.is_copy && absent_node.is_none())
+            };
+            let has_lost_disk = voters.iter().zip(disks()).any(is_suspect)
+                && (has_entries || has_every_commit)
+                && may_commit_alone(&has_restarted);
             let marks: Vec<_> = rejoin.answers.values().chain([&own_disk]).map(|disk| disk.mark).collect();
             self.finish_rejoin(context);
             if has_overlap {
@@ -352,6 +365,10 @@ impl Group {
         self.learn_configuration(configuration);
     }
 
+    pub(crate) fn distrust_disk(&mut self) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.is_copy = true);
+    }
+
     /// Lets the shard start empty if no replica has an entry.
     pub(crate) fn permit_initialization(&mut self) {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.may_initialize = true);
@@ -381,6 +398,16 @@ impl Group {
     /// come back blank from a power loss. From then on the shard tolerates the loss of another disk.
     pub(crate) fn has_caught_up(&self, context: &Context) -> bool {
         self.rejoin.is_none() && self.floor.is_none() && self.has_durable_vote(context)
+    }
+
+    /// Whether a serving leader has seen an entry on the disks of all members.
+    pub(crate) fn has_replicated_entry(&self) -> bool {
+        self.replicated_index > 0
+    }
+
+    /// The replica must lead.
+    pub(crate) fn has_entry_on_every_voter(&self) -> bool {
+        self.configurations.get_effective().iter_voters().all(|node| self.get_match_index(node) > 0)
     }
 
     pub(crate) fn has_durable_vote(&self, context: &Context) -> bool {

@@ -55,7 +55,8 @@ impl Auditor {
         }
         let round = self.round.get_or_insert_with(|| Round::new(context));
         for node in round.poll_recipients(context) {
-            context.send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone() });
+            let epochs = shards.iter().map(|shard| replicas[shard].group.epoch()).collect();
+            context.send(node, Body::AuditRequest { nonce: round.nonce, shards: shards.clone(), epochs });
         }
         replicas.values_mut().for_each(|replica| advance_audit(replica, round, context));
     }

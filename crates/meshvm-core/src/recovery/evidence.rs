@@ -1,26 +1,38 @@
 //! What a replica tells an audit, and its comparison with the ledger of an audited shard.
 
+use std::collections::HashMap;
+
+use itertools::Itertools;
 use meshvm_protocol::ShardId;
 
 use crate::error::Result;
+use crate::leader::Leader;
 use crate::replica::Replica;
 use crate::wire::{Evidence, Exchange, LeaderEvidence};
+
+fn find_last_sequences(transfers: impl Iterator<Item = (ShardId, u64)>) -> HashMap<ShardId, u64> {
+    transfers.into_grouping_map().max()
+}
 
 impl Replica {
     /// `is_compared` tells whether this replica's own audit has heard every other shard.
     pub(crate) fn collect_evidence(&self, audited_shards: &[ShardId], is_compared: bool) -> Evidence {
         let (group, ledger, applied) = (&self.group, &self.shard.ledger, self.shard.applied);
+        // A transfer and its acknowledgement leave a shard only after a commit, so those in memory are evidence too.
+        let admitted = find_last_sequences(self.leader.iter().flat_map(Leader::iter_admitted_transfers));
+        let acknowledged =
+            find_last_sequences(self.leader.iter().flat_map(|leader| leader.iter_unapplied_acknowledgements(ledger)));
         let exchanges = audited_shards.iter().map(|&audited| Exchange {
             audited,
-            last_consumed: ledger.get_last_consumed(audited),
-            last_acknowledged: ledger.get_last_acknowledged(audited),
+            last_consumed: ledger.get_last_consumed(audited).max(admitted.get(&audited).copied()),
+            last_acknowledged: ledger.get_last_acknowledged(audited).max(acknowledged.get(&audited).copied()),
         });
         Evidence {
             witness: self.shard.id,
             epoch: (!group.is_rejoining()).then(|| group.epoch()),
             mark: group.get_mark(),
             leader: (group.is_leader() && applied.epoch == group.epoch()).then(|| LeaderEvidence {
-                voters: group.get_effective_configuration().voters,
+                voters: group.get_own_voter_set(),
                 applied_index: applied.index,
                 last_index: group.get_last_entry().index,
                 incarnation: ledger.incarnation,

@@ -90,6 +90,12 @@ impl Replica {
             && self.shard.applied.epoch == self.group.epoch()
     }
 
+    /// A new shard serves only once all its disks have an entry. If two are lost then, the third shows that the shard is not new.
+    pub(crate) fn is_founded(&self) -> bool {
+        let ledger = &self.shard.ledger;
+        self.group.has_replicated_entry() || ledger.has_data() || ledger.configuration.is_some() || ledger.map.is_some()
+    }
+
     /// Returns the leader if it may start new work.
     pub(crate) fn get_working_leader(&mut self) -> Option<(&mut Leader, &Shard)> {
         self.leader.as_mut().filter(|_| !self.group.is_handing_over()).map(|leader| (leader, &self.shard))
@@ -273,6 +279,9 @@ impl Replica {
             if outcomes.is_empty() {
                 self.learn_applied_configuration();
             }
+            if self.shard.ledger.has_regressed {
+                self.dismiss_leader(raft_services, context);
+            }
             match &mut self.leader {
                 // A control entry has no commands, and is not among the leader's proposals.
                 Some(_) if outcomes.is_empty() => {}
@@ -280,7 +289,11 @@ impl Replica {
                 None => {}
             }
         }
-        if self.leader.is_none() && self.is_caught_up_leader() && self.get_audit_state().is_none() {
+        if self.leader.is_none()
+            && self.is_caught_up_leader()
+            && self.get_audit_state().is_none()
+            && (self.is_founded() || self.group.has_entry_on_every_voter())
+        {
             self.shard.table.index_records()?;
             let leader = self.leader.insert(Leader::new(&self.shard, self.group.epoch(), services, context)?);
             if let Some(elected_leader) = self.elected_leader.take() {
@@ -302,6 +315,7 @@ impl Replica {
         let role = match &self.leader {
             Some(_) => ReplicaRole::Leader,
             None if is_copying || !self.group.has_caught_up(context) => ReplicaRole::Recovering,
+            None if !self.is_founded() && self.get_audit_state().is_none() => ReplicaRole::Recovering,
             None if self.group.is_follower() => ReplicaRole::Follower,
             None => ReplicaRole::Candidate,
         };

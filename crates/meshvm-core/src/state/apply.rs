@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::command::{BlockReader, Command, Decision, LaunchRecord, Payload, RestoredProgram, StopRecord};
 use super::{ControlEntry, EntryId, HomeJob, RetainedInput, Shard};
 use crate::codec::{decode_next, encode};
-use crate::error::{FatalError, Result};
+use crate::error::Result;
 use crate::io::LogPosition;
 use crate::store::{Key, LinkId, Value, keys};
 use crate::token::{ProgramKey, Transfer, TransferId};
@@ -74,6 +74,9 @@ impl Shard {
     fn apply_command(&mut self, command: Command<'_>, block: &BlockReader<'_>) -> Result<Applied> {
         match command {
             Command::Stop(stop) => return self.apply_stop(stop, block),
+            Command::Decide { decision, .. } if decision.program.serial >= self.ledger.next_serial => {
+                self.report_lost_launch(decision.program)
+            }
             Command::Result { inbound, program, status, outcome } => {
                 if !self.consume_outcome(inbound, program) {
                     return Ok(Applied::Fenced);
@@ -178,16 +181,21 @@ impl Shard {
         Ok(Applied::Decision { sequences: sequences.collect() })
     }
 
+    /// Another shard has run `program`, so this one has lost its committed launch.
+    fn report_lost_launch(&mut self, program: ProgramKey) {
+        tracing::error!(shard = %self.id, ?program, "a program has ended whose launch record this shard lacks");
+        self.ledger.has_regressed = true;
+    }
+
     fn store_result(&mut self, program: ProgramKey, status: Status, outcome: Value) -> Result<()> {
         let ProgramKey { job, serial, .. } = program;
         let program_id = self.table.read().get_inline(&keys::encode_program_id(serial))?;
-        let (Some(program_id), Some(home_job)) = (program_id, self.ledger.jobs.get_mut(&job)) else {
-            return Err(FatalError::ViolatedInvariant(format!(
-                "shard {} has no launch record of {program:?}",
-                self.id
-            )));
+        let launch = program_id.map(keys::decode_program_id_value).transpose()?;
+        let launch = launch.filter(|(owner, _)| owner.is_none_or(|owner| owner == job));
+        let (Some((_, program_id)), Some(home_job)) = (launch, self.ledger.jobs.get_mut(&job)) else {
+            self.report_lost_launch(program);
+            return Ok(());
         };
-        let program_id = keys::decode_program_id_value(program_id)?.1;
         let result_key = allocate_result(job, home_job, program_id, status);
         if status == Status::Completed || self.table.read().get(&keys::encode_retains_inputs(job))?.is_none() {
             self.table.active.delete(keys::encode_launch_input(serial));

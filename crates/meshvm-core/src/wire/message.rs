@@ -127,6 +127,8 @@ pub(crate) enum Body {
     AuditRequest {
         nonce: u64,
         shards: Vec<ShardId>,
+        /// In which the sender leads `shards`.
+        epochs: Vec<Epoch>,
     },
     AuditResponse(AuditResponse),
     Gateway(GatewayMessage),

@@ -138,6 +138,8 @@ pub(crate) struct RejoinAnswer {
     pub reported_position: EntryId,
     /// The disk holds nothing of this shard.
     pub is_blank: bool,
+    /// The sender is rejoining with a copied disk, which may be old.
+    pub is_copy: bool,
     /// The sender is rejoining too.
     pub has_restarted: bool,
     /// The disk is blank, and `meshvm cluster init` has said that the cluster is new.

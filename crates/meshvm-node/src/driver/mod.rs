@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use meshvm_core::{Config, Effects, FatalError, Identity, Input, LoadSequence, Node, RequestId, Startup, Timestamp};
 use meshvm_protocol::{Request, Response};
-use meshvm_storage::{DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
+use meshvm_storage::{CopiedDirectory, DataDirectory, LogReplay, PageLoader, SEGMENT_BYTES, Store};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Responder;
@@ -37,6 +37,8 @@ pub(crate) struct Driver {
     workers: WorkerPool,
     log: SharedLog,
     node: Node,
+    /// Present until all replicas have caught up.
+    copied_directory: Option<CopiedDirectory>,
     clock_origin: Instant,
     metrics: Arc<Metrics>,
     memory_monitor: Option<MemoryMonitor>,
@@ -46,6 +48,7 @@ pub(crate) struct Driver {
 impl Driver {
     /// Rebuilds the core from the last checkpoint and the log behind it.
     pub(crate) fn recover(options: &NodeOptions, directory: &DataDirectory, inbox: &Inbox) -> Result<Self, NodeError> {
+        let copied_directory = directory.detect_copy()?;
         let store = Store::open(&directory.store_path())?;
         let identity = Identity { node: options.node, boot_id: rand::random(), map: options.map.clone() };
         let clock_origin = Instant::now();
@@ -76,6 +79,11 @@ impl Driver {
         let store_thread =
             StoreThread::start(store, BackgroundLogReader(appender.reader().clone()), inbox.clone(), metrics.clone())?;
         let log = SharedLog(Rc::new(RefCell::new(appender)), page_loader.clone());
+        let mut node = startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?;
+        if copied_directory.is_some() {
+            tracing::warn!("the data directory was copied or restored, so it may be old");
+            node.distrust_disk();
+        }
         let links = PeerLinks::new(options, inbox.clone(), metrics.clone());
         Ok(Self {
             _keepalive_thread: KeepaliveThread::start(&links)?,
@@ -87,7 +95,8 @@ impl Driver {
             store_thread,
             page_loader,
             delayed_events: Vec::new(),
-            node: startup.finish(Box::new(log.clone()), Timestamp(clock_origin.elapsed()))?,
+            node,
+            copied_directory,
             log,
             clock_origin,
             metrics,
@@ -163,6 +172,9 @@ impl Driver {
 
     fn dispatch_effects(&mut self, effects: &mut Effects) -> Result<(), NodeError> {
         self.publish_tokens();
+        if let Some(directory) = self.copied_directory.take_if(|_| self.node.has_caught_up()) {
+            directory.declare_original()?;
+        }
         self.links.update_members(self.node.map());
         self.links.send(effects.messages.drain(..));
         for (id, mut response) in effects.responses.drain(..) {

@@ -141,7 +141,7 @@ fn check_peer_that_catches_up(has_duplicates: bool) {
     // The first one answers without that entry, and then catches up. Only after that does the leader answer.
     cluster.start_node(second);
     let first_answer = std::cell::OnceCell::new();
-    cluster.run_for(Duration::from_millis(600), |sender, recipient, message| {
+    cluster.run_for(Duration::from_millis(if has_duplicates { 3000 } else { 600 }), |sender, recipient, message| {
         if (sender, recipient) == (first, second) && contains_text(message, "RejoinAnswer") {
             first_answer.get_or_init(|| message.clone());
         }

@@ -3,6 +3,7 @@
 mod cached_cuts;
 mod checkpoints;
 mod elections;
+mod lost_histories;
 mod marks;
 mod overrides;
 mod purges;

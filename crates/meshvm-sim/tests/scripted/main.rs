@@ -6,6 +6,7 @@ mod delegates;
 mod disk_loss;
 mod idle;
 mod isolation;
+mod moves;
 mod placement;
 mod remote_input;
 mod replacements;

@@ -43,7 +43,7 @@ fn replace_addresses(sandbox: &Sandbox) -> Vec<String> {
         for (member, address) in (1..).zip(&addresses) {
             metadata["map"]["members"][member.to_string()]["address"] = json!(address);
         }
-        fs::write(path, metadata.to_string()).unwrap();
+        fs::write(path, meshvm_storage::encode_metadata(metadata)).unwrap();
     }
     addresses
 }

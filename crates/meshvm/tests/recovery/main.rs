@@ -4,6 +4,7 @@ mod abandoned_retries;
 mod old_disks;
 mod replacements;
 mod restarts;
+mod rollbacks;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -138,6 +138,10 @@ impl Inbox {
         }
     }
 
+    pub(crate) fn iter_transfers(&self) -> impl Iterator<Item = TransferId> {
+        self.admissions.keys().copied()
+    }
+
     pub(crate) fn list_holders(&self) -> BTreeSet<NodeId> {
         self.admissions.values().map(|admission| admission.holder).collect()
     }

@@ -1,0 +1,94 @@
+//! Two disks lose entries of which no other disk has evidence.
+
+use std::process::Command;
+
+use meshvm_protocol::{AuditState, JobNumber, ShardId};
+
+use super::*;
+
+/// Keeps the identity of each file, as a block-level snapshot does.
+const RESTORE_IN_PLACE: &str = r#"cp -r "$1"/. "$2""#;
+
+/// Runs the shell `script` for each node, with its copy as `$1` and its data directory as `$2`.
+fn run_script(test: &TestCluster, nodes: [u32; 2], script: &str) {
+    for id in nodes {
+        let paths = [&test.sandbox.get_path(&format!("copy-{id}")), &test.cluster.get_node(NodeId(id)).data_directory];
+        assert!(Command::new("sh").args(["-ec", script, "sh"]).args(paths).status().unwrap().success());
+    }
+}
+
+fn copy_disks(test: &TestCluster, nodes: [u32; 2]) {
+    nodes.into_iter().for_each(|id| test.cluster.get_node(NodeId(id)).pause().unwrap());
+    run_script(test, nodes, r#"cp -a "$2" "$1""#);
+    nodes.into_iter().for_each(|id| test.cluster.get_node(NodeId(id)).resume().unwrap());
+}
+
+fn restore_disks(test: &TestCluster, nodes: [u32; 2], script: &str) {
+    nodes.into_iter().for_each(|id| test.cluster.get_node(NodeId(id)).kill().unwrap());
+    run_script(test, nodes, script);
+    start_nodes(test);
+}
+
+/// Otherwise the home would give the program's serial, and then its result, to a later launch.
+#[test]
+fn running_stop_proves_that_its_home_has_lost_the_launch() {
+    let test = &start_with_options(ClusterOptions { shard_count: Some(6), ..ClusterOptions::new(6) });
+    let map = test.cluster.monitor().get_cluster_map().unwrap();
+    // Shard 3 is on nodes 4 to 6, and shard 6 on nodes 1 to 3.
+    let names = || (0..).map(|index| format!("p{index}"));
+    let id = names().find(|id| map.locate_program(JobNumber(1), id) == ShardId(3)).unwrap();
+    let partition = names().find(|name| map.locate_partition(name) == ShardId(6)).unwrap();
+    let source = "from meshvm import hop\ndef main(name):\n    hop(name)\n    while True:\n        pass\n";
+    test.sandbox.write_file("endless.py", source);
+    test.sandbox.write_file("inputs.jsonl", serde_json::json!({"id": id, "input": partition}).to_string());
+    test.cluster.get_node(NodeId(6)).kill().unwrap();
+    copy_disks(test, [4, 5]);
+    test.run_client(&["run", "endless.py", "--inputs=inputs.jsonl", "--gas=1000000000000", "--detach"])
+        .assert_success();
+    wait_until("the stop runs", TIMEOUT, || {
+        let statuses = test.cluster.monitor().get_node_statuses(&map, TIMEOUT);
+        Ok(statuses.values().take(3).flatten().any(|status| status.gauges["busy_workers"] > 0))
+    })
+    .unwrap();
+    restore_disks(test, [4, 5], RESTORE_IN_PLACE);
+    let health = test.wait_for_health("the audit has ended", |health| {
+        health.is_healthy || has_problem(&health.shards[3], "other nodes prove")
+    });
+    assert!(!health.is_healthy, "shard 3 serves without its launch");
+}
+
+fn assert_restored_disks_need_the_operator(script: &str) {
+    let test = &start_cluster(3);
+    test.cluster.get_node(NodeId(3)).kill().unwrap();
+    copy_disks(test, [1, 2]);
+    run_job(test, "lost").assert_success();
+    restore_disks(test, [1, 2], script);
+    let request = AuditState::AwaitingOperator.to_string();
+    let health = test.wait_for_health("the audit has ended", |health| {
+        health.is_healthy || health.shards.iter().all(|shard| has_problem(shard, &request))
+    });
+    assert!(!health.is_healthy, "the cluster serves without a finished job");
+    test.run_client(&["cluster", "accept-disks"]).assert_success();
+    // The directories are originals from now on, so a power cut needs no operator.
+    run_job(test, "after").assert_success();
+    test.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    test.cluster.kill().unwrap();
+    test.cluster.start(TIMEOUT).unwrap();
+}
+
+#[test]
+fn copied_directories_need_a_witness_or_the_operator() {
+    assert_restored_disks_need_the_operator(r#"rm -r "$2"; cp -r "$1" "$2""#);
+}
+
+/// `rsync -a` replaces only the files that have changed.
+#[test]
+fn replaced_log_files_need_a_witness_or_the_operator() {
+    assert_restored_disks_need_the_operator(r#"rm "$2"/wal/*; cp -a "$1"/wal/* "$2"/wal"#);
+}
+
+#[test]
+#[should_panic(expected = "the cluster serves without a finished job")]
+fn disks_that_are_restored_in_place_need_a_witness_or_the_operator() {
+    assert_restored_disks_need_the_operator(RESTORE_IN_PLACE);
+}
