@@ -20,7 +20,7 @@ leaders of the tables received, checked, logged and replicated a link for each o
 | Decision | Reason |
 |---|---|
 | The hop is a transfer from the shard to itself | Custody, fencing, rebuilds and the log format are unchanged. A transfer that names the table's shard, but is consumed elsewhere, would leave a permanent gap in that shard's consumed ranges, and a probe could deliver it twice. |
-| The request leaves when the previous stop is proposed, not when it is committed | The refresh then overlaps that commit and the request for the input. It is safe because every read of a shard, a client's too, sees the tail: a stop that commits has taken effect at its proposal. |
+| The request leaves when the previous stop is proposed, not when it is committed | The refresh then overlaps that commit and the request for the input. It is safe because every read of a shard, a client's too, sees the tail: a stop that commits has taken effect at its proposal. [Reverted](bug-cached-stop-misses-write.md), because it missed writes that precede the arrival. |
 | A stop that cannot use the cache is forwarded by a record of its own | It costs one local commit, and only the stops that write pay it. |
 | Relays merge requests without keeping state | A node has only about two stops per table and cycle, so merging per node alone saves little. The changes since the oldest base serve all readers. |
 | A delegate's stop hops to a shard that its node leads, and a hot leader's to the home | The hot shard would otherwise log the next stop too. |

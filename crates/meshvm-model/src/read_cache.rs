@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 
-pub const READ_IS_FRESH: &str = "the stop sees every write that was committed before its hop";
+pub const READ_IS_FRESH: &str = "the stop sees every write that was committed before its hop arrived";
 pub const READ_IS_COMMITTED: &str = "the stop sees only committed writes";
 pub const CUTS_ARE_CONSISTENT: &str = "no cut has a stop without the stops and writes that precede it";
 const STOP_RUNS: &str = "the stop runs on the cache";
@@ -27,6 +27,8 @@ pub struct ReadCacheModel {
 pub enum ReadCacheDefect {
     /// The response to a request from before the hop suffices.
     EarlierRequestCounts,
+    /// The response to a request from between the hop and its arrival suffices.
+    RequestBeforeArrivalCounts,
     EarlierProcessCounts,
     /// A late response replaces a later version.
     CacheRegresses,
@@ -88,8 +90,8 @@ struct Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Hop {
     clock: u8,
-    /// For the properties only.
-    committed_count: usize,
+    /// The committed writes at the first arrival.
+    committed_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -113,6 +115,7 @@ pub enum ReadCacheAction {
     Hop {
         clock: u8,
     },
+    Arrive,
     SendRequest,
     ReceiveRequest {
         request: Request,
@@ -168,7 +171,8 @@ impl Model for ReadCacheModel {
         (0..2).for_each(|clock| add_if(cluster.hop.is_none(), Hop { clock }));
         add_if(leader.clock == 0, StartCut);
         add_if(cluster.requests.len() < self.request_count, SendRequest);
-        add_if(cluster.hop.is_some() && is_refreshed, RunStop);
+        add_if(cluster.hop.is_some_and(|hop| hop.committed_count.is_none()), Arrive);
+        add_if(cluster.hop.is_some_and(|hop| hop.committed_count.is_some()) && is_refreshed, RunStop);
         add_if(may_fail && !node.has_restarted, RestartNode);
         for &request in &cluster.requests {
             (0..=cluster.epoch).for_each(|epoch| add_if(true, ReceiveRequest { request, epoch }));
@@ -183,8 +187,14 @@ impl Model for ReadCacheModel {
         let (leader, node) = (&mut next.leaders[cluster.epoch], &mut next.node);
         match action {
             Hop { clock } => {
-                let committed_count = leader.committed_count + usize::from(cluster.has_lock);
-                (next.hop, node.hop_sequence) = (Some(self::Hop { clock, committed_count }), Some(node.last_sequence));
+                next.hop = Some(self::Hop { clock, committed_count: None });
+                node.hop_sequence = Some(node.last_sequence);
+            }
+            Arrive => {
+                next.hop.as_mut()?.committed_count = Some(leader.committed_count + usize::from(cluster.has_lock));
+                if !self.has_defect(RequestBeforeArrivalCounts) {
+                    node.hop_sequence = Some(node.last_sequence);
+                }
             }
             SendRequest => {
                 node.last_sequence += 1;
@@ -267,7 +277,7 @@ impl Model for ReadCacheModel {
         }
         vec![
             Property::always(READ_IS_FRESH, |_, cluster| {
-                check_stop(cluster, |hop, read, _, _| read.len() >= hop.committed_count)
+                check_stop(cluster, |hop, read, _, _| Some(read.len()) >= hop.committed_count)
             }),
             Property::always(READ_IS_COMMITTED, |_, cluster| {
                 check_stop(cluster, |_, read, _, committed| committed.starts_with(read))

@@ -10,12 +10,15 @@ use twox_hash::XxHash3_64;
 
 use self::outgoing::Outgoing;
 use crate::config::{Config, Identity};
-use crate::flow::{Congestion, Memory};
+use crate::flow::{Congestion, Memory, Pool};
 use crate::io::{LogPosition, Timestamp};
 use crate::metrics::{Counters, Distributions};
 use crate::routing::{Assignments, Router, Routes};
 use crate::store::Disk;
 use crate::wire::ProcessId;
+
+/// One request may name all read sets of a node, and a leader answers it in one step.
+const READ_SETS_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Context {
     pub node: NodeId,
@@ -29,6 +32,8 @@ pub(crate) struct Context {
     pub now: Timestamp,
     pub disk: Disk,
     pub memory: Memory,
+    /// The keys and ranges that stops need of partial copies.
+    pub read_sets: Pool,
     pub counters: Counters,
     pub distributions: Distributions,
     pub routes: Routes,
@@ -54,6 +59,7 @@ impl Context {
             now,
             disk,
             memory: Memory::new(config.memory_budget_bytes),
+            read_sets: Pool::new((config.memory_budget_bytes / 16).min(READ_SETS_BYTES_MAX)),
             counters: Counters::default(),
             distributions: Distributions::default(),
             assignments: Assignments::default(),

@@ -18,6 +18,7 @@ use super::offers::Destination;
 use super::partition::{Partition, send_request};
 use super::planner::{Outcome, Planners};
 use super::read_caches::ReadCaches;
+use super::read_set::ReadSet;
 use super::runs::{FAILURE_COUNT_MAX, PartitionRunner};
 use crate::context::Context;
 use crate::error::Result;
@@ -451,7 +452,7 @@ fn create_holding(
         state,
         phase: Phase::Runnable,
         previous_delegate,
-        reads: Vec::new(),
+        reads: ReadSet::default(),
         copy_bytes: 0,
         miss_count: 0,
         failure_count: 0,

@@ -9,11 +9,11 @@ use rustc_hash::FxHashMap;
 
 use super::offers::{Destination, offer_state, send_state};
 use super::planner::{Outcome, Planners};
+use super::read_set::ReadSet;
 use crate::context::Context;
 use crate::flow::Reservation;
 use crate::io::Timestamp;
 use crate::stop::Runtime;
-use crate::store::KeyRange;
 use crate::token::{FencingToken, TransferId, measure_state};
 use crate::wire::{Acknowledgement, PayloadId};
 
@@ -45,7 +45,7 @@ pub(super) struct Holding {
     /// The delegate of the previous stop, if it has a ghost.
     pub previous_delegate: Option<NodeId>,
     /// What the last run has read of a partial copy.
-    pub reads: Vec<KeyRange>,
+    pub reads: ReadSet,
     /// The stop's share of the bytes that the leader has sent.
     pub copy_bytes: usize,
     /// The runs that lacked records.

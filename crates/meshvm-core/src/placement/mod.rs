@@ -5,7 +5,7 @@
 //! |---|---|
 //! | `planner`, `load` | The cost model, and every decision that follows from it |
 //! | `offers` | Sends a state to the leader or to a delegate |
-//! | `record_cache`, `copy_run` | A copy of a partition, and one run on it |
+//! | `record_cache`, `copy_run`, `read_set` | A copy of a partition, one run on it, and what that has read |
 //! | `read_caches` | Refreshes the node's copies of read-mostly partitions |
 //! | `holdings` | A delegate's states |
 //! | `partition`, `runs` | Its requests and its runs for one partition |
@@ -20,6 +20,7 @@ mod offers;
 mod partition;
 mod planner;
 mod read_caches;
+mod read_set;
 mod record_cache;
 mod run_ahead;
 mod runs;
@@ -32,4 +33,5 @@ pub(crate) use self::planner::{
     Outcome, PartitionLoad, choose_input_range, estimate_input_request_cost, estimate_stop_cost, get_copy_bytes_max,
 };
 pub(crate) use self::read_caches::{CacheKey, ReadCache};
+pub(crate) use self::read_set::ReadSet;
 pub(crate) use self::run_ahead::{RECORD_BYTES_MAX, RunAhead, encode_records};

@@ -165,7 +165,7 @@ impl Partition {
                 .build_request(&self.name, [(&get_whole_range(), get_copy_bytes_max(context))].into_iter());
         }
         let ranges = self.iter_holdings(stops, holdings).flat_map(|holding| {
-            holding.reads.iter().map(|range| (range, get_range_bytes_max(holding.miss_count, context)))
+            holding.reads.ranges.iter().map(|range| (range, get_range_bytes_max(holding.miss_count, context)))
         });
         self.cache.build_request(&self.name, ranges)
     }
@@ -230,7 +230,7 @@ impl Partition {
 
     /// `stops` are all stops of the partition.
     pub(super) fn evict_records(&mut self, stops: &[TransferId], holdings: &Holdings, context: &Context) {
-        let reads = self.iter_holdings(stops, holdings).flat_map(|holding| holding.reads.iter().cloned());
+        let reads = self.iter_holdings(stops, holdings).flat_map(|holding| holding.reads.ranges.iter().cloned());
         self.cache.evict_ranges(get_copy_bytes_max(context), || reads.collect());
         self.reservation.resize(size_of::<Self>() + self.cache.memory_bytes());
     }

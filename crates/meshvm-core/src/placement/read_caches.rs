@@ -12,6 +12,7 @@ use meshvm_vm::State;
 use super::copy_run::{CopyRun, run_on_copy};
 use super::partition::send_request;
 use super::planner::{get_copy_bytes_max, get_range_bytes_max};
+use super::read_set::ReadSet;
 use super::record_cache::{Coverage, RecordCache};
 use crate::context::Context;
 use crate::error::Result;
@@ -107,8 +108,9 @@ impl ReadCache {
     }
 
     /// Adds the `reads` of a stop that has lacked records `miss_count` times to the next request.
-    pub(crate) fn request_ranges(&mut self, reads: Vec<KeyRange>, miss_count: u32, context: &Context) {
-        self.missing_ranges.extend(reads.into_iter().map(|range| (range, get_range_bytes_max(miss_count, context))));
+    pub(crate) fn request_ranges(&mut self, reads: &ReadSet, miss_count: u32, context: &Context) {
+        self.missing_ranges
+            .extend(reads.ranges.iter().map(|range| (range.clone(), get_range_bytes_max(miss_count, context))));
     }
 
     /// Counts a stop for the partition's leader, and returns the bytes that were fetched for it.

@@ -8,7 +8,8 @@ use crate::store::{Key, KeyRange, Memtable, PartitionCopy, TableReader, ValueRef
 use crate::store::{get_whole_range, keys, visit_writes};
 use crate::wire::{CopyRequest, CopyUpdate, CopyVersion};
 
-const RANGE_BYTES: usize = 128;
+/// The memory of an entry of the map, without its keys.
+const RANGE_BYTES: usize = 48;
 /// A write may move the rest of a copy, so a larger one gets a layer.
 const CLONED_BYTES_MAX: usize = 64 << 10;
 
@@ -47,6 +48,8 @@ pub(super) struct RecordCache {
     recent_records: Memtable,
     /// The ranges of which the cache has the full contents, and the sequence as of which it does.
     sequences: RangeMap<Key, u64>,
+    /// The size of the largest range that `sequences` has received.
+    range_bytes_max: usize,
     /// The latest version that the delegate has heard of.
     version: CopyVersion,
     /// The partition is too large to copy.
@@ -69,7 +72,9 @@ impl RecordCache {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.records.memory_bytes() + self.recent_records.memory_bytes() + RANGE_BYTES * self.sequences.len()
+        self.records.memory_bytes()
+            + self.recent_records.memory_bytes()
+            + (RANGE_BYTES + self.range_bytes_max) * self.sequences.len()
     }
 
     /// Shows a key outside the cached ranges as absent, so the caller must check `get_coverage`.
@@ -159,6 +164,8 @@ impl RecordCache {
             self.remove_records(range);
             current_ranges.push(range.clone());
         }
+        self.range_bytes_max =
+            current_ranges.iter().map(CopyRequest::measure_range).fold(self.range_bytes_max, usize::max);
         self.sequences.extend(current_ranges.into_iter().map(|range| (range, update.version.sequence)));
         let write_record = |key: &[u8], value: Option<&[u8]>| {
             let key = keys::extend(&self.prefix, key);

@@ -11,6 +11,7 @@ use super::copy_run::{CopyRun, RunOutcome, run_on_copy};
 use super::holdings::{Holding, HoldingKey, Holdings, Phase, is_fenced};
 use super::partition::{Partition, Turn};
 use super::planner::{choose_input_range, estimate_stop_cost};
+use super::read_set::ReadSet;
 use super::record_cache::{Coverage, RecordCache, UnconfirmedWrites};
 use crate::context::Context;
 use crate::error::Result;
@@ -51,7 +52,8 @@ fn run_stop(
         return Ok((RunOutcome::Unsuitable, 0));
     };
     let CopyRun { outcome, gas, reads } = run_on_copy(&job, &holding.state, cache, earlier_writes, runtime, context)?;
-    holding.reservation.grow(size_of_val(&reads[..]).saturating_sub(size_of_val(&holding.reads[..])));
+    holding.reads = ReadSet::default();
+    let Some(reads) = ReadSet::try_reserve(reads, context) else { return Ok((RunOutcome::Unsuitable, gas)) };
     holding.reads = reads;
     Ok((if gas > DELEGATED_GAS_MAX { RunOutcome::Unsuitable } else { outcome }, gas))
 }
@@ -100,7 +102,7 @@ impl PartitionRunner<'_> {
             return Ok(());
         }
         // The grant has left the leader before the request of this stop arrived.
-        if self.partition.cache.get_coverage(&holding.reads) != Coverage::Current {
+        if self.partition.cache.get_coverage(&holding.reads.ranges) != Coverage::Current {
             holding.failure_count += 1;
             self.enqueue_stop(key, Phase::AwaitingGrant, context);
             return Ok(());

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::message::{ITEM_BYTES, PayloadId};
 use super::offered_state::OfferedState;
-use crate::store::KeyRange;
+use crate::store::{Key, KeyRange};
 use crate::token::{FencingToken, LinkLocation, QueueKey, Transfer, TransferId};
 
 /// Names the contents of one partition, uncommitted writes included. The sequences come from one counter per
@@ -222,14 +222,24 @@ pub(crate) enum DelegateMessage {
 }
 
 impl CopyRequest {
-    fn estimate_bytes(&self) -> usize {
-        ITEM_BYTES * (self.cached_ranges.len() + self.missing_ranges.len())
+    pub(crate) fn measure_range(range: &KeyRange) -> usize {
+        let heap_keys = [&range.start, &range.end].into_iter().filter(|key| key.spilled());
+        size_of::<KeyRange>() + heap_keys.map(Key::len).sum::<usize>()
+    }
+
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        self.cached_ranges
+            .iter()
+            .chain(self.missing_ranges.iter().map(|(range, _)| range))
+            .map(Self::measure_range)
+            .sum()
     }
 }
 
 impl CopyUpdate {
     fn estimate_bytes(&self) -> usize {
-        self.writes.len() + ITEM_BYTES * (self.refreshed_ranges.len() + self.replaced_ranges.len())
+        self.writes.len()
+            + self.refreshed_ranges.iter().chain(&self.replaced_ranges).map(CopyRequest::measure_range).sum::<usize>()
     }
 }
 

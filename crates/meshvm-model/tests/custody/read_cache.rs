@@ -29,6 +29,7 @@ fn cached_stop_is_safe_within_larger_bounds() {
 fn each_rule_of_a_cache_is_needed() {
     for (defect, property) in [
         (EarlierRequestCounts, READ_IS_FRESH),
+        (RequestBeforeArrivalCounts, READ_IS_FRESH),
         (EarlierProcessCounts, READ_IS_FRESH),
         (CacheRegresses, READ_IS_FRESH),
         (ResponseBeforeCommit, READ_IS_COMMITTED),

@@ -67,6 +67,7 @@ impl Driver {
         let mut startup =
             Startup::new(identity, config, Rc::new(SnapshotView(store.take_snapshot()?, page_loader.clone())))?;
         let mut replay = LogReplay::open(&directory.log_path(), startup.replay_position())?;
+        replay.check_segments(startup.get_first_needed_position())?;
         while let Some((position, record)) = replay.read_record()? {
             startup.replay_record(position, record)?;
         }

@@ -69,3 +69,5 @@ fn store_from_before_a_snapshot_is_reported_as_damage() {
         assert!(matches!(result, Err(FatalError::Damaged(_))), "{result:?} with has_later_entries={has_later_entries}");
     }
 }
+#[path = "partition_copies.rs"]
+mod partition_copies;

@@ -45,9 +45,11 @@ impl Grants {
         self.requests.contains_key(&queue)
     }
 
-    pub(super) fn add_request(&mut self, delegate: NodeId, request: CopyRequest) {
+    pub(super) fn add_request(&mut self, delegate: NodeId, request: CopyRequest, context: &Context) {
         let requests = self.requests.entry(QueueKey::hash(request.partition.as_bytes())).or_default();
         match requests.iter_mut().find(|(node, other)| *node == delegate && other.partition == request.partition) {
+            // Only repeated requests add up to this, and each of those names all ranges.
+            Some((_, earlier)) if earlier.estimate_bytes() > context.read_sets.limit => *earlier = request,
             Some((_, earlier)) => {
                 earlier.cached_ranges.extend(request.cached_ranges);
                 (earlier.base, earlier.missing_ranges) = (earlier.base.min(request.base), request.missing_ranges);

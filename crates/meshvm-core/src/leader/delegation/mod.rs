@@ -72,7 +72,7 @@ impl DelegationServer<'_> {
             DelegateRequest::ReadCopy(number, request) => {
                 self.send_update(delegate, UpdateCause::Read(number), request, context)?
             }
-            DelegateRequest::Grant(request) => self.delegation.grants.add_request(delegate, request),
+            DelegateRequest::Grant(request) => self.delegation.grants.add_request(delegate, request, context),
             DelegateRequest::Commit(batch) => self.commit_batch(delegate, batch, context)?,
             DelegateRequest::Renew(renewals) => {
                 for renewal in renewals {

@@ -2,7 +2,7 @@
 //! (journal/read-caches.md).
 //!
 //! Such a hop is an ordinary transfer, whose destination is this shard. Its stop may use the cache once a request that left
-//! after the previous stop is answered. If it cannot, this shard commits a transfer to the shard of the partition instead.
+//! after its arrival is answered. If it cannot, this shard commits a transfer to the shard of the partition instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use crate::error::Result;
 use crate::io::Timestamp;
 use crate::leader::custody::{Arrival, Origin};
 use crate::locks::Footprint;
-use crate::placement::{CacheKey, CopyRun, Outcome, ReadCache, RunOutcome, estimate_stop_cost};
-use crate::state::{Shard, split_trace, strip_trace};
+use crate::placement::{CacheKey, CopyRun, Outcome, ReadCache, ReadSet, RunOutcome, estimate_stop_cost};
+use crate::state::{Shard, strip_trace};
 use crate::stop::{Ending, LoadedJob, StopMode};
 use crate::token::{InputReference, ProgramKey, TransferId};
 use crate::wire::{JobLoad, PreparedStop};
@@ -40,8 +40,8 @@ struct Progress {
 pub(super) struct CachedStops {
     /// By home and serial.
     programs: FxHashMap<(ShardId, u64), Progress>,
-    /// By `Progress::sequence`, each with its deadline. No map is empty.
-    waits: BTreeMap<CacheKey, BTreeMap<u64, (Arrival, Timestamp)>>,
+    /// By `Progress::sequence`, each with its deadline and the ranges that it has requested. No map is empty.
+    waits: BTreeMap<CacheKey, BTreeMap<u64, (Arrival, Timestamp, ReadSet)>>,
     next_sweep: Timestamp,
 }
 
@@ -51,7 +51,7 @@ impl CachedStops {
     }
 
     pub(super) fn is_waiting(&self, id: TransferId) -> bool {
-        self.waits.values().flat_map(BTreeMap::values).any(|(arrival, _)| arrival.is_transfer(id))
+        self.waits.values().flat_map(BTreeMap::values).any(|(arrival, ..)| arrival.is_transfer(id))
     }
 
     /// Must precede the proposal of each stop, because a refresh serves only the hop that preceded it.
@@ -84,22 +84,14 @@ fn needs_trial(arrival: &Arrival, cache: &ReadCache) -> bool {
 
 impl StopRunner<'_> {
     /// Changes the destination of `stop`, which is about to be proposed, if the next stop should run on a cache.
-    pub(super) fn divert_to_cache(&mut self, stop: &mut PreparedStop, state: &State, context: &mut Context) -> bool {
-        let (key, program) = ((stop.destination, stop.outbound.queue), stop.outbound.program);
+    pub(super) fn divert_to_cache(&mut self, stop: &mut PreparedStop, context: &Context) -> bool {
+        let program = stop.outbound.program;
         if !self.services.delegate.get_planners().plan_cached_stop(stop, &self.services.runtime, context) {
             return false;
         }
         // The leader of a hot partition has enough to do.
         stop.destination =
             if self.hot_partitions.iter_queues().next().is_some() { program.home } else { self.tail.shard };
-        // The stop takes effect when it enters the tail, if at all. So the refresh need not wait for its commit.
-        if stop.destination == self.tail.shard
-            && stop.destination != key.0
-            && let Ok(summary) = read_summary(split_trace(&state.image).0)
-            && self.services.delegate.caches.open_cache(key, summary.partition, context).is_some()
-        {
-            self.request_refresh(key, program, 0, context);
-        }
         true
     }
 
@@ -138,7 +130,7 @@ impl StopRunner<'_> {
             return self.forward_hop(arrival, shard, context);
         }
         if !is_refreshed && !needs_trial(&arrival, cache) {
-            return self.wait_for_refresh(key, arrival, progress, shard, context);
+            return self.wait_for_refresh(key, arrival, progress, ReadSet::default(), shard, context);
         }
         let CopyRun { outcome, gas, reads } =
             cache.run_stop(job, &arrival.state, &mut self.services.runtime, context)?;
@@ -147,14 +139,17 @@ impl StopRunner<'_> {
                 self.executor.request_input(arrival, missing, gas, false, self.payloads, context);
                 0
             }
-            RunOutcome::MissingRecords if progress.miss_count < MISS_COUNT_MAX => {
-                cache.request_ranges(reads, progress.miss_count + 1, context);
+            RunOutcome::MissingRecords
+                if progress.miss_count < MISS_COUNT_MAX
+                    && let Some(reads) = ReadSet::try_reserve(reads, context) =>
+            {
+                cache.request_ranges(&reads, progress.miss_count + 1, context);
                 let progress = self.request_refresh(key, program, progress.miss_count + 1, context);
-                self.wait_for_refresh(key, arrival, progress, shard, context)?
+                self.wait_for_refresh(key, arrival, progress, reads, shard, context)?
             }
             RunOutcome::Finished { writes, .. } if writes.is_empty() && !is_refreshed => {
                 context.counters.trial_runs += 1;
-                self.wait_for_refresh(key, arrival, progress, shard, context)?
+                self.wait_for_refresh(key, arrival, progress, ReadSet::default(), shard, context)?
             }
             RunOutcome::Finished { ending, writes, is_current: true } if writes.is_empty() => {
                 let Origin::Transfer { token, .. } = arrival.origin else { unreachable!("stop 0 has no partition") };
@@ -181,6 +176,7 @@ impl StopRunner<'_> {
         key: CacheKey,
         mut arrival: Arrival,
         progress: Progress,
+        requested_ranges: ReadSet,
         shard: &Shard,
         context: &mut Context,
     ) -> Result<u64> {
@@ -193,7 +189,7 @@ impl StopRunner<'_> {
             .waits
             .entry(key)
             .or_default()
-            .insert(progress.sequence, (arrival, progress.deadline));
+            .insert(progress.sequence, (arrival, progress.deadline, requested_ranges));
         Ok(0)
     }
 
@@ -217,9 +213,10 @@ impl StopRunner<'_> {
             let cache = self.services.delegate.caches.get(key);
             let answered_sequence = cache.map_or(0, |cache| cache.refreshed_sequence.max(cache.refused_sequence));
             let end = if is_sweep_due { u64::MAX } else { answered_sequence };
-            let resumed = waits
-                .extract_if(..end, |&sequence, (_, deadline)| sequence < answered_sequence || *deadline <= context.now);
-            resumed.for_each(|(_, (arrival, _))| self.inbox.enqueue(arrival));
+            let resumed = waits.extract_if(..end, |&sequence, (_, deadline, _)| {
+                sequence < answered_sequence || *deadline <= context.now
+            });
+            resumed.for_each(|(_, (arrival, ..))| self.inbox.enqueue(arrival));
             !waits.is_empty()
         });
     }

@@ -352,7 +352,7 @@ impl StopRunner<'_> {
         let tracer = Tracer { inbound: predecessor, epoch: self.tail.epoch, context, mode };
         let (mut stop, state) = PreparedStop::new(arrival.get_program(), &tracer, arrival.input, ending, attempt);
         self.executor.cached_stops.remove_program(arrival.get_program());
-        let preview_node = if !is_forwarded && self.divert_to_cache(&mut stop, &state, context) {
+        let preview_node = if !is_forwarded && self.divert_to_cache(&mut stop, context) {
             None
         } else {
             send_preview(&arrival, stop.destination, &stop.outbound, &state, context)

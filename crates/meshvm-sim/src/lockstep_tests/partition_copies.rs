@@ -1,0 +1,123 @@
+//! Stops on copies of a partition, while the messages or the commits that they wait for are late.
+
+use std::cell::Cell;
+
+use meshvm_protocol::{Launch, Placement, Status};
+use serde_json::json;
+
+use super::requests::{JOB, build_record};
+use super::*;
+use crate::workload::encode_document;
+
+const HOME_SHARD: ShardId = ShardId(1);
+const TABLE_SHARD: ShardId = ShardId(2);
+/// A node's read sets have at most 4 MiB.
+const REQUEST_BYTES_MAX: usize = 5 << 20;
+const LOOKUP_SOURCE: &str = "
+from meshvm import get, hop
+
+def main(request):
+    for _ in range(request['hop_count']):
+        hop(request['table'])
+    prefix = str(request['seed']).ljust(900, 'x')
+    for index in range(request['key_count']):
+        assert get(prefix + str(index)) is None
+";
+const POLL_SOURCE: &str = "
+from meshvm import get, hop
+
+def main(table):
+    hop(table)
+    while get('value') == 1:
+        hop(table)
+";
+
+fn start_cluster() -> (Cluster, String) {
+    let cluster = Cluster::initialize(2, Config { delegate_core_share: 1e-6, ..Config::default() });
+    assert_ne!(cluster.find_leader(HOME_SHARD), cluster.find_leader(TABLE_SHARD));
+    let table = cluster.find_partition(TABLE_SHARD);
+    (cluster, table)
+}
+
+/// Runs programs that each look up `key_count` long keys in a partition that is too large to copy. Returns the size of the
+/// large requests that are pending while the leader receives none of them.
+fn measure_pending_requests(placement: Placement, program_count: usize, key_count: usize) -> usize {
+    let (mut cluster, table) = start_cluster();
+    let response = cluster.call_shard(TABLE_SHARD, ShardRequest::OpenImport { nonce: 0 });
+    let Response::ImportOpened { import_id } = response else { panic!("OpenImport returned {response:?}") };
+    let records = (0..400).map(|index| build_record(&table, &format!("{index:z<900}"), 0)).collect();
+    cluster.call_shard(TABLE_SHARD, ShardRequest::Import { import_id, batch_index: 0, records });
+
+    let (mut request, map) = (cluster.build_launch(HOME_SHARD, LOOKUP_SOURCE, &json!(0)), cluster.build_map());
+    let ShardRequest::Launch { definition: Some(definition), launches, .. } = &mut request else { unreachable!() };
+    definition.placement = placement;
+    // The earlier hops make the partition hot.
+    let hop_count = if placement == Placement::Auto { 20 } else { 1 };
+    let seeds = (0..).filter(|seed: &u32| map.locate_program(JOB, &seed.to_string()) == HOME_SHARD);
+    *launches = Vec::from_iter(seeds.take(program_count).map(|seed| {
+        let input = json!({ "table": table, "seed": seed, "hop_count": hop_count, "key_count": key_count });
+        Launch::new(seed.to_string(), &encode_document(&input))
+    }));
+    assert!(matches!(cluster.call_shard(HOME_SHARD, request), Response::Launched { .. }));
+
+    let (largest_bytes, refresh_bytes) = (Cell::new(0), Cell::new(0));
+    let is_delivered = |_, _, message: &PeerMessage| {
+        let byte_count = postcard::to_stdvec(message).unwrap().len();
+        match message.kind() {
+            "copy_request" | "grant_request" if byte_count > 5000 => largest_bytes.update(|max| max.max(byte_count)),
+            // No request overtakes an earlier one.
+            "refresh_request" if byte_count > 5000 || refresh_bytes.get() > 0 => {
+                refresh_bytes.update(|sum| sum + byte_count)
+            }
+            _ => return true,
+        }
+        false
+    };
+    let is_finished = |cluster: &Cluster| cluster.sum_counter("results_committed") == program_count as u64;
+    let get_pending_bytes = || largest_bytes.get() + refresh_bytes.get();
+    cluster.run_until(|cluster| get_pending_bytes() > 0 || is_finished(cluster), is_delivered);
+    cluster.run_for(Duration::from_millis(if placement == Placement::Auto { 300 } else { 2000 }), is_delivered);
+    cluster.run_until(is_finished, |_, _, _| true);
+    let response = cluster.call_shard(HOME_SHARD, ShardRequest::ReadResults { job: JOB, first_index: 0 });
+    let Response::Results(results) = response else { panic!("ReadResults returned {response:?}") };
+    assert!(results.iter().all(|result| result.unpack_outcome().unwrap().status == Status::Completed));
+    get_pending_bytes()
+}
+
+#[test]
+fn stop_with_a_large_read_set_moves_to_the_leader() {
+    for placement in [Placement::Fetch, Placement::Auto] {
+        assert_eq!(measure_pending_requests(placement, 10, 300), 0, "placement is {placement:?}");
+    }
+}
+
+#[test]
+fn requests_of_a_delegate_are_bounded() {
+    let byte_count = measure_pending_requests(Placement::Fetch, 1000, 7);
+    assert!((1..=REQUEST_BYTES_MAX).contains(&byte_count), "byte_count is {byte_count}");
+}
+
+#[test]
+fn requests_of_a_cache_are_bounded() {
+    let byte_count = measure_pending_requests(Placement::Auto, 1000, 7);
+    assert!((1..=REQUEST_BYTES_MAX).contains(&byte_count), "byte_count is {byte_count}");
+}
+
+#[test]
+fn cached_stop_sees_a_write_that_was_committed_before_its_hop_arrived() {
+    let (mut cluster, table) = start_cluster();
+    cluster.import_record(&table, "value", 1);
+    let launch = cluster.build_launch(HOME_SHARD, POLL_SOURCE, &json!(table));
+    assert!(matches!(cluster.call_shard(HOME_SHARD, launch), Response::Launched { .. }));
+    cluster.run_until(|cluster| cluster.sum_counter("cached_stops_proposed") >= 10, |_, _, _| true);
+
+    // The next hop arrives only once the home's log is synced.
+    let home_leader = cluster.find_leader(HOME_SHARD).unwrap();
+    cluster.get_member(home_leader).is_disk_stalled = true;
+    cluster.run_for(Duration::from_millis(100), |_, _, _| true);
+    cluster.import_record(&table, "value", 2);
+    let earlier_count = cluster.sum_counter("cached_stops_proposed");
+    cluster.get_member(home_leader).is_disk_stalled = false;
+    cluster.run_until(|cluster| cluster.sum_counter("results_committed") == 1, |_, _, _| true);
+    assert_eq!(cluster.sum_counter("cached_stops_proposed"), earlier_count + 1);
+}
